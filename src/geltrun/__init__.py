@@ -1,0 +1,1 @@
+"""Traffic engineering for a sliced backbone whose controllers never talk."""

@@ -1,0 +1,1 @@
+"""The geltrun command: one module per subcommand."""

@@ -1,0 +1,71 @@
+"""Dispatch to a subcommand, and map its outcome to the exit status.
+
+Subcommand ``name`` lives in ``geltrun.cli.name_command``, which defines ``add_arguments(parser)``
+and ``run_command(arguments) -> int``. Only the selected module is imported, so a router process
+never loads the solver.
+"""
+
+import argparse
+import importlib
+import os
+import sys
+import traceback
+from collections.abc import Sequence
+from enum import IntEnum
+from importlib.metadata import version
+
+from geltrun.model.errors import InputError, RunError
+
+COMMAND_SUMMARIES = {
+    "run": "run a scenario with one process per node",
+    "simulate": "run a scenario on a virtual clock",
+    "generate": "write a synthetic scenario",
+    "import": "convert topology and traffic files to a scenario",
+    "provision": "compute a deployment from a topology and its traffic history",
+    "report": "compute the report and trace from the nodes' logs",
+    "verify": "check the five promises from the nodes' logs",
+}
+
+
+class ExitStatus(IntEnum):
+    SUCCESS = 0
+    PROMISE_VIOLATED = 1
+    BAD_INPUT = 2
+    RUN_FAILED = 3
+    INTERRUPTED = 130
+
+
+def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
+    """Return the parser, with the options of ``selected_command`` only."""
+    parser = argparse.ArgumentParser(
+        prog="geltrun", description="Traffic engineering for a sliced backbone."
+    )
+    parser.add_argument("--version", action="version", version=version("geltrun-te"))
+    subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
+    for name, summary in COMMAND_SUMMARIES.items():
+        subparser = subparsers.add_parser(name, help=summary, description=summary)
+        if name == selected_command:
+            module = importlib.import_module(f"geltrun.cli.{name.replace('-', '_')}_command")
+            module.add_arguments(subparser)
+            subparser.set_defaults(run_command=module.run_command)
+    return parser
+
+
+def main(argv: Sequence[str] | None = None) -> int:
+    # Parallelism is by process. BLAS reads these variables when numpy is first imported.
+    os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
+    argv = sys.argv[1:] if argv is None else argv
+    try:
+        arguments = build_parser(argv[0] if argv else None).parse_args(argv)
+        return int(arguments.run_command(arguments))
+    except InputError as error:
+        print(f"geltrun: error: {error}", file=sys.stderr)
+        return ExitStatus.BAD_INPUT
+    except (RunError, OSError) as error:
+        print(f"geltrun: failed: {error}", file=sys.stderr)
+        return ExitStatus.RUN_FAILED
+    except KeyboardInterrupt:
+        return ExitStatus.INTERRUPTED
+    except Exception:  # noqa: BLE001 (Python's default status, 1, means a violated promise)
+        traceback.print_exc()
+        return ExitStatus.RUN_FAILED

@@ -1,0 +1,1 @@
+"""What every node process needs: the inventory, certificates and connections."""

@@ -1,0 +1,1 @@
+"""One slice's cycle: estimator, planner and rollout without I/O, and their service."""

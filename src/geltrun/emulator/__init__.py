@@ -1,0 +1,1 @@
+"""The emulated environment: scenario generator, telemetry feed, replayer and supervisor."""

@@ -1,0 +1,1 @@
+"""Baselines, traces, reports and promise checks, computed from the nodes' event logs."""

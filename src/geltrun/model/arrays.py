@@ -1,0 +1,36 @@
+"""Array types, and operations on ragged arrays.
+
+A ragged array is a flat array plus an ``offset`` array: row ``i`` is ``offset[i]:offset[i + 1]``.
+"""
+
+from typing import Any, TypeAlias
+
+import numpy as np
+
+FloatArray: TypeAlias = np.ndarray[Any, np.dtype[np.floating[Any]]]
+IntArray: TypeAlias = np.ndarray[Any, np.dtype[np.integer[Any]]]
+BoolArray: TypeAlias = np.ndarray[Any, np.dtype[np.bool_]]
+
+
+def build_offsets(row_length: IntArray) -> IntArray:
+    offset = np.zeros(len(row_length) + 1, np.int32)
+    np.cumsum(row_length, out=offset[1:])
+    return offset
+
+
+def expand_offsets(offset: IntArray) -> IntArray:
+    """Return the row index of each element."""
+    return np.repeat(np.arange(len(offset) - 1, dtype=np.int32), np.diff(offset))
+
+
+def select_rows(offset: IntArray, rows: IntArray) -> tuple[IntArray, IntArray]:
+    """Return the offsets of the selected rows, and their elements' indexes in the flat array."""
+    row_length = offset[rows + 1] - offset[rows]
+    selected_offset = build_offsets(row_length)
+    shift = np.repeat(offset[rows] - selected_offset[:-1], row_length)
+    return selected_offset, shift + np.arange(len(shift), dtype=np.int32)
+
+
+def sum_by_index(index: IntArray, value: FloatArray, length: int) -> FloatArray:
+    """Return ``total[length]``, where ``total[i]`` sums the values whose index is ``i``."""
+    return np.bincount(index, value, length).astype(np.float64, copy=False)

@@ -1,0 +1,89 @@
+"""The static configuration that provisioning computes, and each node's part of it."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, Routing
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands
+
+
+@dataclass(frozen=True, eq=False)
+class Network:
+    """The part of a deployment that every node loads."""
+
+    topology: Topology
+    slice_count: int
+    site_slice: IntArray  # [site]
+    max_segment_depth: int
+    max_policy_count: int  # per router
+
+    def find_slice_sites(self, slice_index: int) -> list[int]:
+        return [int(site) for site in np.flatnonzero(self.site_slice == slice_index)]
+
+
+@dataclass(frozen=True, eq=False)
+class PlanningModel:
+    """What every controller's planner starts from."""
+
+    forecast: Demands  # the history's pairs at their peak, without self pairs
+    log_deviation: FloatArray  # [pair], scale of the log change between history rows
+    paths: PathSet  # candidates of each forecast pair; none if it is unreachable
+    is_regularized: BoolArray  # [arc]
+
+
+@dataclass(frozen=True, eq=False)
+class ControllerConfig:
+    deployment_id: str
+    network: Network
+    slice_index: int
+    share: FloatArray  # [arc], this slice's fraction of live capacity
+    planning_model: PlanningModel
+    safe_allowances: dict[int, Allowance]  # by site, for this slice's routers
+
+
+@dataclass(frozen=True, eq=False)
+class RouterConfig:
+    deployment_id: str
+    network: Network
+    site: int
+    share: FloatArray  # [arc], the fraction of this router's slice
+    policer_share: FloatArray  # [slice, outgoing arc], in the order of find_outgoing_arcs
+    safe_routing: Routing
+
+    @property
+    def slice_index(self) -> int:
+        return int(self.network.site_slice[self.site])
+
+
+@dataclass(frozen=True, eq=False)
+class Deployment:
+    deployment_id: str  # a checksum of the other fields
+    network: Network
+    share: FloatArray  # [slice, arc]; each arc's shares sum to at most 1
+    planning_model: PlanningModel
+    safe_routings: tuple[Routing, ...]  # [site]
+
+    def build_controller_config(self, slice_index: int) -> ControllerConfig:
+        sites = self.network.find_slice_sites(slice_index)
+        return ControllerConfig(
+            self.deployment_id,
+            self.network,
+            slice_index,
+            self.share[slice_index],
+            self.planning_model,
+            {site: self.safe_routings[site].allowance for site in sites},
+        )
+
+    def build_router_config(self, site: int) -> RouterConfig:
+        return RouterConfig(
+            self.deployment_id,
+            self.network,
+            site,
+            self.share[self.network.site_slice[site]],
+            self.share[:, self.network.topology.find_outgoing_arcs(site)],
+            self.safe_routings[site],
+        )

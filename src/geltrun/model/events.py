@@ -1,0 +1,113 @@
+"""The records of a node's event log, from which a run is evaluated and verified."""
+
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.messages import Refusal
+from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.scenario import FaultKind
+from geltrun.model.traffic import Demands
+
+
+class Event(msgspec.Struct, frozen=True, tag=True):
+    time_s: float  # node clock
+
+
+class RouterStarted(Event, frozen=True):
+    has_store: bool  # False after a lost or corrupt disk
+    version: int
+    digest: str  # of the recovered plan; empty if there is none
+
+
+class PlanAccepted(Event, frozen=True):
+    slice_index: int
+    election_id: int
+    version: int
+    cycle: int
+    bridge_at_s: float
+    safe_at_s: float
+    digest: str
+
+
+class PlanRefused(Event, frozen=True):
+    election_id: int
+    version: int
+    refusal: Refusal
+    detail: str
+
+
+class ForwardingChanged(Event, frozen=True):
+    kind: ForwardingKind
+    version: int
+    policies: PolicyTable
+
+
+class LinkStatusChanged(Event, frozen=True):
+    """A router lost or regained the signal of one of its own links."""
+
+    link: int
+    is_up: bool
+
+
+class LinkLoadChanged(Event, frozen=True):
+    """A router process's own measurement of its outgoing arcs."""
+
+    capacity_gbps: FloatArray  # [outgoing arc]
+    slice_load_gbps: FloatArray  # [slice, outgoing arc], before the policer
+    policer_drop_gbps: FloatArray  # [slice, outgoing arc]
+    delivered_gbps: float  # traffic whose endpoint is this router
+
+
+class ControllerStarted(Event, frozen=True):
+    has_ledger: bool
+
+
+class DemandEstimated(Event, frozen=True):
+    cycle: int
+    demands: Demands
+
+
+class PlanSent(Event, frozen=True):
+    headend: int
+    election_id: int
+    version: int
+    digest: str
+
+
+class PlanAcknowledged(Event, frozen=True):
+    headend: int
+    election_id: int
+    version: int
+
+
+class RolloutFinished(Event, frozen=True):
+    """Logged once per planning result, at its last acknowledgment or when it is abandoned."""
+
+    cycle: int
+    trigger: Literal["telemetry", "link_state", "router_state"]
+    triggered_at_s: float  # when the controller held the reads or the link state
+    planned_at_s: float
+    unacknowledged_sites: tuple[int, ...]
+    diagnostics: dict[str, float]
+
+
+class CycleTimed(Event, frozen=True):
+    """Simulation only: the wall time that one slice's cycle took to compute."""
+
+    cycle: int
+    wall_s: float
+
+
+class FaultChanged(Event, frozen=True):
+    """A supervisor or simulation injected or observed the start or the end of a fault."""
+
+    kind: FaultKind
+    target: int
+    is_active: bool
+    is_external: bool = False
+
+
+EventSink = Callable[[Event], None]

@@ -1,0 +1,85 @@
+"""What a controller installs on a router, in the terms of RFC 9256.
+
+A segment list is a path's arcs: an arc index identifies an adjacency segment.
+"""
+
+from dataclasses import dataclass
+from enum import StrEnum
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.paths import PathSet
+
+
+@dataclass(frozen=True, eq=False)
+class PolicyTable:
+    """All policies of one headend."""
+
+    endpoint: IntArray  # [policy], int32 site index, ascending
+    rate_limit_gbps: FloatArray  # [policy], float64; inf for no limit
+    paths: PathSet  # one demand per policy
+    weight: IntArray  # [path], uint32; a path of weight 0 is a standby for the headend
+
+    def compute_splits(self) -> FloatArray:
+        """Return each path's fraction of its policy's traffic; 0 if no path has a weight."""
+        weight = self.weight.astype(np.float64)
+        return weight / np.maximum(self.paths.sum_by_demand(weight), 1.0)[self.paths.path_demand]
+
+    def compute_path_flow(self, offered_gbps: FloatArray) -> FloatArray:
+        """Return each path's admitted Gbps, given the rate offered to each site."""
+        admitted_gbps = np.minimum(offered_gbps[self.endpoint], self.rate_limit_gbps)
+        return admitted_gbps[self.paths.path_demand] * self.compute_splits()
+
+
+NO_POLICIES = PolicyTable(
+    np.zeros(0, np.int32), np.zeros(0), PathSet.from_lists([]), np.zeros(0, np.uint32)
+)
+
+
+@dataclass(frozen=True, eq=False)
+class Allowance:
+    """The fraction of each arc's live capacity that one headend may use; 0 on unlisted arcs."""
+
+    arc: IntArray  # [entry], int32, ascending
+    fraction: FloatArray  # [entry], float64
+
+    @classmethod
+    def from_dense(cls, fraction: FloatArray) -> "Allowance":
+        arc = np.flatnonzero(fraction > 0).astype(np.int32)
+        return cls(arc, fraction[arc])
+
+    def to_dense(self, arc_count: int) -> FloatArray:
+        fraction = np.zeros(arc_count)
+        fraction[self.arc] = self.fraction
+        return fraction
+
+
+@dataclass(frozen=True, eq=False)
+class Routing:
+    """One headend's policies, and the allowance inside which it must keep their rate limits."""
+
+    policies: PolicyTable
+    allowance: Allowance  # empty and ignored outside mode budgeted
+
+
+@dataclass(frozen=True, eq=False)
+class Plan:
+    deployment_id: str
+    slice_index: int
+    headend: int
+    election_id: int
+    version: int  # positive int64; increases per router, also across elections
+    cycle: int
+    bridge_at_s: float  # node clock; from here the headend also fits its safe allowance
+    safe_at_s: float  # node clock; from here the headend forwards by its safe plan
+    boot_nonce: int  # the router's, as last reported to the controller
+    routing: Routing
+
+
+class ForwardingKind(StrEnum):
+    PLAN = "plan"
+    REPAIR = "repair"
+    BRIDGE = "bridge"
+    SAFE = "safe"
+    EMPTY = "empty"

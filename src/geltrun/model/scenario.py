@@ -1,0 +1,56 @@
+"""The input of a run. Controllers and routers never see it."""
+
+from dataclasses import dataclass
+from enum import StrEnum
+
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import TrafficSeries
+
+
+class TelemetryModel(StrEnum):
+    COUNTERS = "counters"
+    UNIFORM = "uniform"
+    OWN_HIGH = "own_high"
+    OWN_LOW = "own_low"
+    SLICE_BIAS = "slice_bias"
+
+
+@dataclass(frozen=True)
+class TelemetrySettings:
+    model: TelemetryModel = TelemetryModel.COUNTERS
+    max_divergence: float = 0.15
+    peak_read_loss: float = 0.05
+
+
+class FaultKind(StrEnum):
+    CONTROLLER_KILL = "controller_kill"
+    CONTROLLER_PAUSE = "controller_pause"
+    CONTROLLER_PARTITION = "controller_partition"
+    CONTROLLER_ROGUE = "controller_rogue"
+    LINK_DOWN = "link_down"
+    ROUTER_RESTART = "router_restart"
+    ROUTER_DISK_LOSS = "router_disk_loss"
+
+
+@dataclass(frozen=True)
+class Fault:
+    """One ``[[events]]`` table of ``scenario.toml``."""
+
+    kind: FaultKind
+    target: int  # a slice, link or site index, according to kind
+    start_cycle: int
+    # Exclusive. Without it a router starts again at once, and other faults never end.
+    end_cycle: int | None = None
+    is_creeping: bool = False  # a rogue controller that raises its load gradually
+
+
+@dataclass(frozen=True, eq=False)
+class Scenario:
+    topology: Topology
+    traffic: TrafficSeries
+    history: TrafficSeries
+    slice_count: int = 8
+    paths_per_demand: int = 4
+    seed: int = 1
+    telemetry: TelemetrySettings = TelemetrySettings()
+    faults: tuple[Fault, ...] = ()

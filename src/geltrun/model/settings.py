@@ -1,0 +1,38 @@
+"""Run-time settings that all nodes of a cluster have in common.
+
+Times named ``now_s``, ``time_s`` and ``*_at_s`` are on the node clock: Unix time in a cluster of
+processes and virtual time in a simulation. One cycle lasts ``cycle_s`` on the node clock and
+represents ``interval_s`` scenario seconds.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import StrEnum
+
+# A plan of cycle t expires at the start of cycle t + LEASE_CYCLES.
+LEASE_CYCLES = 4
+
+
+class Mode(StrEnum):
+    BUDGETED = "budgeted"
+    REGULARIZED = "regularized"
+    LP = "lp"
+
+
+@dataclass(frozen=True)
+class ClusterSettings:
+    mode: Mode = Mode.BUDGETED
+    epoch_s: float = 0.0  # node clock at the start of cycle 0
+    cycle_s: float = 300.0
+    interval_s: float = 300.0
+    clock_error_s: float = 1.0  # the largest tolerated offset of a node clock from true time
+
+    def get_cycle(self, time_s: float) -> int:
+        return math.floor((time_s - self.epoch_s) / self.cycle_s)
+
+    def get_cycle_start(self, cycle: int) -> float:
+        return self.epoch_s + cycle * self.cycle_s
+
+    def to_scenario_seconds(self, time_s: float) -> float:
+        """Return the scenario seconds since the start of cycle 0."""
+        return (time_s - self.epoch_s) * self.interval_s / self.cycle_s

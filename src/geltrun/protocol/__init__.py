@@ -1,0 +1,1 @@
+"""The gRPC contract between nodes, and its conversions to and from model values."""

@@ -1,0 +1,1 @@
+"""Offline provisioning: slices, candidate paths, link pruning, shares and safe plans."""

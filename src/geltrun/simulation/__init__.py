@@ -1,0 +1,1 @@
+"""The controller and router logic on a virtual clock, with injected faults."""

@@ -1,0 +1,1 @@
+"""The regularized path-flow solver and path generation. Knows nothing of slices."""

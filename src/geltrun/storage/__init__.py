@@ -1,0 +1,1 @@
+"""Versioned on-disk formats: deployments, node stores and event logs."""
