@@ -37,6 +37,14 @@ class RunDirectory:
     def manifest_path(self) -> Path:
         return self.root / "run.json"
 
+    @property
+    def inventory_path(self) -> Path:
+        return self.root / "inventory.json"
+
+    @property
+    def certificate_directory(self) -> Path:
+        return self.root / "certificates"
+
     def get_event_log_path(self, writer: NodeId | str) -> Path:
         """``writer`` is a node, or a name that starts with ``supervisor``."""
         return self.log_directory / f"{writer}.events"

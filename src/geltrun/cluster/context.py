@@ -1,0 +1,78 @@
+"""What a node's service receives from the process that hosts it."""
+
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+from geltrun.cluster.transport import SERVER_OPTIONS, Connector
+from geltrun.model.errors import RunError
+from geltrun.model.node import NodeId
+from geltrun.model.settings import ClusterSettings
+from geltrun.storage.event_log import EventLogWriter
+
+STORE_FILE_NAME = "store.sqlite"
+MAX_CONCURRENT_RPCS = 4096
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    node: NodeId
+    settings: ClusterSettings
+    deployment_directory: Path
+    data_directory: Path
+    event_log: EventLogWriter
+    connector: Connector
+    listen_address: str
+
+    @property
+    def store_path(self) -> Path:
+        return self.data_directory / STORE_FILE_NAME
+
+    def open_channel(self, node: NodeId) -> grpc.aio.Channel:
+        return self.connector.open_channel(node)
+
+    @asynccontextmanager
+    async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
+        """Listen for the duration of the ``async with`` block."""
+        server = grpc.aio.server(
+            options=list(SERVER_OPTIONS.items()), maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS
+        )
+        add_services(server)
+        try:
+            self._add_port(server)
+        except RuntimeError as error:
+            raise RunError(f"{self.node} cannot listen on {self.listen_address}") from error
+        await server.start()
+        try:
+            yield
+        finally:
+            await server.stop(grace=None)
+
+    async def authorize(
+        self, call: grpc.aio.ServicerContext[Any, Any], allowed: Collection[NodeId | str]
+    ) -> None:
+        """Abort ``call`` unless its certificate names one of ``allowed``, or TLS is not in use."""
+        if self.connector.credentials is None:
+            return
+        peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
+        if peer_name not in map(str, allowed):
+            await call.abort(
+                grpc.StatusCode.PERMISSION_DENIED,
+                f"certificate {peer_name!r} may not make this call on {self.node}",
+            )
+
+    def _add_port(self, server: grpc.aio.Server) -> None:
+        credentials = self.connector.credentials
+        if credentials is None:
+            server.add_insecure_port(self.listen_address)
+            return
+        server_credentials = grpc.ssl_server_credentials(
+            [(credentials.private_key, credentials.certificate)],
+            credentials.authority,
+            require_client_auth=True,
+        )
+        server.add_secure_port(self.listen_address, server_credentials)
