@@ -1,0 +1,219 @@
+"""A deployment on disk: a JSON manifest, and parts as zstd-compressed MessagePack.
+
+A node reads only the files that ``list_node_files`` returns, and checks each against the SHA-256
+in the manifest, so a damaged file or a file of another deployment is refused.
+"""
+
+import hashlib
+import os
+import tempfile
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import numpy as np
+import zstandard
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.codec import decode_value, encode_value
+from geltrun.model.deployment import (
+    ControllerConfig,
+    Deployment,
+    Network,
+    PlanningModel,
+    RouterConfig,
+)
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Allowance, Routing
+
+FORMAT_VERSION = 1
+MANIFEST_NAME = "manifest.json"
+PART_SUFFIX = ".msgpack.zst"
+
+Part = TypeVar("Part")
+
+
+@dataclass(frozen=True)
+class ManifestHeader:
+    format_version: int
+
+
+@dataclass(frozen=True)
+class Manifest(ManifestHeader):
+    deployment_id: str
+    site_count: int
+    link_count: int
+    slice_count: int
+    file_sha256: dict[str, str]
+
+
+@dataclass(frozen=True, eq=False)
+class _RouterPart:
+    policer_share: FloatArray
+    safe_routing: Routing
+
+
+def write_deployment(deployment: Deployment, directory: Path) -> None:
+    """Create ``directory``, or replace the deployment in it. No reader sees a partial one."""
+    check_replaceable(directory)
+    directory = directory.resolve()
+    directory.parent.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=f".{directory.name}.", dir=directory.parent) as name:
+        staging_directory = Path(name, "new")
+        staging_directory.mkdir()
+        _write_files(deployment, staging_directory)
+        if directory.exists():
+            directory.rename(Path(name, "previous"))
+        staging_directory.rename(directory)
+        _sync_path(directory.parent)
+
+
+def check_replaceable(directory: Path) -> None:
+    """Raise ``InputError`` unless ``directory`` is absent, empty or holds only a deployment."""
+    if not directory.exists():
+        return
+    if not directory.is_dir():
+        raise InputError(f"{directory} is not a directory")
+    foreign_names = {path.name for path in directory.iterdir()}
+    if MANIFEST_NAME in foreign_names:
+        foreign_names -= {MANIFEST_NAME, *read_manifest(directory).file_sha256}
+    if foreign_names:
+        raise InputError(
+            f"{directory} holds {min(foreign_names)!r}, which is not part of a deployment; "
+            "expected a new or empty directory"
+        )
+
+
+def read_manifest(directory: Path) -> Manifest:
+    path = directory / MANIFEST_NAME
+    try:
+        content = path.read_bytes()
+        format_version = msgspec.json.decode(content, type=ManifestHeader).format_version
+        if format_version != FORMAT_VERSION:
+            raise InputError(
+                f"{path} has format_version {format_version}, expected {FORMAT_VERSION}; "
+                "provision into a new directory"
+            )
+        return msgspec.json.decode(content, type=Manifest)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{path} is not a deployment manifest: {error}") from error
+
+
+def read_network(directory: Path) -> Network:
+    return _PartReader(directory).read_part("network", Network)
+
+
+def read_router_config(directory: Path, site: int) -> RouterConfig:
+    reader = _PartReader(directory)
+    router_part = reader.read_part(f"router-{site}", _RouterPart)
+    network = reader.read_part("network", Network)
+    return RouterConfig(
+        reader.manifest.deployment_id,
+        network,
+        site,
+        reader.read_part(f"share-{network.site_slice[site]}", FloatArray),
+        router_part.policer_share,
+        router_part.safe_routing,
+    )
+
+
+def read_controller_config(directory: Path, slice_index: int) -> ControllerConfig:
+    reader = _PartReader(directory)
+    safe_allowances = reader.read_part(f"controller-{slice_index}", dict[int, Allowance])
+    return ControllerConfig(
+        reader.manifest.deployment_id,
+        reader.read_part("network", Network),
+        slice_index,
+        reader.read_part(f"share-{slice_index}", FloatArray),
+        reader.read_part("planning-model", PlanningModel),
+        safe_allowances,
+    )
+
+
+def read_deployment(directory: Path) -> Deployment:
+    reader = _PartReader(directory)
+    network = reader.read_part("network", Network)
+    slices, sites = range(network.slice_count), range(network.topology.site_count)
+    return Deployment(
+        reader.manifest.deployment_id,
+        network,
+        np.stack([reader.read_part(f"share-{index}", FloatArray) for index in slices]),
+        reader.read_part("planning-model", PlanningModel),
+        tuple(reader.read_part(f"router-{site}", _RouterPart).safe_routing for site in sites),
+    )
+
+
+def list_node_files(network: Network, node: NodeId) -> list[str]:
+    """Return the names of the files that ``node``'s machine needs."""
+    parts = ["network"]
+    if node.role is Role.ROUTER:
+        parts += [str(node), f"share-{network.site_slice[node.index]}"]
+    elif node.role is Role.CONTROLLER:
+        parts += [str(node), f"share-{node.index}", "planning-model"]
+    return [MANIFEST_NAME, *(part + PART_SUFFIX for part in parts)]
+
+
+class _PartReader:
+    def __init__(self, directory: Path) -> None:
+        self.directory = directory
+        self.manifest = read_manifest(directory)
+
+    def read_part(self, part_name: str, part_type: type[Part]) -> Part:
+        path = self.directory / (part_name + PART_SUFFIX)
+        if path.name not in self.manifest.file_sha256:
+            raise InputError(
+                f"the deployment in {self.directory} has no {part_name}; it has "
+                f"{self.manifest.site_count} sites and {self.manifest.slice_count} slices"
+            )
+        try:
+            content = path.read_bytes()
+        except OSError as error:
+            raise InputError(f"{path} is not readable: {error.strerror}") from error
+        if hashlib.sha256(content).hexdigest() != self.manifest.file_sha256[path.name]:
+            raise InputError(
+                f"{path} does not match its checksum in {MANIFEST_NAME}: "
+                "it is damaged or belongs to another deployment"
+            )
+        return decode_value(zstandard.decompress(content), part_type)
+
+
+def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
+    yield "network", deployment.network
+    yield "planning-model", deployment.planning_model
+    for index, share in enumerate(deployment.share):
+        yield f"share-{index}", share
+        yield f"controller-{index}", deployment.build_controller_config(index).safe_allowances
+    for site in range(deployment.network.topology.site_count):
+        config = deployment.build_router_config(site)
+        yield f"router-{site}", _RouterPart(config.policer_share, config.safe_routing)
+
+
+def _write_files(deployment: Deployment, directory: Path) -> None:
+    file_sha256 = {}
+    for part_name, part in _split_into_parts(deployment):
+        content = zstandard.compress(encode_value(part))
+        (directory / (part_name + PART_SUFFIX)).write_bytes(content)
+        file_sha256[part_name + PART_SUFFIX] = hashlib.sha256(content).hexdigest()
+    network = deployment.network
+    manifest = Manifest(
+        FORMAT_VERSION,
+        deployment.deployment_id,
+        network.topology.site_count,
+        network.topology.link_count,
+        network.slice_count,
+        file_sha256,
+    )
+    (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+    for path in [*directory.iterdir(), directory]:
+        _sync_path(path)
+
+
+def _sync_path(path: Path) -> None:
+    descriptor = os.open(path, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
