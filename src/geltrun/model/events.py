@@ -110,4 +110,10 @@ class FaultChanged(Event, frozen=True):
     is_external: bool = False
 
 
+class LogGap(Event, frozen=True):
+    """Records between ``since_s`` and ``time_s`` were lost to a full disk or a torn write."""
+
+    since_s: float
+
+
 EventSink = Callable[[Event], None]

@@ -1,0 +1,203 @@
+"""A node's append-only event log.
+
+A record is ``MAGIC``, a CRC-32 of the remainder, ``HEADER`` and a zstd frame. The frame is
+compressed with the previous event of the same type as its dictionary, because consecutive policy
+tables share most of their content. Every ``KEYFRAME_INTERVAL``-th event of a type has no
+dictionary, so a reader can skip event types and old records without decompressing them.
+
+A writer never reads or truncates the file. A reader skips damaged bytes up to the next valid
+record and reports them as a ``LogGap``; an incomplete last record is not reported, because it may
+still be in the course of being written.
+"""
+
+import logging
+import math
+import mmap
+import os
+import struct
+import threading
+import zlib
+from collections.abc import Collection, Iterator
+from pathlib import Path
+from typing import NamedTuple
+
+import msgspec
+import zstandard
+
+from geltrun.model.codec import decode_value, encode_value
+from geltrun.model.errors import InputError
+from geltrun.model.events import Event, LogGap
+
+FORMAT_VERSION = 1
+MAGIC = b"\xf7GE" + bytes([FORMAT_VERSION])
+PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
+HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
+KEYFRAME_INTERVAL = 64
+MAX_BUFFERED_BYTES = 16 << 20  # held in memory while the disk refuses writes
+
+logger = logging.getLogger(__name__)
+
+
+class _Base(NamedTuple):
+    """The last event of one type, against which the next is compressed."""
+
+    content: bytes = b""
+    checksum: int = 0
+
+
+class _Record(NamedTuple):
+    type_id: int
+    time_s: float
+    is_keyframe: bool
+    base_checksum: int
+    checksum: int
+    frame: slice
+    follows_damage: bool
+
+
+def _compute_type_id(event_type: type[Event]) -> int:
+    return zlib.crc32(event_type.__name__.encode())
+
+
+def _build_dictionary(base: _Base) -> zstandard.ZstdCompressionDict:
+    return zstandard.ZstdCompressionDict(base.content, zstandard.DICT_TYPE_RAWCONTENT)
+
+
+class EventLogWriter:
+    """No method raises on a disk error: records are buffered, and dropped past a bound."""
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        self._lock = threading.Lock()
+        self._buffer = bytearray()
+        self._bases: dict[type[Event], tuple[_Base, int]] = {}
+        self._gap: LogGap | None = None
+        self._is_failing = False
+        self._flush_buffer()
+
+    def append(self, event: Event) -> None:
+        """Pass ``event`` to the kernel, so that it survives SIGKILL but not yet a power loss."""
+        with self._lock:
+            if self._buffer:
+                self._flush_buffer()
+            if len(self._buffer) < MAX_BUFFERED_BYTES:
+                self._buffer_gap()
+                self._buffer_event(event)
+                self._flush_buffer()
+            else:
+                self._gap = LogGap(event.time_s, self._gap.since_s if self._gap else event.time_s)
+
+    def sync(self) -> None:
+        """Make the appended events durable. Another thread may append meanwhile."""
+        self.close()
+        try:
+            with self._path.open("ab") as file:
+                os.fsync(file.fileno())
+        except OSError as error:
+            self._report_failure(error)
+
+    def close(self) -> None:
+        with self._lock:
+            self._buffer_gap()
+            self._flush_buffer()
+
+    def _buffer_gap(self) -> None:
+        if self._gap is not None:
+            self._buffer_event(self._gap)
+            self._gap = None
+
+    def _buffer_event(self, event: Event) -> None:
+        base, event_count = self._bases.get(type(event), (_Base(), 0))
+        is_keyframe = event_count % KEYFRAME_INTERVAL == 0
+        content = encode_value(event)
+        dictionary = _build_dictionary(_Base() if is_keyframe else base)
+        frame = zstandard.ZstdCompressor(dict_data=dictionary).compress(content)
+        type_id = _compute_type_id(type(event))
+        body = HEADER.pack(type_id, event.time_s, is_keyframe, base.checksum, len(frame)) + frame
+        checksum = zlib.crc32(body)
+        self._buffer += PREFIX.pack(MAGIC, checksum) + body
+        self._bases[type(event)] = _Base(content, checksum), event_count + 1
+
+    def _flush_buffer(self) -> None:
+        # The file is not held open: one simulation process writes a thousand logs.
+        try:
+            if not self._bases or self._is_failing:
+                self._path.parent.mkdir(parents=True, exist_ok=True)
+            with self._path.open("ab", buffering=0) as file:
+                while self._buffer:
+                    del self._buffer[: file.write(self._buffer)]
+            self._is_failing = False
+        except OSError as error:
+            self._report_failure(error)
+
+    def _report_failure(self, error: OSError) -> None:
+        if not self._is_failing:
+            logger.warning("cannot write event log %s: %s", self._path, error)
+        self._is_failing = True
+
+
+def read_events(
+    path: Path, event_types: Collection[type[Event]] | None = None, since_s: float = -math.inf
+) -> Iterator[Event]:
+    """Yield the events of ``event_types`` (default: all), and each ``LogGap``, in written order.
+
+    Events before ``since_s`` may be omitted, except the last of each type.
+    """
+    selected_types = _list_subclasses(Event) if event_types is None else [*event_types, LogGap]
+    types = {_compute_type_id(event_type): event_type for event_type in selected_types}
+    with path.open("rb") as file:
+        magic = file.read(len(MAGIC))
+        if len(magic) < len(MAGIC):
+            return
+        if magic[:-1] == MAGIC[:-1] and magic[-1] > FORMAT_VERSION:
+            raise InputError(f"{path} has format version {magic[-1]}, expected {FORMAT_VERSION}")
+        with mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ) as content:
+            try:
+                yield from _decode_records(content, types, since_s)
+            except (msgspec.DecodeError, zstandard.ZstdError) as error:
+                raise InputError(f"{path} has an undecodable record: {error}") from error
+
+
+def _list_subclasses(parent: type[Event]) -> list[type[Event]]:
+    return [parent, *(t for child in parent.__subclasses__() for t in _list_subclasses(child))]
+
+
+def _decode_records(
+    content: mmap.mmap, types: dict[int, type[Event]], since_s: float
+) -> Iterator[Event]:
+    records = list(_scan_records(content))
+    first_index = {
+        record.type_id: index
+        for index, record in enumerate(records)
+        if record.is_keyframe and record.time_s < since_s
+    }
+    bases: dict[int, _Base] = {}
+    for index, record in enumerate(records):
+        if record.follows_damage:
+            yield LogGap(record.time_s, records[max(index - 1, 0)].time_s)
+        if record.type_id not in types or index < first_index.get(record.type_id, 0):
+            continue
+        base = _Base() if record.is_keyframe else bases.get(record.type_id)
+        if base is None or not (record.is_keyframe or base.checksum == record.base_checksum):
+            yield LogGap(record.time_s, record.time_s)
+            continue
+        decompressor = zstandard.ZstdDecompressor(dict_data=_build_dictionary(base))
+        encoded_event = decompressor.decompress(content[record.frame])
+        bases[record.type_id] = _Base(encoded_event, record.checksum)
+        yield decode_value(encoded_event, types[record.type_id])
+
+
+def _scan_records(content: mmap.mmap) -> Iterator[_Record]:
+    """Yield each record whose checksum is valid."""
+    expected_offset = 0
+    offset = content.find(MAGIC, 0)
+    while 0 <= offset <= len(content) - PREFIX.size - HEADER.size:
+        body_start = offset + PREFIX.size
+        _, checksum = PREFIX.unpack_from(content, offset)
+        type_id, time_s, is_keyframe, base, length = HEADER.unpack_from(content, body_start)
+        frame = slice(body_start + HEADER.size, body_start + HEADER.size + length)
+        if frame.stop <= len(content) and zlib.crc32(content[body_start : frame.stop]) == checksum:
+            follows_damage = offset != expected_offset
+            yield _Record(type_id, time_s, is_keyframe, base, checksum, frame, follows_damage)
+            expected_offset = frame.stop
+        offset = content.find(MAGIC, max(offset + 1, expected_offset))

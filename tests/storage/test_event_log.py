@@ -1,0 +1,104 @@
+import contextlib
+import resource
+
+import numpy as np
+import pytest
+
+from geltrun.model.errors import InputError
+from geltrun.model.events import ForwardingChanged, LinkStatusChanged, LogGap, PlanAcknowledged
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.storage import event_log
+from geltrun.storage.event_log import EventLogWriter, read_events
+
+
+@pytest.fixture
+def path(tmp_path):
+    return tmp_path / "logs" / "router-0.events"
+
+
+def build_events(start, stop):
+    return [PlanAcknowledged(float(index), 0, 1, index) for index in range(start, stop)]
+
+
+def append_events(path, events):
+    writer = EventLogWriter(path)
+    for event in events:
+        writer.append(event)
+    return writer
+
+
+@contextlib.contextmanager
+def limit_file_size(byte_count):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (byte_count, limits[1]))
+    try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_events_are_readable_before_close(path):
+    append_events(path, build_events(0, 200))
+    assert list(read_events(path)) == build_events(0, 200)
+
+
+def test_every_torn_tail_is_skipped_after_a_restart(path):
+    append_events(path, build_events(0, 2))
+    intact_length = path.stat().st_size
+    append_events(path, build_events(2, 3))
+    content = path.read_bytes()
+    for length in range(intact_length + 1, len(content)):
+        path.write_bytes(content[:length])
+        assert list(read_events(path)) == build_events(0, 2)
+        append_events(path, build_events(3, 5))
+        assert list(read_events(path)) == [*build_events(0, 2), LogGap(3, 1), *build_events(3, 5)]
+
+
+def test_a_corrupt_byte_never_yields_a_wrong_event(path):
+    events = build_events(0, 200)
+    append_events(path, events)
+    content = bytearray(path.read_bytes())
+    content[1000] ^= 1
+    path.write_bytes(content)
+    recovered = list(read_events(path))
+    assert any(isinstance(event, LogGap) for event in recovered)
+    assert all(event in events or isinstance(event, LogGap) for event in recovered)
+    assert recovered[-130:] == events[-130:]
+
+
+@pytest.mark.parametrize("buffer_bytes", [200, 1 << 20])
+def test_a_full_disk_loses_only_what_exceeds_the_buffer(path, monkeypatch, buffer_bytes):
+    monkeypatch.setattr(event_log, "MAX_BUFFERED_BYTES", buffer_bytes)
+    events = build_events(0, 50)
+    with limit_file_size(300):
+        writer = append_events(path, events[:-1])
+    writer.append(events[-1])
+    recovered = list(read_events(path))
+    if buffer_bytes == 200:
+        kept_count = len(recovered) - 2
+        events[kept_count:-1] = [LogGap(48, kept_count)]
+    assert recovered == events
+
+
+def test_a_reader_skips_other_types_and_old_records(path):
+    append_events(path, [LinkStatusChanged(0, 7, False), *build_events(0, 200)])
+    assert list(read_events(path, [LinkStatusChanged], 150)) == [LinkStatusChanged(0, 7, False)]
+    assert list(read_events(path, [PlanAcknowledged], 150)) == build_events(128, 200)
+
+
+def test_unchanged_paths_are_stored_once(path):
+    random = np.random.default_rng(1)
+    paths = PathSet.from_lists(random.integers(0, 4800, (170, 4, 5)).tolist())
+    table = PolicyTable(np.arange(170), random.random(170), paths, np.ones(680, np.uint32))
+    writer = append_events(path, [ForwardingChanged(0, ForwardingKind.PLAN, 1, table)])
+    first_size = path.stat().st_size
+    writer.append(ForwardingChanged(1, ForwardingKind.PLAN, 2, table))
+    assert path.stat().st_size < 1.05 * first_size
+    assert np.array_equal(list(read_events(path))[1].policies.paths.arc, paths.arc)
+
+
+def test_a_newer_format_is_refused(tmp_path):
+    (tmp_path / "log").write_bytes(b"\xf7GE\x09")
+    with pytest.raises(InputError, match="format version 9"):
+        list(read_events(tmp_path / "log"))
