@@ -3,7 +3,8 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
-from geltrun.model.plan import ForwardingKind, Plan
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,26 @@ class RouterStatus:
     bridge_at_s: float
     safe_at_s: float
     advertisements: tuple[LinkAdvertisement, ...]
+
+
+@dataclass(frozen=True, eq=False)
+class RouterState:
+    """What an observer reads. Counters are uint64, cumulative since the process started."""
+
+    status: RouterStatus
+    policies: PolicyTable  # in force, after local repair
+    allowance: Allowance
+    time_s: float
+    offered_gbps: FloatArray  # [site], by endpoint
+    offered_byte_count: IntArray  # [site]
+    admitted_byte_count: IntArray  # [site], after the rate limit
+    outgoing_arc: IntArray  # [outgoing arc], ascending
+    capacity_gbps: FloatArray  # [outgoing arc], of the live members
+    slice_load_gbps: FloatArray  # [slice, outgoing arc], before the policer
+    policer_drop_gbps: FloatArray  # [slice, outgoing arc]
+    sent_byte_count: IntArray  # [outgoing arc]
+    dropped_byte_count: IntArray  # [outgoing arc], by the policer or for lack of capacity
+    delivered_gbps: float  # traffic whose endpoint is this router
 
 
 class Refusal(StrEnum):

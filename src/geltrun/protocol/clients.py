@@ -1,0 +1,65 @@
+"""Clients that speak model values.
+
+Every call raises ``grpc.aio.AioRpcError`` if it fails or times out, and ``InputError`` if the
+response is malformed.
+"""
+
+from collections.abc import AsyncGenerator
+
+import grpc
+
+from geltrun.model.messages import RouterReply, RouterRequest, RouterState, RouterStatus
+from geltrun.model.traffic import Telemetry
+from geltrun.protocol.control_messages import (
+    decode_reply,
+    decode_state,
+    decode_status,
+    encode_request,
+)
+from geltrun.protocol.generated import (
+    control_pb2,
+    control_pb2_grpc,
+    telemetry_pb2,
+    telemetry_pb2_grpc,
+)
+from geltrun.protocol.telemetry_messages import decode_telemetry
+
+
+class RouterClient:
+    def __init__(self, channel: grpc.aio.Channel) -> None:
+        self._stub = control_pb2_grpc.RouterStub(channel)
+
+    async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
+        """Wait up to ``timeout_s`` for a connection and the reply."""
+        message = encode_request(request)
+        return decode_reply(
+            await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
+        )
+
+    async def watch_status(self) -> AsyncGenerator[RouterStatus]:
+        """Wait for a connection, then yield the status and its changes until it breaks."""
+        call = self._stub.WatchStatus(control_pb2.WatchStatusRequest(), wait_for_ready=True)
+        try:
+            async for message in call:
+                yield decode_status(message)
+        finally:
+            call.cancel()
+
+    async def get_state(self, timeout_s: float = 5.0) -> RouterState:
+        request = control_pb2.GetStateRequest()
+        return decode_state(await self._stub.GetState(request, timeout=timeout_s))
+
+
+class TelemetryClient:
+    def __init__(self, channel: grpc.aio.Channel, site_count: int) -> None:
+        self._stub = telemetry_pb2_grpc.TelemetryStub(channel)
+        self._site_count = site_count
+
+    async def read(self, first_cycle: int, last_cycle: int, timeout_s: float) -> list[Telemetry]:
+        """Return the inclusive range, oldest first, once ``last_cycle`` has started."""
+        request = telemetry_pb2.ReadRequest(first_cycle=first_cycle, last_cycle=last_cycle)
+        call = self._stub.Read(request, timeout=timeout_s, wait_for_ready=True)
+        try:
+            return [decode_telemetry(message, self._site_count) async for message in call]
+        finally:
+            call.cancel()

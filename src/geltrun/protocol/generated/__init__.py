@@ -1,0 +1,1 @@
+"""Output of scripts/generate_stubs.sh. Do not edit."""

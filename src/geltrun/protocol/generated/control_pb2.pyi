@@ -1,0 +1,203 @@
+from google.protobuf.internal import containers as _containers
+from google.protobuf.internal import enum_type_wrapper as _enum_type_wrapper
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class Refusal(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    REFUSAL_NONE: _ClassVar[Refusal]
+    REFUSAL_FOREIGN: _ClassVar[Refusal]
+    REFUSAL_FENCED: _ClassVar[Refusal]
+    REFUSAL_STALE: _ClassVar[Refusal]
+    REFUSAL_EXPIRED: _ClassVar[Refusal]
+    REFUSAL_BOOT_NONCE: _ClassVar[Refusal]
+    REFUSAL_MALFORMED: _ClassVar[Refusal]
+    REFUSAL_OVER_LIMIT: _ClassVar[Refusal]
+    REFUSAL_STORE_FAILED: _ClassVar[Refusal]
+
+class ForwardingKind(int, metaclass=_enum_type_wrapper.EnumTypeWrapper):
+    __slots__ = ()
+    FORWARDING_KIND_UNSPECIFIED: _ClassVar[ForwardingKind]
+    FORWARDING_KIND_PLAN: _ClassVar[ForwardingKind]
+    FORWARDING_KIND_REPAIR: _ClassVar[ForwardingKind]
+    FORWARDING_KIND_BRIDGE: _ClassVar[ForwardingKind]
+    FORWARDING_KIND_SAFE: _ClassVar[ForwardingKind]
+    FORWARDING_KIND_EMPTY: _ClassVar[ForwardingKind]
+REFUSAL_NONE: Refusal
+REFUSAL_FOREIGN: Refusal
+REFUSAL_FENCED: Refusal
+REFUSAL_STALE: Refusal
+REFUSAL_EXPIRED: Refusal
+REFUSAL_BOOT_NONCE: Refusal
+REFUSAL_MALFORMED: Refusal
+REFUSAL_OVER_LIMIT: Refusal
+REFUSAL_STORE_FAILED: Refusal
+FORWARDING_KIND_UNSPECIFIED: ForwardingKind
+FORWARDING_KIND_PLAN: ForwardingKind
+FORWARDING_KIND_REPAIR: ForwardingKind
+FORWARDING_KIND_BRIDGE: ForwardingKind
+FORWARDING_KIND_SAFE: ForwardingKind
+FORWARDING_KIND_EMPTY: ForwardingKind
+
+class RouterRequest(_message.Message):
+    __slots__ = ("plan", "fence")
+    PLAN_FIELD_NUMBER: _ClassVar[int]
+    FENCE_FIELD_NUMBER: _ClassVar[int]
+    plan: Plan
+    fence: Fence
+    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
+
+class PolicyTable(_message.Message):
+    __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight")
+    ENDPOINT_FIELD_NUMBER: _ClassVar[int]
+    RATE_LIMIT_GBPS_FIELD_NUMBER: _ClassVar[int]
+    POLICY_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    PATH_OFFSET_FIELD_NUMBER: _ClassVar[int]
+    ARC_FIELD_NUMBER: _ClassVar[int]
+    WEIGHT_FIELD_NUMBER: _ClassVar[int]
+    endpoint: bytes
+    rate_limit_gbps: bytes
+    policy_offset: bytes
+    path_offset: bytes
+    arc: bytes
+    weight: bytes
+    def __init__(self, endpoint: _Optional[bytes] = ..., rate_limit_gbps: _Optional[bytes] = ..., policy_offset: _Optional[bytes] = ..., path_offset: _Optional[bytes] = ..., arc: _Optional[bytes] = ..., weight: _Optional[bytes] = ...) -> None: ...
+
+class Allowance(_message.Message):
+    __slots__ = ("arc", "fraction")
+    ARC_FIELD_NUMBER: _ClassVar[int]
+    FRACTION_FIELD_NUMBER: _ClassVar[int]
+    arc: bytes
+    fraction: bytes
+    def __init__(self, arc: _Optional[bytes] = ..., fraction: _Optional[bytes] = ...) -> None: ...
+
+class Plan(_message.Message):
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "version", "cycle", "bridge_at_s", "safe_at_s", "boot_nonce", "policies", "allowance")
+    DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEADEND_FIELD_NUMBER: _ClassVar[int]
+    ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    CYCLE_FIELD_NUMBER: _ClassVar[int]
+    BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    SAFE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
+    POLICIES_FIELD_NUMBER: _ClassVar[int]
+    ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    deployment_id: str
+    slice_index: int
+    headend: int
+    election_id: int
+    version: int
+    cycle: int
+    bridge_at_s: float
+    safe_at_s: float
+    boot_nonce: int
+    policies: PolicyTable
+    allowance: Allowance
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
+
+class Fence(_message.Message):
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id")
+    DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    HEADEND_FIELD_NUMBER: _ClassVar[int]
+    ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    deployment_id: str
+    slice_index: int
+    headend: int
+    election_id: int
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ...) -> None: ...
+
+class RouterReply(_message.Message):
+    __slots__ = ("election_id", "version", "status", "refusal", "detail")
+    ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    REFUSAL_FIELD_NUMBER: _ClassVar[int]
+    DETAIL_FIELD_NUMBER: _ClassVar[int]
+    election_id: int
+    version: int
+    status: RouterStatus
+    refusal: Refusal
+    detail: str
+    def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ...) -> None: ...
+
+class LinkAdvertisement(_message.Message):
+    __slots__ = ("origin", "sequence", "down_links", "drained_links")
+    ORIGIN_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
+    DRAINED_LINKS_FIELD_NUMBER: _ClassVar[int]
+    origin: int
+    sequence: int
+    down_links: _containers.RepeatedScalarFieldContainer[int]
+    drained_links: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
+
+class WatchStatusRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class RouterStatus(_message.Message):
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements")
+    SITE_FIELD_NUMBER: _ClassVar[int]
+    DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
+    ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    VERSION_FIELD_NUMBER: _ClassVar[int]
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    SAFE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    site: int
+    deployment_id: str
+    boot_nonce: int
+    election_id: int
+    version: int
+    kind: ForwardingKind
+    bridge_at_s: float
+    safe_at_s: float
+    advertisements: _containers.RepeatedCompositeFieldContainer[LinkAdvertisement]
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ...) -> None: ...
+
+class GetStateRequest(_message.Message):
+    __slots__ = ()
+    def __init__(self) -> None: ...
+
+class RouterState(_message.Message):
+    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count")
+    STATUS_FIELD_NUMBER: _ClassVar[int]
+    POLICIES_FIELD_NUMBER: _ClassVar[int]
+    ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    TIME_S_FIELD_NUMBER: _ClassVar[int]
+    OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
+    OFFERED_BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    ADMITTED_BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    OUTGOING_ARC_FIELD_NUMBER: _ClassVar[int]
+    CAPACITY_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SLICE_LOAD_GBPS_FIELD_NUMBER: _ClassVar[int]
+    POLICER_DROP_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SENT_BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    DROPPED_BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    DELIVERED_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SLICE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    status: RouterStatus
+    policies: PolicyTable
+    allowance: Allowance
+    time_s: float
+    offered_gbps: bytes
+    offered_byte_count: bytes
+    admitted_byte_count: bytes
+    outgoing_arc: bytes
+    capacity_gbps: bytes
+    slice_load_gbps: bytes
+    policer_drop_gbps: bytes
+    sent_byte_count: bytes
+    dropped_byte_count: bytes
+    delivered_gbps: float
+    slice_count: int
+    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ...) -> None: ...

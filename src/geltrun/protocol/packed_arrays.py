@@ -1,0 +1,55 @@
+"""Arrays as packed little-endian ``bytes`` fields."""
+
+from typing import Any
+
+import numpy as np
+from google.protobuf.message import Message
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.errors import InputError
+
+INT32 = np.dtype("<i4")
+UINT32 = np.dtype("<u4")
+UINT64 = np.dtype("<u8")
+FLOAT64 = np.dtype("<f8")
+
+# Far above any real rate, and low enough that no sum of rates overflows.
+MAX_RATE_GBPS = 1e12
+
+
+def pack_array(array: np.ndarray[Any, Any], dtype: np.dtype[Any]) -> bytes:
+    return array.astype(dtype, copy=False).tobytes()
+
+
+def unpack_array(
+    message: Message, name: str, dtype: np.dtype[Any], length: int | None = None
+) -> np.ndarray[Any, Any]:
+    """Return a writable copy of field ``name``, which must have ``length`` elements if given."""
+    content: bytes = getattr(message, name)
+    element_count, remainder = divmod(len(content), dtype.itemsize)
+    if remainder or length not in (None, element_count):
+        expected = f"a multiple of {dtype.itemsize}" if length is None else length * dtype.itemsize
+        raise InputError(f"field {name} has {len(content)} bytes, expected {expected}")
+    return np.frombuffer(content, dtype).astype(dtype.type)
+
+
+def unpack_offsets(message: Message, name: str, row_count: int, element_count: int) -> IntArray:
+    offset = unpack_array(message, name, INT32, row_count + 1)
+    if offset[0] != 0 or offset[-1] != element_count or (offset[:-1] > offset[1:]).any():
+        raise InputError(f"field {name} does not ascend from 0 to {element_count}")
+    return offset
+
+
+def unpack_rates(message: Message, name: str, length: int | None = None) -> FloatArray:
+    rate_gbps = unpack_array(message, name, FLOAT64, length)
+    check_range(rate_gbps, name, MAX_RATE_GBPS)
+    return rate_gbps
+
+
+def check_range(array: np.ndarray[Any, Any], name: str, upper_bound: float) -> None:
+    """Raise ``InputError`` unless every element is in ``[0, upper_bound)``; NaN is not."""
+    is_valid = (array >= 0) & (array < upper_bound)
+    if not is_valid.all():
+        raise InputError(
+            f"field {name} holds {array[~is_valid][0]}, expected a value in [0, {upper_bound:g})"
+        )
