@@ -11,6 +11,9 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.paths import PathSet
 
+# The weights of a computed policy sum to at most this value.
+WEIGHT_TOTAL = 2**16
+
 
 @dataclass(frozen=True, eq=False)
 class PolicyTable:
@@ -20,6 +23,14 @@ class PolicyTable:
     rate_limit_gbps: FloatArray  # [policy], float64; inf for no limit
     paths: PathSet  # one demand per policy
     weight: IntArray  # [path], uint32; a path of weight 0 is a standby for the headend
+
+    @classmethod
+    def from_flows(cls, endpoint: IntArray, paths: PathSet, flow_gbps: FloatArray) -> "PolicyTable":
+        """Round weights and limits down, so that no path can exceed its ``flow_gbps``."""
+        unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
+        weight = np.floor(flow_gbps / np.where(unit_gbps > 0, unit_gbps, 1.0)[paths.path_demand])
+        limit_gbps = unit_gbps * paths.sum_by_demand(weight)
+        return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32))
 
     def compute_splits(self) -> FloatArray:
         """Return each path's fraction of its policy's traffic; 0 if no path has a weight."""

@@ -1,0 +1,69 @@
+"""The headend's local step: fit its policies to its budget and to the traffic that it is offered.
+
+One function covers shrinking, the bridge, local repair, pooling and spill-over. It changes weights
+and rate limits only; the paths are always the controller's.
+"""
+
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.packing import fill_flows, grow_flows, shrink_flows
+from geltrun.model.plan import PolicyTable
+
+# Fitted limits use this fraction of the budget, so that rounding errors cannot exceed it.
+USABLE_FRACTION = 1 - 1e-9
+FILL_ROUNDS = 6
+GROWTH_ROUNDS = 2
+
+
+def fit_policies(
+    policies: PolicyTable, budget_gbps: FloatArray, offered_gbps: FloatArray
+) -> PolicyTable:
+    """Return policies that fit ``budget_gbps[arc]`` and admit most of ``offered_gbps[site]``.
+
+    Outside mode budgeted, ``budget_gbps`` is inf on live arcs and 0 on dead arcs. The result is
+    ``policies`` itself if nothing needs to change.
+    """
+    if policies.paths.path_count == 0:
+        return policies
+    if np.isinf(budget_gbps).any():
+        return _avoid_dead_arcs(policies, budget_gbps > 0)
+
+    # Renumber the arcs, so that the work is independent of the size of the network.
+    used_arcs, local_arc = np.unique(policies.paths.arc, return_inverse=True)
+    paths = replace(policies.paths, arc=local_arc)
+    budget_gbps = budget_gbps[used_arcs]
+    demand_gbps = offered_gbps[policies.endpoint]
+    split = policies.compute_splits()
+    # An infinite limit becomes a finite one that still exceeds every budget.
+    limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
+    limit_load_gbps = paths.compute_arc_load(limit_gbps[paths.path_demand] * split, len(used_arcs))
+    is_within_budget = bool(np.all(limit_load_gbps <= budget_gbps))
+    if is_within_budget and np.all(demand_gbps <= limit_gbps):
+        return policies
+
+    budget_gbps = budget_gbps * USABLE_FRACTION
+    admitted_gbps = np.minimum(demand_gbps, limit_gbps)[paths.path_demand] * split
+    flow_gbps = shrink_flows(paths, admitted_gbps, budget_gbps)
+    flow_gbps = fill_flows(paths, flow_gbps, demand_gbps, budget_gbps, FILL_ROUNDS)
+    if is_within_budget and flow_gbps.sum() * USABLE_FRACTION <= admitted_gbps.sum():
+        return policies
+    # Idle policies keep a limit too, because their traffic can return before the next fit.
+    idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
+    flow_gbps = fill_flows(paths, flow_gbps, idle_gbps, budget_gbps, 1)
+    flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
+    return PolicyTable.from_flows(policies.endpoint, policies.paths, flow_gbps)
+
+
+def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTable:
+    """Move traffic to each policy's live paths, or to its live standbys if it has no others."""
+    paths = policies.paths
+    is_live = paths.compute_path_minimum(is_arc_live.astype(np.float64)) > 0
+    if np.all(is_live | (policies.weight == 0)):
+        return policies
+    weight = np.where(is_live, policies.weight, 0.0)
+    weight = np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
+    limit_gbps = np.where(paths.sum_by_demand(weight) > 0, policies.rate_limit_gbps, 0.0)
+    return PolicyTable(policies.endpoint, limit_gbps, paths, weight.astype(np.uint32))
