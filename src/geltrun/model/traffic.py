@@ -9,6 +9,8 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray
 
+BYTES_PER_GIGABIT = 1e9 / 8
+
 
 @dataclass(frozen=True, eq=False)
 class Demands:
