@@ -1,0 +1,201 @@
+"""Graph search kernels. ``geltrun.solver.paths`` is their interface."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.solver.compilation import compile_kernel
+
+# Each use of an arc by a demand's earlier candidates multiplies its weight by this factor.
+REUSE_FACTOR = 3.0
+# A search that repeats a candidate applies this factor instead, at most MAX_REPEATS times.
+REPEAT_FACTOR = 1000.0
+MAX_REPEATS = 2
+
+
+class Graph(NamedTuple):
+    """Adjacency lists. An edge is an arc's index in the order of tails."""
+
+    offset: IntArray  # [site + 1], into the edges
+    arc: IntArray  # [edge]
+    head: IntArray  # [edge]
+    weight: FloatArray  # [edge]
+
+
+@compile_kernel
+def _grow_array(array: IntArray, min_length: int) -> IntArray:
+    grown = np.empty(2 * min_length, np.int32)
+    for index in range(len(array)):
+        grown[index] = array[index]
+    return grown
+
+
+@compile_kernel
+def _label_sites(
+    graph: Graph, root: int, max_hops: int, distance: FloatArray, label: IntArray, labels: IntArray
+) -> None:
+    """Run Bellman-Ford from ``root``, where round ``h`` finds the best paths of ``h`` hops.
+
+    Under a hop limit the best paths form no tree, so each round appends one row of ``labels``
+    (site, last arc, parent row, hop count) per improved site. ``label[site]`` is its last row.
+    """
+    for site in range(len(distance)):
+        distance[site], label[site] = np.inf, 0
+    distance[root] = 0.0
+    labels[0, 0], labels[0, 3] = root, 0
+    frontier_distance = np.empty(len(distance))
+    start, end = 0, 1
+    for hop_count in range(1, max_hops + 1):
+        label_count = end
+        for parent in range(start, end):
+            frontier_distance[parent - start] = distance[labels[parent, 0]]
+        for parent in range(start, end):
+            site, site_distance = labels[parent, 0], frontier_distance[parent - start]
+            for edge in range(graph.offset[site], graph.offset[site + 1]):
+                head = graph.head[edge]
+                if site_distance + graph.weight[edge] < distance[head]:
+                    distance[head] = site_distance + graph.weight[edge]
+                    if label[head] < end:
+                        label[head] = label_count
+                        label_count += 1
+                    row = label[head]
+                    labels[row, 0], labels[row, 1] = head, graph.arc[edge]
+                    labels[row, 2], labels[row, 3] = parent, hop_count
+        start, end = end, label_count
+
+
+@compile_kernel
+def search_shortest_paths(
+    graph: Graph, source: IntArray, target: IntArray, max_hops: int, max_weight: FloatArray
+) -> tuple[FloatArray, IntArray, IntArray]:
+    """Return (distance[demand], hop_count[demand], arcs); hop_count is 0 for an omitted path."""
+    site_count = len(graph.offset) - 1
+    max_hops = min(max_hops, site_count)
+    site_distance = np.empty(site_count)
+    label = np.empty(site_count, np.int32)
+    labels = np.empty((site_count * max_hops + 1, 4), np.int32)
+    distance = np.empty(len(source))
+    hop_count = np.empty(len(source), np.int32)
+    arcs: IntArray = np.empty(0, np.int32)
+    end = 0
+    for demand in range(len(source)):
+        if demand == 0 or source[demand] != source[demand - 1]:
+            _label_sites(graph, source[demand], max_hops, site_distance, label, labels)
+        distance[demand] = site_distance[target[demand]]
+        row = label[target[demand]] if distance[demand] < max_weight[demand] else 0
+        hop_count[demand] = labels[row, 3]
+        end += hop_count[demand]
+        if end > len(arcs):
+            arcs = _grow_array(arcs, end)
+        for hop in range(hop_count[demand]):
+            arcs[end - 1 - hop], row = labels[row, 1], labels[row, 2]
+    return distance, hop_count, arcs[:end]
+
+
+@compile_kernel
+def _search_guided(
+    graph: Graph,
+    source: int,
+    target: int,
+    remaining_weight: FloatArray,
+    remaining_hops: FloatArray,
+    max_hops: int,
+    distance: FloatArray,
+    scratch: IntArray,
+    path: IntArray,
+) -> int:
+    """Run A* and write the edges to ``path``, last first. Return the hop count.
+
+    ``distance`` is all ``inf`` on entry and on return. The bounds by site are so tight that few
+    sites are expanded, so the queue is a plain array: ``queue[:closed_count]`` is closed.
+    """
+    queue, parent, parent_edge, hop_count = scratch[0], scratch[1], scratch[2], scratch[3]
+    priority = np.empty(len(distance))
+    queue[0], priority[0], distance[source], hop_count[source] = source, 0.0, 0.0, 0
+    closed_count, queue_length = 0, 1
+    while True:
+        best_index, best_priority = closed_count, np.inf
+        for index in range(closed_count, queue_length):
+            site_priority = distance[queue[index]] + remaining_weight[queue[index]]
+            if site_priority <= best_priority:
+                best_index, best_priority = index, site_priority
+        site = queue[best_index]
+        if site == target:
+            break
+        queue[best_index], queue[closed_count] = queue[closed_count], site
+        closed_count += 1
+        for edge in range(graph.offset[site], graph.offset[site + 1]):
+            head, head_distance = graph.head[edge], distance[site] + graph.weight[edge]
+            if head_distance < distance[head] and hop_count[site] + remaining_hops[head] < max_hops:
+                if distance[head] == np.inf:
+                    queue[queue_length] = head
+                    queue_length += 1
+                distance[head], hop_count[head] = head_distance, hop_count[site] + 1
+                parent[head], parent_edge[head] = site, edge
+        distance[site] = -np.inf
+    for index in range(queue_length):
+        distance[queue[index]] = np.inf
+    for hop in range(hop_count[target]):
+        path[hop], site = parent_edge[site], parent[site]
+    return int(hop_count[target])
+
+
+@compile_kernel
+def search_detours(
+    graph: Graph,
+    remaining_weight: FloatArray,
+    remaining_hops: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    shortest_offset: IntArray,
+    shortest_arc: IntArray,
+    max_detours: int,
+    max_hops: int,
+) -> tuple[IntArray, IntArray, IntArray]:
+    """Return (detour_count[demand], hop_count[detour], arcs) for the given shortest paths."""
+    site_count = len(graph.offset) - 1
+    arc_edge = np.empty(len(graph.arc), np.int32)
+    for edge in range(len(graph.arc)):
+        arc_edge[graph.arc[edge]] = edge
+    base_weight = graph.weight.copy()
+    distance = np.full(site_count, np.inf)
+    scratch = np.empty((4, site_count), np.int32)
+    found = np.empty((max_detours + 2, site_count), np.int32)
+    length = np.empty(max_detours + 2, np.int32)
+    detour_count = np.zeros(len(source), np.int32)
+    hop_count = np.empty(len(source) * max_detours, np.int32)
+    arcs: IntArray = np.empty(0, np.int32)
+    path_end, arc_end = 0, 0
+    for demand in range(len(source)):
+        length[0] = shortest_offset[demand + 1] - shortest_offset[demand]
+        for hop in range(length[0]):
+            found[0, hop] = arc_edge[shortest_arc[shortest_offset[demand + 1] - 1 - hop]]
+            graph.weight[found[0, hop]] *= REUSE_FACTOR
+        count, repeat_count, end = 1, 0, target[demand]
+        while length[0] > 0 and count <= max_detours and repeat_count <= MAX_REPEATS:
+            length[count] = _search_guided(
+                graph, source[demand], end, remaining_weight[end], remaining_hops[end],
+                max_hops, distance, scratch, found[count],
+            )  # fmt: skip
+            is_repeat = False
+            for other in range(count):
+                is_equal = length[other] == length[count]
+                for hop in range(length[count]):
+                    is_equal &= found[other, hop] == found[count, hop]
+                is_repeat |= is_equal
+            for hop in range(length[count]):
+                graph.weight[found[count, hop]] *= REPEAT_FACTOR if is_repeat else REUSE_FACTOR
+            repeat_count += is_repeat
+            count += not is_repeat
+        detour_count[demand] = count - 1
+        if arc_end + count * site_count > len(arcs):
+            arcs = _grow_array(arcs, arc_end + count * site_count)
+        for index in range(count):
+            for hop in range(length[index]):
+                edge = found[index, length[index] - 1 - hop]
+                graph.weight[edge], arcs[arc_end + hop] = base_weight[edge], graph.arc[edge]
+            if index > 0:
+                hop_count[path_end] = length[index]
+                path_end, arc_end = path_end + 1, arc_end + length[index]
+    return detour_count, hop_count[:path_end], arcs[:arc_end]

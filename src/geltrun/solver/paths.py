@@ -1,0 +1,184 @@
+"""Shortest paths, diverse candidates and column generation.
+
+``arc_weight[arc]`` is non-negative, and ``inf`` on an arc that must not be used. ``source`` and
+``target`` are site indexes by demand; searches are fastest when equal sources are adjacent.
+``max_hops=None`` is no hop limit. A self pair or an unreachable pair gets no path. No path visits
+a site twice.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
+from geltrun.model.paths import PathSet
+from geltrun.model.topology import Topology
+from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
+
+
+class MergedPaths(NamedTuple):
+    paths: PathSet
+    first_index: IntArray  # [path of the first set], its index in paths
+    second_index: IntArray  # [path of the second set]
+
+
+def compute_distances(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    max_hops: int | None = None,
+) -> FloatArray:
+    """Return each demand's least path weight: 0 for a self pair, ``inf`` if unreachable."""
+    return search_paths(topology, arc_weight, source, target, max_hops, 0.0)[1]
+
+
+def find_shortest_paths(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    max_hops: int | None = None,
+) -> PathSet:
+    """Return each demand's path of least weight; among equals, one with the fewest hops."""
+    return search_paths(topology, arc_weight, source, target, max_hops, np.inf)[0]
+
+
+def search_paths(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    max_hops: int | None,
+    max_weight: FloatArray | float,
+) -> tuple[PathSet, FloatArray]:
+    """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
+    distance, hop_count, arc = search_shortest_paths(
+        _build_graph(topology, arc_weight),
+        source.astype(np.int32),
+        target.astype(np.int32),
+        topology.site_count if max_hops is None else int(max_hops),
+        np.full(len(source), max_weight, np.float64),
+    )
+    has_path = hop_count > 0
+    demand_offset = build_offsets(has_path.astype(np.int32))
+    return PathSet(demand_offset, build_offsets(hop_count[has_path]), arc), distance
+
+
+def find_diverse_paths(
+    topology: Topology,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    path_count: int,
+    max_hops: int | None = None,
+) -> PathSet:
+    """Return up to ``path_count`` paths per demand that share few arcs, the shortest first."""
+    shortest = find_shortest_paths(topology, arc_weight, source, target, max_hops)
+    is_usable = np.isfinite(arc_weight)
+    # A multiplicative penalty needs positive weights.
+    min_weight = 0.01 * arc_weight[is_usable].sum() / max(is_usable.sum(), 1) or 1.0
+    arc_weight = np.maximum(arc_weight, min_weight)
+    detour_count, hop_count, arc = search_detours(
+        _build_graph(topology, arc_weight),
+        _compute_distances_to_sites(topology, arc_weight),
+        _compute_distances_to_sites(topology, np.where(is_usable, 1.0, np.inf)),
+        source.astype(np.int32),
+        target.astype(np.int32),
+        shortest.path_offset[shortest.demand_offset],
+        shortest.arc,
+        path_count - 1,
+        topology.site_count if max_hops is None else int(max_hops),
+    )
+    detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
+    return _concatenate_paths(shortest, detours).paths
+
+
+def add_priced_paths(
+    topology: Topology,
+    paths: PathSet,
+    arc_weight: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    max_hops: int | None = None,
+    min_gain: float = 1e-3,
+    max_weight: FloatArray | float = np.inf,
+) -> MergedPaths:
+    """Add each demand's shortest path where it improves on the demand's paths by ``min_gain``.
+
+    ``arc_weight`` is the price plus the cost of an arc. A path must also weigh ``min_gain`` less
+    than ``max_weight``, the value of the demand's traffic. ``min_gain`` must be positive.
+    """
+    best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
+    threshold = np.minimum(best_weight, max_weight) - min_gain
+    added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
+    return _concatenate_paths(paths, added)
+
+
+def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
+    """Return, for the same demands, the paths of ``first`` followed by those new in ``second``."""
+    match = match_paths(second, first)
+    is_new = match < 0
+    paths, first_index, new_index = _concatenate_paths(first, second.select_paths(is_new))
+    match[~is_new] = first_index[match[~is_new]]
+    match[is_new] = new_index
+    return MergedPaths(paths, first_index, match)
+
+
+def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
+    """Return each path's index in ``reference``, or -1. The sets' demands may differ.
+
+    Paths are compared by a 64-bit hash of their arcs, which also determine their endpoints.
+    """
+    if reference.path_count == 0:
+        return np.full(paths.path_count, -1)
+    key, reference_key = _hash_paths(paths), _hash_paths(reference)
+    order = np.argsort(reference_key)
+    match = order[np.searchsorted(reference_key[order[:-1]], key)]
+    return np.where(reference_key[match] == key, match, -1)
+
+
+def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
+    """Return the least value among each demand's paths, or ``inf`` if it has none."""
+    minimum = np.full(paths.demand_count, np.inf)
+    np.minimum.at(minimum, paths.path_demand, path_value)
+    return minimum
+
+
+def _hash_paths(paths: PathSet) -> IntArray:
+    arc_key = np.random.PCG64(0).random_raw(int(paths.arc.max(initial=0)) + 1)
+    path_key: IntArray = np.add.reduceat(arc_key[paths.arc], paths.path_offset[:-1])
+    return path_key
+
+
+def _concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
+    first_index = np.arange(first.path_count) + second.demand_offset[first.path_demand]
+    second_index = np.arange(second.path_count) + first.demand_offset[second.path_demand + 1]
+    order = np.empty(first.path_count + second.path_count, np.int32)
+    order[np.concatenate([first_index, second_index])] = np.arange(len(order))
+    offset = np.concatenate([first.path_offset[:-1], second.path_offset + len(first.arc)])
+    path_offset, hops = select_rows(offset, order)
+    arc = np.concatenate([first.arc, second.arc])[hops]
+    paths = PathSet(first.demand_offset + second.demand_offset, path_offset, arc)
+    return MergedPaths(paths, first_index, second_index)
+
+
+def _build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
+    if not np.all(arc_weight >= 0):
+        raise ValueError(f"arc_weight must be non-negative, but its minimum is {arc_weight.min()}")
+    arc = np.argsort(topology.arc_tail, kind="stable")
+    offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.site_count))
+    return Graph(
+        offset.astype(np.uint32),
+        arc.astype(np.int32),
+        topology.arc_head[arc].astype(np.uint32),
+        arc_weight[arc].astype(np.float64),
+    )
+
+
+def _compute_distances_to_sites(topology: Topology, arc_weight: FloatArray) -> FloatArray:
+    """Return ``distance[target, site]``, from the site to the target."""
+    shape = (topology.site_count, topology.site_count)
+    target, site = np.indices(shape).reshape(2, -1)
+    reverse_weight = arc_weight[np.arange(topology.arc_count) ^ 1]
+    return compute_distances(topology, reverse_weight, target, site).reshape(shape)
