@@ -1,0 +1,101 @@
+"""A node's durable state: one record, replaced atomically."""
+
+import logging
+import sqlite3
+import time
+import zlib
+from pathlib import Path
+from typing import Protocol
+
+from geltrun.model.errors import InputError, RunError
+
+FORMAT_VERSION = 1
+
+_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+
+logger = logging.getLogger(__name__)
+
+
+class StoreError(RunError):
+    """A write failed. After a restart the store holds either the previous record or the new one."""
+
+
+class Store(Protocol):
+    def load(self) -> bytes | None:
+        """Return the last saved record, or None if the store is new or lost."""
+
+    def save(self, record: bytes) -> None:
+        """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
+
+
+class _ChecksumError(Exception):
+    """The stored record does not match its CRC-32."""
+
+
+class SqliteStore:
+    """A ``Store`` in one SQLite file. Any thread may use it, one at a time.
+
+    Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
+    ``InputError`` for a file of a newer format.
+    """
+
+    def __init__(self, path: Path) -> None:
+        self._path = path
+        path.parent.mkdir(parents=True, exist_ok=True)
+        try:
+            self._open_or_reset()
+        except sqlite3.Error as error:
+            raise StoreError(f"cannot open store {path}: {error}") from error
+
+    def load(self) -> bytes | None:
+        return self._record
+
+    def save(self, record: bytes) -> None:
+        try:
+            self._connection.execute(
+                "REPLACE INTO state VALUES (0, ?, ?)", (zlib.crc32(record), record)
+            )
+        except sqlite3.Error as error:
+            raise StoreError(f"cannot write store {self._path}: {error}") from error
+        self._record: bytes | None = record
+
+    def close(self) -> None:
+        self._connection.close()
+
+    def _open_or_reset(self) -> None:
+        try:
+            self._open_file()
+        except (sqlite3.DatabaseError, UnicodeDecodeError, _ChecksumError) as error:
+            # The low byte of an extended result code is the primary code.
+            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+            if code not in _CORRUPTION_CODES:
+                raise
+            self.close()
+            backup_name = f"{self._path}.corrupt-{time.time_ns()}"
+            for suffix in ("-wal", "-shm", ""):
+                if (file := Path(f"{self._path}{suffix}")).exists():
+                    file.rename(f"{backup_name}{suffix}")
+            logger.error("store %s is corrupt (%s); renamed to %s", self._path, error, backup_name)
+            self._open_file()
+
+    def _open_file(self) -> None:
+        connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+        self._connection = connection
+        (format_version,) = connection.execute("PRAGMA user_version").fetchone()
+        if format_version > FORMAT_VERSION:
+            self.close()
+            raise InputError(
+                f"store {self._path} has format {format_version}; expected at most {FORMAT_VERSION}"
+            )
+        connection.execute("PRAGMA journal_mode = WAL")
+        # In WAL mode only FULL syncs at each commit; NORMAL can lose a commit on power loss.
+        connection.execute("PRAGMA synchronous = FULL")
+        if format_version == 0:
+            connection.executescript(
+                "BEGIN; CREATE TABLE state (id INTEGER PRIMARY KEY, checksum INTEGER, record BLOB);"
+                f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
+            )
+        row = connection.execute("SELECT checksum, record FROM state").fetchone()
+        if row and not (isinstance(row[1], bytes) and zlib.crc32(row[1]) == row[0]):
+            raise _ChecksumError("the record does not match its checksum")
+        self._record = row[1] if row else None
