@@ -4,6 +4,7 @@ from collections.abc import Callable
 from typing import Literal
 
 import msgspec
+import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import Refusal
@@ -30,6 +31,10 @@ class PlanAccepted(Event, frozen=True):
     bridge_at_s: float
     safe_at_s: float
     digest: str
+
+
+class FenceAccepted(Event, frozen=True):
+    election_id: int
 
 
 class PlanRefused(Event, frozen=True):
@@ -68,6 +73,13 @@ class ControllerStarted(Event, frozen=True):
 class DemandEstimated(Event, frozen=True):
     cycle: int
     demands: Demands
+
+    @classmethod
+    def from_demands(cls, time_s: float, cycle: int, demands: Demands) -> "DemandEstimated":
+        """Round the rates to 10 significant bits (0.1%), because exact ones do not compress."""
+        mantissa, exponent = np.frexp(demands.rate_gbps)
+        rate_gbps = np.ldexp(np.round(mantissa * 1024), exponent - 10).astype(np.float32)
+        return cls(time_s, cycle, Demands(demands.source, demands.target, rate_gbps))
 
 
 class PlanSent(Event, frozen=True):

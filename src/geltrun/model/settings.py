@@ -26,6 +26,11 @@ class ClusterSettings:
     cycle_s: float = 300.0
     interval_s: float = 300.0
     clock_error_s: float = 1.0  # the largest tolerated offset of a node clock from true time
+    # Send traffic above a rate limit at low priority instead of dropping it at the headend. It
+    # recovers traffic that a slice's share cannot carry, but offers links more than 105%, which
+    # breaks the overload promise. Enable it where every link has strict priority queues.
+    # See journal/scavenger-class.md.
+    has_scavenger_class: bool = False
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor((time_s - self.epoch_s) / self.cycle_s)

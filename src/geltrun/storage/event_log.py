@@ -143,8 +143,11 @@ def read_events(
 
     Events before ``since_s`` may be omitted, except the last of each type.
     """
-    selected_types = _list_subclasses(Event) if event_types is None else [*event_types, LogGap]
-    types = {_compute_type_id(event_type): event_type for event_type in selected_types}
+    types = {
+        _compute_type_id(event_type): event_type
+        for event_type in _list_subclasses(Event)
+        if event_types is None or event_type in event_types or event_type is LogGap
+    }
     with path.open("rb") as file:
         magic = file.read(len(MAGIC))
         if len(magic) < len(MAGIC):

@@ -34,6 +34,11 @@ class RunDirectory:
         return self.root / "logs"
 
     @property
+    def reference(self) -> "RunDirectory":
+        """The manifest and logs of the same run without its controller faults, if it was made."""
+        return RunDirectory(self.root / "reference")
+
+    @property
     def manifest_path(self) -> Path:
         return self.root / "run.json"
 
