@@ -1,0 +1,52 @@
+"""``geltrun generate``: write a synthetic scenario."""
+
+import argparse
+from pathlib import Path
+
+from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
+from geltrun.cli.main import ExitStatus
+from geltrun.emulator.generator.presets import PRESETS, generate_scenario
+from geltrun.emulator.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
+from geltrun.formats.scenario import write_scenario
+from geltrun.model.scenario import Scenario
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("preset", choices=PRESETS)
+    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
+    add("--seed", type=parse_index, default=1, metavar="N", help="default: 1")
+    add("--cycles", type=parse_count, metavar="N", help="default: 12, the peak hour; a day is 288")
+    add(
+        "--load",
+        type=parse_positive_number,
+        default=1.0,
+        metavar="FACTOR",
+        help="multiply the traffic, but not the history or the capacity",
+    )
+    add("--hold-peak", action="store_true", help="keep every cycle at the daily peak")
+    add("--heavy-drift", action="store_true", help="move the traffic further from the history")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    scenario = generate_scenario(
+        arguments.preset,
+        arguments.seed,
+        arguments.cycles,
+        arguments.load,
+        drift=HEAVY_DRIFT if arguments.heavy_drift else ORDINARY_DRIFT,
+        hold_peak=arguments.hold_peak,
+    )
+    write_scenario(scenario, arguments.scenario_directory)
+    print_summary(scenario, arguments.scenario_directory)
+    return ExitStatus.SUCCESS
+
+
+def print_summary(scenario: Scenario, directory: Path) -> None:
+    topology, traffic = scenario.topology, scenario.traffic
+    print(
+        f"Wrote {directory}: {topology.site_count:,} sites, {topology.link_count:,} links in "
+        f"{topology.arc_count // 2:,} bundles, {scenario.slice_count} slices, "
+        f"{len(traffic.source):,} demands, {traffic.row_count:,} cycles, "
+        f"peak {traffic.rate_gbps.sum(axis=1).max():,.1f} Gbps"
+    )

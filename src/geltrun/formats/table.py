@@ -1,0 +1,116 @@
+"""The one reader of text files and delimited tables."""
+
+import csv
+import io
+import math
+import re
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass
+from itertools import islice
+from pathlib import Path
+
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_TEXT_FILE_BYTES, check_count
+
+DELIMITERS = ",;\t|"
+MAX_HEADER_LINE = 20  # titles and comments may precede the header
+DECIMAL_COMMA = re.compile(r"(?:^|;)[\"\s-]*\d+,\d+(?:[eE][-+]?\d+)?[\"\s]*(?:;|$)", re.MULTILINE)
+
+
+@dataclass(frozen=True, slots=True)
+class Row:
+    """One record. Its accessors raise errors that name the file, the row and the value."""
+
+    location: str
+    cells: Mapping[str, str]
+    has_decimal_comma: bool = False
+
+    def build_error(self, column: str, expected: str) -> InputError:
+        value = self.get_text(column)
+        return InputError(f"{self.location}: {column} is {value[:80]!r}; expected {expected}")
+
+    def get_text(self, column: str) -> str:
+        return self.cells.get(column, "")
+
+    def parse_number(
+        self, column: str, minimum: float, maximum: float, default: float | None = None
+    ) -> float:
+        """An empty or absent cell is ``default``, and an error if that is None."""
+        text = self.get_text(column)
+        if not text and default is not None:
+            return default
+        if self.has_decimal_comma and "." in text:
+            raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
+        try:
+            value = float(text.replace(",", ".") if self.has_decimal_comma else text)
+        except ValueError:
+            raise self.build_error(column, "a number with no unit or digit grouping") from None
+        if not (minimum <= value <= maximum and math.isfinite(value)):
+            raise self.build_error(column, f"a number from {minimum:g} to {maximum:g}")
+        return value
+
+    def parse_site(self, column: str, site_index: Mapping[str, int]) -> int:
+        index = site_index.get(self.get_text(column))
+        if index is None:
+            raise self.build_error(column, "a site of the topology")
+        return index
+
+
+def read_text(path: Path) -> str:
+    try:
+        check_count(path, "bytes", path.stat().st_size, 0, MAX_TEXT_FILE_BYTES)
+        return path.read_text(encoding="utf-8-sig")
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error.strerror}") from error
+    except UnicodeDecodeError as error:
+        raise InputError(f"{path} is not UTF-8 text; save it as UTF-8 ({error})") from error
+
+
+def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[Row]:
+    rows = parse_table(path, read_text(path), required_columns)
+    if rows is None:
+        raise InputError(f"{path}: expected a header row with {','.join(required_columns)}")
+    return rows
+
+
+def parse_table(path: Path, text: str, required_columns: Sequence[str]) -> Iterator[Row] | None:
+    """Return the rows below the first header that has ``required_columns``, or None."""
+    for line_index, delimiter, cells in find_header_candidates(text):
+        columns = [re.sub(r"\W+", "_", cell.lower()).strip("_") for cell in cells]
+        if set(required_columns) <= set(columns):
+            return parse_rows(path, text, line_index, delimiter, columns)
+    return None
+
+
+def find_header_candidates(text: str) -> Iterator[tuple[int, str, list[str]]]:
+    """Yield (line index, delimiter, cells) for each of the first lines and each delimiter."""
+    for line_index, line in enumerate(islice(io.StringIO(text), MAX_HEADER_LINE)):
+        for delimiter in DELIMITERS:
+            line = line[: csv.field_size_limit()]
+            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
+            yield line_index, delimiter, [cell.strip() for cell in cells]
+
+
+def parse_rows(
+    path: Path, text: str, header_index: int, delimiter: str, columns: list[str]
+) -> Iterator[Row]:
+    """Yield the non-empty rows below the header. Rows count from 1, as in a spreadsheet."""
+    for index, column in enumerate(columns):
+        if column and column in columns[:index]:
+            raise InputError(f"{path}, row {header_index + 1}: column {column!r} is repeated")
+    has_decimal_comma = delimiter == ";" and DECIMAL_COMMA.search(text) is not None
+    lines = islice(io.StringIO(text), header_index + 1, None)
+    reader = csv.reader(lines, delimiter=delimiter, skipinitialspace=True, strict=True)
+    try:
+        for raw_cells in reader:
+            location = f"{path}, row {header_index + 1 + reader.line_num}"
+            cells = [cell.strip() for cell in raw_cells]
+            if any(cells[len(columns) :]):
+                raise InputError(
+                    f"{location}: {delimiter.join(cells)[:80]!r} has {len(cells)} cells; "
+                    f"expected {len(columns)}"
+                )
+            if any(cells):
+                yield Row(location, dict(zip(columns, cells, strict=False)), has_decimal_comma)
+    except csv.Error as error:
+        raise InputError(f"{path}, row {header_index + 1 + reader.line_num}: {error}") from error

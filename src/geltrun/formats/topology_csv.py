@@ -1,0 +1,103 @@
+"""``sites.csv`` and ``links.csv``, and the checks that every topology passes."""
+
+import csv
+import math
+from collections.abc import Iterable, Sequence
+from pathlib import Path
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.formats.table import Row, read_table
+from geltrun.model import limits
+from geltrun.model.topology import Topology
+
+SITE_COLUMNS = ("site", "latitude", "longitude")
+LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
+
+
+class Site(NamedTuple):
+    name: str
+    latitude: float = math.nan
+    longitude: float = math.nan
+
+
+class Link(NamedTuple):
+    source: int
+    target: int
+    capacity_gbps: float
+    latency_ms: float
+
+
+def index_names(names: Iterable[str]) -> dict[str, int]:
+    return {name: index for index, name in enumerate(names)}
+
+
+def parse_sites(rows: Iterable[Row]) -> list[Site]:
+    sites: dict[str, Site] = {}
+    for row in rows:
+        name = row.get_text("site")
+        if not (0 < len(name) <= limits.MAX_SITE_NAME_LENGTH and name.isprintable()):
+            raise row.build_error(
+                "site", f"1 to {limits.MAX_SITE_NAME_LENGTH} printable characters"
+            )
+        if name[0] in "=+-@":
+            raise row.build_error("site", "a name that does not start a formula with =, +, - or @")
+        if name in sites:
+            raise row.build_error("site", "a name that no earlier row has")
+        sites[name] = Site(
+            name,
+            row.parse_number("latitude", -90, 90, default=math.nan),
+            row.parse_number("longitude", -360, 360, default=math.nan),
+        )
+    return list(sites.values())
+
+
+def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -> Topology:
+    limits.check_count(origin, "sites", len(sites), 1, limits.MAX_SITE_COUNT)
+    limits.check_count(origin, "links", len(links), 0, limits.MAX_LINK_COUNT)
+    return Topology(
+        tuple(site.name for site in sites),
+        np.array([site.latitude for site in sites]),
+        np.array([site.longitude for site in sites]),
+        np.array([link.source for link in links], np.int32),
+        np.array([link.target for link in links], np.int32),
+        np.array([link.capacity_gbps for link in links]),
+        np.array([link.latency_ms for link in links]),
+    )
+
+
+def read_topology(directory: Path) -> Topology:
+    sites = parse_sites(read_table(directory / "sites.csv", ["site"]))
+    site_index = index_names(site.name for site in sites)
+    links = [
+        Link(
+            row.parse_site("source", site_index),
+            row.parse_site("target", site_index),
+            row.parse_number("capacity_gbps", 0, limits.MAX_RATE_GBPS),
+            row.parse_number("latency_ms", 0, limits.MAX_LATENCY_MS),
+        )
+        for row in read_table(directory / "links.csv", LINK_COLUMNS)
+    ]
+    return build_topology(directory, sites, links)
+
+
+def write_topology(topology: Topology, directory: Path) -> None:
+    names = np.array(topology.site_names)
+    coordinates = [
+        ["" if math.isnan(value) else value for value in values.tolist()]
+        for values in (topology.latitude, topology.longitude)
+    ]
+    _write_columns(directory / "sites.csv", SITE_COLUMNS, [names, *coordinates])
+    link_columns = [
+        names[topology.link_source],
+        names[topology.link_target],
+        topology.link_capacity_gbps,
+        topology.link_latency_ms,
+    ]
+    _write_columns(directory / "links.csv", LINK_COLUMNS, link_columns)
+
+
+def _write_columns(path: Path, header: Sequence[str], columns: Sequence[Iterable[object]]) -> None:
+    with path.open("w", encoding="utf-8", newline="") as file:
+        csv.writer(file, lineterminator="\n").writerows([header, *zip(*columns, strict=True)])

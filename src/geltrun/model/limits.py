@@ -1,0 +1,24 @@
+"""Limits on the size of a scenario, each several times the largest tested value."""
+
+from geltrun.model.errors import InputError
+
+MAX_SITE_COUNT = 5000
+MAX_LINK_COUNT = 200_000
+MAX_PAIR_COUNT = 2_000_000
+MAX_RATE_COUNT = 250_000_000  # rows times pairs of one traffic series
+MAX_SITE_NAME_LENGTH = 128
+MAX_PATHS_PER_DEMAND = 64
+MAX_RATE_GBPS = 1e9  # of a link or a demand
+MAX_LATENCY_MS = 1e6
+MAX_LOAD = 1000
+MAX_TEXT_FILE_BYTES = 256 * 2**20
+
+
+def check_count(origin: object, noun: str, count: int, minimum: int, maximum: int) -> None:
+    if not minimum <= count <= maximum:
+        raise InputError(f"{origin} has {count:,} {noun}; expected {minimum:,} to {maximum:,}")
+
+
+def check_traffic_size(origin: object, row_count: int, pair_count: int) -> None:
+    check_count(origin, "pairs", pair_count, 0, MAX_PAIR_COUNT)
+    check_count(origin, "rows of traffic", row_count, 1, MAX_RATE_COUNT // max(pair_count, 1))
