@@ -26,21 +26,31 @@ from geltrun.protocol.telemetry_messages import decode_telemetry
 
 
 class RouterClient:
-    def __init__(self, channel: grpc.aio.Channel) -> None:
+    """All clients of one controller must share one ``flow_generations``, initially empty.
+
+    It is a vector clock that tells the emulated data plane which acknowledgments preceded a plan.
+    """
+
+    def __init__(
+        self, channel: grpc.aio.Channel, flow_generations: dict[int, int] | None = None
+    ) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
+        self._flow_generations = {} if flow_generations is None else flow_generations
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Wait up to ``timeout_s`` for a connection and the reply."""
         message = encode_request(request)
-        return decode_reply(
-            await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
-        )
+        message.flow_generations.update(self._flow_generations)
+        reply = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
+        self._record_generation(reply.status)
+        return decode_reply(reply)
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Wait for a connection, then yield the status and its changes until it breaks."""
         call = self._stub.WatchStatus(control_pb2.WatchStatusRequest(), wait_for_ready=True)
         try:
             async for message in call:
+                self._record_generation(message)
                 yield decode_status(message)
         finally:
             call.cancel()
@@ -48,6 +58,10 @@ class RouterClient:
     async def get_state(self, timeout_s: float = 5.0) -> RouterState:
         request = control_pb2.GetStateRequest()
         return decode_state(await self._stub.GetState(request, timeout=timeout_s))
+
+    def _record_generation(self, status: control_pb2.RouterStatus) -> None:
+        known_generation = self._flow_generations.get(status.site, 0)
+        self._flow_generations[status.site] = max(known_generation, status.flow_generation)
 
 
 class TelemetryClient:

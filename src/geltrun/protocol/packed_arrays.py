@@ -9,6 +9,7 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
 
 INT32 = np.dtype("<i4")
+INT64 = np.dtype("<i8")
 UINT32 = np.dtype("<u4")
 UINT64 = np.dtype("<u8")
 FLOAT64 = np.dtype("<f8")
@@ -30,7 +31,7 @@ def unpack_array(
     if remainder or length not in (None, element_count):
         expected = f"a multiple of {dtype.itemsize}" if length is None else length * dtype.itemsize
         raise InputError(f"field {name} has {len(content)} bytes, expected {expected}")
-    return np.frombuffer(content, dtype).astype(dtype.type)
+    return np.frombuffer(bytearray(content), dtype)
 
 
 def unpack_offsets(message: Message, name: str, row_count: int, element_count: int) -> IntArray:

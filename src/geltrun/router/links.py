@@ -19,3 +19,23 @@ def police_load(
     budget_gbps = share * capacity_gbps
     is_conforming = slice_load_gbps <= budget_gbps * (1 + POLICER_TOLERANCE)
     return np.where(is_conforming, slice_load_gbps, budget_gbps)
+
+
+def compute_pass_fraction(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
+    """Return the fraction of each load that fits its limit; exactly 1 if all of it does."""
+    is_excessive = load_gbps > limit_gbps * (1 + POLICER_TOLERANCE)
+    fraction: FloatArray = np.ones_like(load_gbps)
+    np.divide(limit_gbps, load_gbps, out=fraction, where=is_excessive)
+    return fraction
+
+
+def schedule_by_priority(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+    """Return the part of ``load_gbps[class, slice, arc]`` that fits the arcs.
+
+    Each class gets the capacity that the classes before it leave, and loses its excess evenly.
+    """
+    passed_gbps = load_gbps.copy()
+    for class_gbps in passed_gbps:
+        class_gbps *= compute_pass_fraction(class_gbps.sum(axis=0), capacity_gbps)
+        capacity_gbps = np.maximum(capacity_gbps - class_gbps.sum(axis=0), 0.0)
+    return passed_gbps

@@ -24,39 +24,43 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n(geltrun/protocol/generated/control.proto\x12\ngeltrun.v1\"`\n\rRouterRequest\x12 \n\x04plan\x18\x01 \x01(\x0b\x32\x10.geltrun.v1.PlanH\x00\x12\"\n\x05\x66\x65nce\x18\x02 \x01(\x0b\x32\x11.geltrun.v1.FenceH\x00\x42\t\n\x07request\"\x81\x01\n\x0bPolicyTable\x12\x10\n\x08\x65ndpoint\x18\x01 \x01(\x0c\x12\x17\n\x0frate_limit_gbps\x18\x02 \x01(\x0c\x12\x15\n\rpolicy_offset\x18\x03 \x01(\x0c\x12\x13\n\x0bpath_offset\x18\x04 \x01(\x0c\x12\x0b\n\x03\x61rc\x18\x05 \x01(\x0c\x12\x0e\n\x06weight\x18\x06 \x01(\x0c\"*\n\tAllowance\x12\x0b\n\x03\x61rc\x18\x01 \x01(\x0c\x12\x10\n\x08\x66raction\x18\x02 \x01(\x0c\"\x89\x02\n\x04Plan\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x13\n\x0bslice_index\x18\x02 \x01(\x05\x12\x0f\n\x07headend\x18\x03 \x01(\x05\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\x12\x0f\n\x07version\x18\x05 \x01(\x03\x12\r\n\x05\x63ycle\x18\x06 \x01(\x03\x12\x13\n\x0b\x62ridge_at_s\x18\x07 \x01(\x01\x12\x11\n\tsafe_at_s\x18\x08 \x01(\x01\x12\x12\n\nboot_nonce\x18\t \x01(\x04\x12)\n\x08policies\x18\n \x01(\x0b\x32\x17.geltrun.v1.PolicyTable\x12(\n\tallowance\x18\x0b \x01(\x0b\x32\x15.geltrun.v1.Allowance\"Y\n\x05\x46\x65nce\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x13\n\x0bslice_index\x18\x02 \x01(\x05\x12\x0f\n\x07headend\x18\x03 \x01(\x05\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\"\x93\x01\n\x0bRouterReply\x12\x13\n\x0b\x65lection_id\x18\x01 \x01(\x03\x12\x0f\n\x07version\x18\x02 \x01(\x03\x12(\n\x06status\x18\x03 \x01(\x0b\x32\x18.geltrun.v1.RouterStatus\x12$\n\x07refusal\x18\x04 \x01(\x0e\x32\x13.geltrun.v1.Refusal\x12\x0e\n\x06\x64\x65tail\x18\x05 \x01(\t\"`\n\x11LinkAdvertisement\x12\x0e\n\x06origin\x18\x01 \x01(\x05\x12\x10\n\x08sequence\x18\x02 \x01(\x03\x12\x12\n\ndown_links\x18\x03 \x03(\x05\x12\x15\n\rdrained_links\x18\x04 \x03(\x05\"\x14\n\x12WatchStatusRequest\"\xf6\x01\n\x0cRouterStatus\x12\x0c\n\x04site\x18\x01 \x01(\x05\x12\x15\n\rdeployment_id\x18\x02 \x01(\t\x12\x12\n\nboot_nonce\x18\x03 \x01(\x04\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\x12\x0f\n\x07version\x18\x05 \x01(\x03\x12(\n\x04kind\x18\x06 \x01(\x0e\x32\x1a.geltrun.v1.ForwardingKind\x12\x13\n\x0b\x62ridge_at_s\x18\x07 \x01(\x01\x12\x11\n\tsafe_at_s\x18\x08 \x01(\x01\x12\x35\n\x0e\x61\x64vertisements\x18\t \x03(\x0b\x32\x1d.geltrun.v1.LinkAdvertisement\"\x11\n\x0fGetStateRequest\"\xae\x03\n\x0bRouterState\x12(\n\x06status\x18\x01 \x01(\x0b\x32\x18.geltrun.v1.RouterStatus\x12)\n\x08policies\x18\x02 \x01(\x0b\x32\x17.geltrun.v1.PolicyTable\x12(\n\tallowance\x18\x03 \x01(\x0b\x32\x15.geltrun.v1.Allowance\x12\x0e\n\x06time_s\x18\x04 \x01(\x01\x12\x14\n\x0coffered_gbps\x18\x05 \x01(\x0c\x12\x1a\n\x12offered_byte_count\x18\x06 \x01(\x0c\x12\x1b\n\x13\x61\x64mitted_byte_count\x18\x07 \x01(\x0c\x12\x14\n\x0coutgoing_arc\x18\x08 \x01(\x0c\x12\x15\n\rcapacity_gbps\x18\t \x01(\x0c\x12\x17\n\x0fslice_load_gbps\x18\n \x01(\x0c\x12\x19\n\x11policer_drop_gbps\x18\x0b \x01(\x0c\x12\x17\n\x0fsent_byte_count\x18\x0c \x01(\x0c\x12\x1a\n\x12\x64ropped_byte_count\x18\r \x01(\x0c\x12\x16\n\x0e\x64\x65livered_gbps\x18\x0e \x01(\x01\x12\x13\n\x0bslice_count\x18\x0f \x01(\r*\xcd\x01\n\x07Refusal\x12\x10\n\x0cREFUSAL_NONE\x10\x00\x12\x13\n\x0fREFUSAL_FOREIGN\x10\x01\x12\x12\n\x0eREFUSAL_FENCED\x10\x02\x12\x11\n\rREFUSAL_STALE\x10\x03\x12\x13\n\x0fREFUSAL_EXPIRED\x10\x04\x12\x16\n\x12REFUSAL_BOOT_NONCE\x10\x05\x12\x15\n\x11REFUSAL_MALFORMED\x10\x06\x12\x16\n\x12REFUSAL_OVER_LIMIT\x10\x07\x12\x18\n\x14REFUSAL_STORE_FAILED\x10\x08*\xb8\x01\n\x0e\x46orwardingKind\x12\x1f\n\x1b\x46ORWARDING_KIND_UNSPECIFIED\x10\x00\x12\x18\n\x14\x46ORWARDING_KIND_PLAN\x10\x01\x12\x1a\n\x16\x46ORWARDING_KIND_REPAIR\x10\x02\x12\x1a\n\x16\x46ORWARDING_KIND_BRIDGE\x10\x03\x12\x18\n\x14\x46ORWARDING_KIND_SAFE\x10\x04\x12\x19\n\x15\x46ORWARDING_KIND_EMPTY\x10\x05\x32\xd8\x01\n\x06Router\x12\x41\n\x0bSendRequest\x12\x19.geltrun.v1.RouterRequest\x1a\x17.geltrun.v1.RouterReply\x12I\n\x0bWatchStatus\x12\x1e.geltrun.v1.WatchStatusRequest\x1a\x18.geltrun.v1.RouterStatus0\x01\x12@\n\x08GetState\x12\x1b.geltrun.v1.GetStateRequest\x1a\x17.geltrun.v1.RouterStateb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n(geltrun/protocol/generated/control.proto\x12\ngeltrun.v1\"\xe2\x01\n\rRouterRequest\x12 \n\x04plan\x18\x01 \x01(\x0b\x32\x10.geltrun.v1.PlanH\x00\x12\"\n\x05\x66\x65nce\x18\x02 \x01(\x0b\x32\x11.geltrun.v1.FenceH\x00\x12H\n\x10\x66low_generations\x18\x03 \x03(\x0b\x32..geltrun.v1.RouterRequest.FlowGenerationsEntry\x1a\x36\n\x14\x46lowGenerationsEntry\x12\x0b\n\x03key\x18\x01 \x01(\x05\x12\r\n\x05value\x18\x02 \x01(\x03:\x02\x38\x01\x42\t\n\x07request\"\x81\x01\n\x0bPolicyTable\x12\x10\n\x08\x65ndpoint\x18\x01 \x01(\x0c\x12\x17\n\x0frate_limit_gbps\x18\x02 \x01(\x0c\x12\x15\n\rpolicy_offset\x18\x03 \x01(\x0c\x12\x13\n\x0bpath_offset\x18\x04 \x01(\x0c\x12\x0b\n\x03\x61rc\x18\x05 \x01(\x0c\x12\x0e\n\x06weight\x18\x06 \x01(\x0c\"*\n\tAllowance\x12\x0b\n\x03\x61rc\x18\x01 \x01(\x0c\x12\x10\n\x08\x66raction\x18\x02 \x01(\x0c\"\x89\x02\n\x04Plan\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x13\n\x0bslice_index\x18\x02 \x01(\x05\x12\x0f\n\x07headend\x18\x03 \x01(\x05\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\x12\x0f\n\x07version\x18\x05 \x01(\x03\x12\r\n\x05\x63ycle\x18\x06 \x01(\x03\x12\x13\n\x0b\x62ridge_at_s\x18\x07 \x01(\x01\x12\x11\n\tsafe_at_s\x18\x08 \x01(\x01\x12\x12\n\nboot_nonce\x18\t \x01(\x04\x12)\n\x08policies\x18\n \x01(\x0b\x32\x17.geltrun.v1.PolicyTable\x12(\n\tallowance\x18\x0b \x01(\x0b\x32\x15.geltrun.v1.Allowance\"Y\n\x05\x46\x65nce\x12\x15\n\rdeployment_id\x18\x01 \x01(\t\x12\x13\n\x0bslice_index\x18\x02 \x01(\x05\x12\x0f\n\x07headend\x18\x03 \x01(\x05\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\"\x93\x01\n\x0bRouterReply\x12\x13\n\x0b\x65lection_id\x18\x01 \x01(\x03\x12\x0f\n\x07version\x18\x02 \x01(\x03\x12(\n\x06status\x18\x03 \x01(\x0b\x32\x18.geltrun.v1.RouterStatus\x12$\n\x07refusal\x18\x04 \x01(\x0e\x32\x13.geltrun.v1.Refusal\x12\x0e\n\x06\x64\x65tail\x18\x05 \x01(\t\"`\n\x11LinkAdvertisement\x12\x0e\n\x06origin\x18\x01 \x01(\x05\x12\x10\n\x08sequence\x18\x02 \x01(\x03\x12\x12\n\ndown_links\x18\x03 \x03(\x05\x12\x15\n\rdrained_links\x18\x04 \x03(\x05\"\x14\n\x12WatchStatusRequest\"\x8f\x02\n\x0cRouterStatus\x12\x0c\n\x04site\x18\x01 \x01(\x05\x12\x15\n\rdeployment_id\x18\x02 \x01(\t\x12\x12\n\nboot_nonce\x18\x03 \x01(\x04\x12\x13\n\x0b\x65lection_id\x18\x04 \x01(\x03\x12\x0f\n\x07version\x18\x05 \x01(\x03\x12(\n\x04kind\x18\x06 \x01(\x0e\x32\x1a.geltrun.v1.ForwardingKind\x12\x13\n\x0b\x62ridge_at_s\x18\x07 \x01(\x01\x12\x11\n\tsafe_at_s\x18\x08 \x01(\x01\x12\x35\n\x0e\x61\x64vertisements\x18\t \x03(\x0b\x32\x1d.geltrun.v1.LinkAdvertisement\x12\x17\n\x0f\x66low_generation\x18\n \x01(\x03\"\x11\n\x0fGetStateRequest\"\xae\x03\n\x0bRouterState\x12(\n\x06status\x18\x01 \x01(\x0b\x32\x18.geltrun.v1.RouterStatus\x12)\n\x08policies\x18\x02 \x01(\x0b\x32\x17.geltrun.v1.PolicyTable\x12(\n\tallowance\x18\x03 \x01(\x0b\x32\x15.geltrun.v1.Allowance\x12\x0e\n\x06time_s\x18\x04 \x01(\x01\x12\x14\n\x0coffered_gbps\x18\x05 \x01(\x0c\x12\x1a\n\x12offered_byte_count\x18\x06 \x01(\x0c\x12\x1b\n\x13\x61\x64mitted_byte_count\x18\x07 \x01(\x0c\x12\x14\n\x0coutgoing_arc\x18\x08 \x01(\x0c\x12\x15\n\rcapacity_gbps\x18\t \x01(\x0c\x12\x17\n\x0fslice_load_gbps\x18\n \x01(\x0c\x12\x19\n\x11policer_drop_gbps\x18\x0b \x01(\x0c\x12\x17\n\x0fsent_byte_count\x18\x0c \x01(\x0c\x12\x1a\n\x12\x64ropped_byte_count\x18\r \x01(\x0c\x12\x16\n\x0e\x64\x65livered_gbps\x18\x0e \x01(\x01\x12\x13\n\x0bslice_count\x18\x0f \x01(\r*\xcd\x01\n\x07Refusal\x12\x10\n\x0cREFUSAL_NONE\x10\x00\x12\x13\n\x0fREFUSAL_FOREIGN\x10\x01\x12\x12\n\x0eREFUSAL_FENCED\x10\x02\x12\x11\n\rREFUSAL_STALE\x10\x03\x12\x13\n\x0fREFUSAL_EXPIRED\x10\x04\x12\x16\n\x12REFUSAL_BOOT_NONCE\x10\x05\x12\x15\n\x11REFUSAL_MALFORMED\x10\x06\x12\x16\n\x12REFUSAL_OVER_LIMIT\x10\x07\x12\x18\n\x14REFUSAL_STORE_FAILED\x10\x08*\xb8\x01\n\x0e\x46orwardingKind\x12\x1f\n\x1b\x46ORWARDING_KIND_UNSPECIFIED\x10\x00\x12\x18\n\x14\x46ORWARDING_KIND_PLAN\x10\x01\x12\x1a\n\x16\x46ORWARDING_KIND_REPAIR\x10\x02\x12\x1a\n\x16\x46ORWARDING_KIND_BRIDGE\x10\x03\x12\x18\n\x14\x46ORWARDING_KIND_SAFE\x10\x04\x12\x19\n\x15\x46ORWARDING_KIND_EMPTY\x10\x05\x32\xd8\x01\n\x06Router\x12\x41\n\x0bSendRequest\x12\x19.geltrun.v1.RouterRequest\x1a\x17.geltrun.v1.RouterReply\x12I\n\x0bWatchStatus\x12\x1e.geltrun.v1.WatchStatusRequest\x1a\x18.geltrun.v1.RouterStatus0\x01\x12@\n\x08GetState\x12\x1b.geltrun.v1.GetStateRequest\x1a\x17.geltrun.v1.RouterStateb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
 _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'geltrun.protocol.generated.control_pb2', _globals)
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
-  _globals['_REFUSAL']._serialized_start=1661
-  _globals['_REFUSAL']._serialized_end=1866
-  _globals['_FORWARDINGKIND']._serialized_start=1869
-  _globals['_FORWARDINGKIND']._serialized_end=2053
-  _globals['_ROUTERREQUEST']._serialized_start=56
-  _globals['_ROUTERREQUEST']._serialized_end=152
-  _globals['_POLICYTABLE']._serialized_start=155
-  _globals['_POLICYTABLE']._serialized_end=284
-  _globals['_ALLOWANCE']._serialized_start=286
-  _globals['_ALLOWANCE']._serialized_end=328
-  _globals['_PLAN']._serialized_start=331
-  _globals['_PLAN']._serialized_end=596
-  _globals['_FENCE']._serialized_start=598
-  _globals['_FENCE']._serialized_end=687
-  _globals['_ROUTERREPLY']._serialized_start=690
-  _globals['_ROUTERREPLY']._serialized_end=837
-  _globals['_LINKADVERTISEMENT']._serialized_start=839
-  _globals['_LINKADVERTISEMENT']._serialized_end=935
-  _globals['_WATCHSTATUSREQUEST']._serialized_start=937
-  _globals['_WATCHSTATUSREQUEST']._serialized_end=957
-  _globals['_ROUTERSTATUS']._serialized_start=960
-  _globals['_ROUTERSTATUS']._serialized_end=1206
-  _globals['_GETSTATEREQUEST']._serialized_start=1208
-  _globals['_GETSTATEREQUEST']._serialized_end=1225
-  _globals['_ROUTERSTATE']._serialized_start=1228
-  _globals['_ROUTERSTATE']._serialized_end=1658
-  _globals['_ROUTER']._serialized_start=2056
-  _globals['_ROUTER']._serialized_end=2272
+  _globals['_ROUTERREQUEST_FLOWGENERATIONSENTRY']._loaded_options = None
+  _globals['_ROUTERREQUEST_FLOWGENERATIONSENTRY']._serialized_options = b'8\001'
+  _globals['_REFUSAL']._serialized_start=1817
+  _globals['_REFUSAL']._serialized_end=2022
+  _globals['_FORWARDINGKIND']._serialized_start=2025
+  _globals['_FORWARDINGKIND']._serialized_end=2209
+  _globals['_ROUTERREQUEST']._serialized_start=57
+  _globals['_ROUTERREQUEST']._serialized_end=283
+  _globals['_ROUTERREQUEST_FLOWGENERATIONSENTRY']._serialized_start=218
+  _globals['_ROUTERREQUEST_FLOWGENERATIONSENTRY']._serialized_end=272
+  _globals['_POLICYTABLE']._serialized_start=286
+  _globals['_POLICYTABLE']._serialized_end=415
+  _globals['_ALLOWANCE']._serialized_start=417
+  _globals['_ALLOWANCE']._serialized_end=459
+  _globals['_PLAN']._serialized_start=462
+  _globals['_PLAN']._serialized_end=727
+  _globals['_FENCE']._serialized_start=729
+  _globals['_FENCE']._serialized_end=818
+  _globals['_ROUTERREPLY']._serialized_start=821
+  _globals['_ROUTERREPLY']._serialized_end=968
+  _globals['_LINKADVERTISEMENT']._serialized_start=970
+  _globals['_LINKADVERTISEMENT']._serialized_end=1066
+  _globals['_WATCHSTATUSREQUEST']._serialized_start=1068
+  _globals['_WATCHSTATUSREQUEST']._serialized_end=1088
+  _globals['_ROUTERSTATUS']._serialized_start=1091
+  _globals['_ROUTERSTATUS']._serialized_end=1362
+  _globals['_GETSTATEREQUEST']._serialized_start=1364
+  _globals['_GETSTATEREQUEST']._serialized_end=1381
+  _globals['_ROUTERSTATE']._serialized_start=1384
+  _globals['_ROUTERSTATE']._serialized_end=1814
+  _globals['_ROUTER']._serialized_start=2212
+  _globals['_ROUTER']._serialized_end=2428
 # @@protoc_insertion_point(module_scope)

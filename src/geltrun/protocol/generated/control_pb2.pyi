@@ -43,12 +43,21 @@ FORWARDING_KIND_SAFE: ForwardingKind
 FORWARDING_KIND_EMPTY: ForwardingKind
 
 class RouterRequest(_message.Message):
-    __slots__ = ("plan", "fence")
+    __slots__ = ("plan", "fence", "flow_generations")
+    class FlowGenerationsEntry(_message.Message):
+        __slots__ = ("key", "value")
+        KEY_FIELD_NUMBER: _ClassVar[int]
+        VALUE_FIELD_NUMBER: _ClassVar[int]
+        key: int
+        value: int
+        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
     PLAN_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
+    FLOW_GENERATIONS_FIELD_NUMBER: _ClassVar[int]
     plan: Plan
     fence: Fence
-    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
+    flow_generations: _containers.ScalarMap[int, int]
+    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., flow_generations: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class PolicyTable(_message.Message):
     __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight")
@@ -143,7 +152,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "flow_generation")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -153,6 +162,7 @@ class RouterStatus(_message.Message):
     BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
     SAFE_AT_S_FIELD_NUMBER: _ClassVar[int]
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    FLOW_GENERATION_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -162,7 +172,8 @@ class RouterStatus(_message.Message):
     bridge_at_s: float
     safe_at_s: float
     advertisements: _containers.RepeatedCompositeFieldContainer[LinkAdvertisement]
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ...) -> None: ...
+    flow_generation: int
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., flow_generation: _Optional[int] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()

@@ -1,0 +1,64 @@
+"""The emulated traffic that routers and replayers exchange: rates, not packets."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+from functools import cached_property
+from typing import Any
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets
+
+FLOW_HEADER = np.dtype(
+    [
+        ("generation", "<i8"),  # increases with each change of the headend's flows
+        ("expires_at_s", "<f8"),  # node clock; when the lease makes the headend change them
+        ("headend", "<i4"),
+        ("segment_count", "<u2"),  # 0 at the endpoint
+        ("is_scavenger", "<u2"),
+    ]
+)
+# Generations start at the time in microseconds; this bound leaves room to increment any of them.
+MAX_GENERATION = 2**62
+
+
+@dataclass(frozen=True, eq=False)
+class Flows:
+    """The traffic that enters a router by one arc. A flow is one segment list of one policy."""
+
+    header: np.ndarray[Any, Any]  # [flow], FLOW_HEADER
+    rate_gbps: FloatArray  # [flow]
+    segment: IntArray  # each flow's remaining arcs, concatenated
+
+    @classmethod
+    def from_parts(cls, parts: Sequence["Flows"]) -> "Flows":
+        return cls(
+            # Joining bytes avoids numpy's slow promotion of structured types.
+            np.frombuffer(b"".join([part.header.tobytes() for part in parts]), FLOW_HEADER),
+            np.concatenate([part.rate_gbps for part in parts]),
+            np.concatenate([part.segment for part in parts]),
+        )
+
+    @cached_property
+    def segment_offset(self) -> IntArray:
+        return build_offsets(self.header["segment_count"])
+
+
+NO_FLOWS = Flows(np.zeros(0, FLOW_HEADER), np.zeros(0), np.zeros(0, np.int32))
+
+
+@dataclass(frozen=True, eq=False)
+class FlowUpdate:
+    """Replaces all flows from one neighbour."""
+
+    flows: Flows
+    min_generation: IntArray  # [site], int64; that headend has replaced all lower generations
+
+
+@dataclass(frozen=True, eq=False)
+class SiteConditions:
+    """What a replayer imposes on one router from ``effective_at_s`` on."""
+
+    effective_at_s: float
+    offered_gbps: FloatArray  # [site], by endpoint
+    down_links: tuple[int, ...]  # the router's own links that have no signal

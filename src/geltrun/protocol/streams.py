@@ -1,0 +1,89 @@
+"""Both ends of the long-lived streams of ``forwarding.proto``."""
+
+import asyncio
+import logging
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Iterable
+from contextlib import aclosing, suppress
+from typing import Any, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from geltrun.model.errors import InputError
+from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.node import NodeId
+from geltrun.protocol.forwarding_messages import (
+    encode_conditions,
+    encode_flow_update,
+    encode_link_state,
+)
+from geltrun.protocol.generated import forwarding_pb2, forwarding_pb2_grpc
+
+SENDER_METADATA_KEY = "geltrun-sender"
+# Between a stream's end and the next. The channel has its own backoff for connection attempts.
+REOPEN_DELAY_S = 0.2
+
+Value = TypeVar("Value")
+# Called once per stream. It yields the whole state first, then each change.
+ValueSource = Callable[[], AsyncGenerator[Value]]
+
+logger = logging.getLogger(__name__)
+
+
+class ForwardingClient:
+    """Each method keeps one stream open, across restarts of the router, until it is cancelled."""
+
+    def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
+        self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
+        self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
+
+    async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
+        await self._maintain_stream(self._stub.StreamFlows, source, encode_flow_update)
+
+    async def stream_link_state(self, source: ValueSource[Iterable[LinkAdvertisement]]) -> None:
+        await self._maintain_stream(self._stub.StreamLinkState, source, encode_link_state)
+
+    async def stream_conditions(self, source: ValueSource[SiteConditions]) -> None:
+        await self._maintain_stream(self._stub.StreamConditions, source, encode_conditions)
+
+    async def _maintain_stream(
+        self,
+        method: "grpc.aio.StreamUnaryMultiCallable[Any, Any]",
+        source: ValueSource[Value],
+        encode: Callable[[Value], Message],
+    ) -> None:
+        async def write_values(call: grpc.aio.StreamUnaryCall[Any, Any]) -> None:
+            # Both errors mean that the call has ended, which its status reports below.
+            with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
+                await call.wait_for_connection()
+                async with aclosing(source()) as values:
+                    async for value in values:
+                        await call.write(encode(value))
+
+        while True:
+            call = method(metadata=self._metadata, wait_for_ready=True)
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    writer = tasks.create_task(write_values(call))
+                    logger.debug("stream ended: %s", await call.details())
+                    writer.cancel()
+            finally:
+                call.cancel()
+            await asyncio.sleep(REOPEN_DELAY_S)
+
+
+async def consume_stream(
+    messages: AsyncIterator[Value], sender: NodeId, handle_message: Callable[[Value], None]
+) -> forwarding_pb2.StreamSummary:
+    """Handle each message. One that raises ``InputError`` is counted; the first is logged."""
+    summary = forwarding_pb2.StreamSummary()
+    async for message in messages:
+        try:
+            handle_message(message)
+        except InputError as error:
+            if not summary.discarded_count:
+                logger.warning("discarded a message from %s: %s", sender, error)
+            summary.discarded_count += 1
+            summary.last_error = str(error)
+    return summary

@@ -1,0 +1,59 @@
+"""What a router has yet to send to one neighbour."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Callable, Iterable
+
+from geltrun.model.flows import FlowUpdate
+from geltrun.model.messages import LinkAdvertisement
+from geltrun.protocol.streams import ForwardingClient
+
+
+class Adjacency:
+    """Holds at most one flow update and one advertisement per origin: the latest.
+
+    No sender waits, so a slow or paused neighbour delays nobody else and takes bounded memory.
+    """
+
+    def __init__(self, get_database: Callable[[], Iterable[LinkAdvertisement]]) -> None:
+        self._get_database = get_database
+        self._has_signal = True
+        self._unsent_advertisements: dict[int, LinkAdvertisement] = {}
+        self._advertisements_changed = asyncio.Event()
+        self._flow_update: FlowUpdate | None = None
+        self._flows_changed = asyncio.Event()
+
+    async def run_streams(self, client: ForwardingClient) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(client.stream_link_state(self._generate_advertisements))
+            tasks.create_task(client.stream_flows(self._generate_flow_updates))
+
+    def send_flows(self, update: FlowUpdate) -> None:
+        self._flow_update = update
+        self._flows_changed.set()
+
+    def send_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+        if self._has_signal:
+            for advertisement in advertisements:
+                self._unsent_advertisements[advertisement.origin] = advertisement
+                self._advertisements_changed.set()
+
+    def set_signal(self, has_signal: bool) -> None:
+        """Link state crosses a bundle only while one of its members is up."""
+        had_signal, self._has_signal = self._has_signal, has_signal
+        if has_signal and not had_signal:
+            self.send_advertisements(self._get_database())
+
+    async def _generate_advertisements(self) -> AsyncGenerator[Iterable[LinkAdvertisement]]:
+        self.send_advertisements(self._get_database())
+        while True:
+            await self._advertisements_changed.wait()
+            self._advertisements_changed.clear()
+            advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
+            yield advertisements.values()
+
+    async def _generate_flow_updates(self) -> AsyncGenerator[FlowUpdate]:
+        while True:
+            self._flows_changed.clear()
+            if self._flow_update is not None:
+                yield self._flow_update
+            await self._flows_changed.wait()

@@ -1,0 +1,27 @@
+"""Cumulative byte counters of piecewise constant rates."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.traffic import BYTES_PER_GIGABIT
+
+
+class ByteCounters:
+    """An array of uint64 counters that start at 0 and wrap at 2**64."""
+
+    def __init__(self, length: int) -> None:
+        self.rate_gbps: FloatArray = np.zeros(length)
+        self._byte_count: IntArray = np.zeros(length, np.uint64)
+        self._counted_until_s = 0.0
+
+    def set_rates(self, rate_gbps: FloatArray, now_s: float) -> None:
+        self.read_counts(now_s)
+        self.rate_gbps = rate_gbps
+
+    def read_counts(self, now_s: float) -> IntArray:
+        # A clock that steps back must not make a counter decrease.
+        elapsed_s = max(now_s - self._counted_until_s, 0.0)
+        increment = np.rint(self.rate_gbps * (elapsed_s * BYTES_PER_GIGABIT)) % 2.0**64
+        self._byte_count += increment.astype(np.uint64)
+        self._counted_until_s = now_s
+        return np.array(self._byte_count)

@@ -1,0 +1,276 @@
+"""One router's part of the fluid data plane. No I/O.
+
+The forwarder holds the latest flows from each neighbour and from its own headend. Each step sums
+them per outgoing arc, applies the slice policer and the capacity, logs the reading, pops a segment
+and returns an update for each neighbour whose flows changed.
+
+Updates travel by different routes at different speeds, so an arc can hold flows that never existed
+together. It therefore counts no flow that its headend is known to have replaced:
+
+1. the arc also carries a higher generation of the same headend; or
+2. the generation is below ``min_generation``, the vector clock of the acknowledgments that
+   preceded a plan. It travels with the plan, and from there with every flow update; or
+3. the lease of the flow has expired.
+
+What remains is a subset of a causally consistent state of the headends, whatever the delays. The
+rules read neither capacity nor shares, so an overload that the headends do cause is measured in
+full. Their cost is a low reading until the replacement arrives. See journal/data-plane.md.
+"""
+
+import itertools
+import math
+from collections.abc import Collection, Mapping
+
+import numpy as np
+
+from geltrun.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IntArray,
+    select_rows,
+    sum_by_index,
+)
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.events import EventSink, LinkLoadChanged
+from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
+from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.router.counters import ByteCounters
+from geltrun.router.links import compute_pass_fraction, police_load, schedule_by_priority
+
+# Steps are paced, which bounds the CPU time and the log volume however often the inputs change.
+STEPS_PER_CYCLE = 50
+MAX_STEP_INTERVAL_S = 0.5
+# For URGENT_DURATION_S after a link fails, changes to the flows that cross it go at a faster pace.
+URGENT_STEP_INTERVAL_S = 0.02
+URGENT_DURATION_S = 1.0
+# A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
+RATE_TOLERANCE = 1e-4
+
+
+class Forwarder:
+    """Call ``advance`` at ``get_next_deadline``, which any input can move forward."""
+
+    def __init__(
+        self, config: RouterConfig, settings: ClusterSettings, log: EventSink, now_s: float
+    ) -> None:
+        self._config = config
+        self._settings = settings
+        self._log = log
+        self._topology = topology = config.network.topology
+        self.outgoing_arc = topology.find_outgoing_arcs(config.site)
+        self.neighbours: list[int] = topology.arc_head[self.outgoing_arc].tolist()
+        # A port is an index into outgoing_arc.
+        self._port_count = port_count = len(self.outgoing_arc)
+        self._arc_port = np.full(topology.arc_count, -1, np.int16)
+        self._arc_port[self.outgoing_arc] = np.arange(port_count)
+        self._capacity_gbps = topology.compute_arc_capacity()[self.outgoing_arc]
+
+        # Starting from the clock keeps generations increasing across restarts and lost disks.
+        self.generation = max(int(now_s * 1e6), 0)
+        self._min_generation = np.zeros(topology.site_count, np.int64)
+        self._policies = NO_POLICIES
+        self._expires_at_s = math.inf
+        self._received = {config.site: NO_FLOWS}  # by sending site
+        self._sent = [NO_FLOWS] * port_count
+
+        self._step_interval_s = min(settings.cycle_s / STEPS_PER_CYCLE, MAX_STEP_INTERVAL_S)
+        self._urgent_until_s = np.full(topology.arc_count, -math.inf)
+        self._next_step_s = self._next_urgent_step_s = -math.inf
+        self._has_change, self._has_urgent_change = True, False
+
+        self.offered = ByteCounters(topology.site_count)
+        self.admitted = ByteCounters(topology.site_count)
+        self.transmitted = ByteCounters(port_count)
+        self.dropped = ByteCounters(port_count)
+        no_load_gbps = np.zeros_like(config.policer_share)
+        self.reading = LinkLoadChanged(now_s, self._capacity_gbps, no_load_gbps, no_load_gbps, 0.0)
+        log(self.reading)
+
+    def set_ingress(
+        self, policies: PolicyTable, offered_gbps: FloatArray, expires_at_s: float, now_s: float
+    ) -> None:
+        """Start a new generation of this headend's flows, unless no argument has changed."""
+        site = self._config.site
+        # min_generation is ahead after a restart with a clock that stepped back.
+        min_generation = int(self._min_generation[site])
+        if (
+            policies is self._policies
+            and offered_gbps is self.offered.rate_gbps
+            and expires_at_s == self._expires_at_s
+            and self.generation >= min_generation
+        ):
+            return
+        self._policies, self._expires_at_s = policies, expires_at_s
+        self.generation = max(self.generation, min_generation) + 1
+        path_flow_gbps = policies.compute_path_flow(offered_gbps)
+        path_endpoint = policies.endpoint[policies.paths.path_demand]
+        self.offered.set_rates(offered_gbps, now_s)
+        self.admitted.set_rates(
+            sum_by_index(path_endpoint, path_flow_gbps, len(offered_gbps)), now_s
+        )
+        self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
+
+    def set_down_links(self, own_down_links: Collection[int]) -> None:
+        capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]
+        if not np.array_equal(capacity_gbps, self._capacity_gbps):
+            self._capacity_gbps = capacity_gbps
+            self._has_change = self._has_urgent_change = True
+
+    def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
+        """Give priority to the flows that cross ``failed_links``, anywhere in the network."""
+        bundles = self._topology.link_bundle[list(failed_links)]
+        self._urgent_until_s.reshape(-1, 2)[bundles] = now_s + URGENT_DURATION_S
+        self._has_urgent_change |= self._has_change and len(bundles) > 0
+
+    def receive_acknowledged_generations(self, generations: Mapping[int, int]) -> None:
+        """Merge a plan's vector clock. A controller speaks only for the sites of its slice."""
+        self._min_generation = self._min_generation.copy()
+        for site in self._config.network.find_slice_sites(self._config.slice_index):
+            if self._min_generation[site] < generations.get(site, 0) < MAX_GENERATION:
+                self._min_generation[site] = generations[site]
+
+    def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
+        self._min_generation = np.maximum(self._min_generation, update.min_generation)
+        self._replace_flows(neighbour, update.flows, now_s)
+
+    def withdraw_flows(self, neighbour: int, now_s: float) -> None:
+        self._replace_flows(neighbour, NO_FLOWS, now_s)
+
+    def get_next_deadline(self) -> float:
+        if self._has_urgent_change:
+            return min(self._next_urgent_step_s, self._next_step_s)
+        return self._next_step_s if self._has_change else math.inf
+
+    def advance(self, now_s: float) -> dict[int, FlowUpdate]:
+        """Run a step if one is due, and return the updates to send, by neighbour."""
+        # A clock that steps back must not suspend forwarding.
+        self._next_step_s = min(self._next_step_s, now_s + self._step_interval_s)
+        if now_s < self.get_next_deadline():
+            return {}
+        is_full_step = now_s >= self._next_step_s
+        if is_full_step:
+            self._next_step_s = now_s + self._step_interval_s
+        self._next_urgent_step_s = now_s + URGENT_STEP_INTERVAL_S
+        self._has_change, self._has_urgent_change = not is_full_step, False
+        updates = {}
+        for port, flows in enumerate(self._forward_flows(now_s)):
+            sent = self._sent[port]
+            if (is_full_step or self._is_urgent(sent, now_s)) and _have_changed(sent, flows):
+                self._sent[port] = flows
+                updates[self.neighbours[port]] = FlowUpdate(flows, self._min_generation)
+        return updates
+
+    def _build_ingress(self, admitted_gbps: FloatArray) -> Flows:
+        flows = self._build_flows(admitted_gbps, is_scavenger=False)
+        if not self._settings.has_scavenger_class:
+            return flows
+        policies = self._policies
+        excess_gbps = self.offered.rate_gbps[policies.endpoint] - policies.rate_limit_gbps
+        path_excess_gbps = (
+            excess_gbps.clip(0)[policies.paths.path_demand] * policies.compute_splits()
+        )
+        return Flows.from_parts([flows, self._build_flows(path_excess_gbps, is_scavenger=True)])
+
+    def _build_flows(self, path_flow_gbps: FloatArray, is_scavenger: bool) -> Flows:
+        paths = self._policies.paths.select_paths(path_flow_gbps > 0)
+        header = np.zeros(paths.path_count, FLOW_HEADER)
+        header[:] = self.generation, self._expires_at_s, self._config.site, 0, is_scavenger
+        header["segment_count"] = np.diff(paths.path_offset)
+        return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
+
+    def _replace_flows(self, sender: int, flows: Flows, now_s: float) -> None:
+        self._has_urgent_change |= self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
+        self._has_change = True
+        self._received[sender] = flows
+
+    def _is_urgent(self, flows: Flows, now_s: float) -> bool:
+        return bool((self._urgent_until_s[flows.segment] > now_s).any())
+
+    def _forward_flows(self, now_s: float) -> list[Flows]:
+        """Update the reading, and return the flows that leave by each port."""
+        flows = Flows.from_parts(list(self._received.values()))
+        is_delivered = flows.header["segment_count"] == 0
+        port = np.full(len(is_delivered), -1, np.int16)
+        port[~is_delivered] = self._arc_port[
+            flows.segment[flows.segment_offset[:-1][~is_delivered]]
+        ]
+        counted_gbps = flows.rate_gbps * self._find_current_flows(flows, port, now_s)
+
+        transit = np.argsort(port, kind="stable")[np.count_nonzero(port < 0) :]
+        flow_class = flows.header["is_scavenger"][transit] > 0
+        flow_slice = self._config.network.site_slice[flows.header["headend"][transit]]
+        shape = (2, *self._config.policer_share.shape)
+        queue = (flow_class * shape[1] + flow_slice) * self._port_count + port[transit]
+        load_gbps = sum_by_index(queue, counted_gbps[transit], math.prod(shape)).reshape(shape)
+        pass_fraction = self._apply_links(load_gbps, float(counted_gbps[is_delivered].sum()), now_s)
+
+        # A replaced flow is forwarded as before: each arc decides for itself what to count.
+        rate_gbps = flows.rate_gbps[transit] * pass_fraction.ravel()[queue]
+        passed = transit[rate_gbps > 0]
+        port_offset = np.searchsorted(port[passed], np.arange(self._port_count + 1))
+        return _split_flows(_pop_segment(flows, passed, rate_gbps[rate_gbps > 0]), port_offset)
+
+    def _find_current_flows(self, flows: Flows, port: IntArray, now_s: float) -> BoolArray:
+        """Apply the three rules of the module docstring. Port -1 is local delivery."""
+        generation, headend = flows.header["generation"], flows.header["headend"]
+        key = headend * (self._port_count + 1) + port + 1
+        latest_generation = np.repeat(self._min_generation, self._port_count + 1)
+        np.maximum.at(latest_generation, key, generation)
+        is_current: BoolArray = generation == latest_generation[key]
+        return is_current & (flows.header["expires_at_s"] > now_s)
+
+    def _apply_links(
+        self, load_gbps: FloatArray, delivered_gbps: float, now_s: float
+    ) -> FloatArray:
+        """Count and log ``load_gbps[class, slice, port]``, and return the fraction that passes."""
+        capacity_gbps = self._capacity_gbps
+        policed_gbps = slice_load_gbps = load_gbps[0]
+        if self._settings.mode is Mode.BUDGETED:
+            policed_gbps = police_load(slice_load_gbps, self._config.policer_share, capacity_gbps)
+        passed_gbps = schedule_by_priority(np.stack([policed_gbps, load_gbps[1]]), capacity_gbps)
+        self.transmitted.set_rates(passed_gbps.sum(axis=(0, 1)), now_s)
+        self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
+        # What a bundle without a live member loses is not the policer's doing.
+        policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)
+        if not (
+            capacity_gbps is self.reading.capacity_gbps
+            and delivered_gbps == self.reading.delivered_gbps
+            and np.array_equal(slice_load_gbps, self.reading.slice_load_gbps)
+        ):
+            self.reading = LinkLoadChanged(
+                now_s, capacity_gbps, slice_load_gbps, policer_drop_gbps, delivered_gbps
+            )
+            self._log(self.reading)
+        return compute_pass_fraction(load_gbps, passed_gbps) * (capacity_gbps > 0)
+
+
+def _pop_segment(flows: Flows, selected: IntArray, rate_gbps: FloatArray) -> Flows:
+    """Return the selected flows at ``rate_gbps``, each without its first segment."""
+    header = flows.header.take(selected)
+    header["segment_count"] -= 1
+    offset, hops = select_rows(flows.segment_offset, selected)
+    return Flows(header, rate_gbps, flows.segment[np.delete(hops, offset[:-1])])
+
+
+def _split_flows(flows: Flows, flow_offset: IntArray) -> list[Flows]:
+    rows = itertools.pairwise(flow_offset.tolist())
+    hops = itertools.pairwise(flows.segment_offset[flow_offset].tolist())
+    return [
+        # Copies, because a view that is kept would keep all ports' flows in memory.
+        Flows(
+            np.frombuffer(flows.header[start:end].tobytes(), FLOW_HEADER),
+            flows.rate_gbps[start:end].copy(),
+            flows.segment[first_hop:end_hop].copy(),
+        )
+        for (start, end), (first_hop, end_hop) in zip(rows, hops, strict=True)
+    ]
+
+
+def _have_changed(old: Flows, new: Flows) -> bool:
+    if (
+        old.header.tobytes() != new.header.tobytes()
+        or old.segment.tobytes() != new.segment.tobytes()
+    ):
+        return True
+    return bool((np.abs(new.rate_gbps - old.rate_gbps) > RATE_TOLERANCE * old.rate_gbps).any())

@@ -1,0 +1,212 @@
+"""Runs a router's control plane and data plane on the real clock and disk."""
+
+import asyncio
+import logging
+import math
+import secrets
+import time
+from collections.abc import AsyncGenerator, Iterable, Mapping
+from contextlib import suppress
+
+import numpy as np
+
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.errors import InputError
+from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.messages import (
+    LinkAdvertisement,
+    RouterReply,
+    RouterRequest,
+    RouterState,
+    RouterStatus,
+)
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.settings import ClusterSettings
+from geltrun.router.adjacency import Adjacency
+from geltrun.router.core import Router
+from geltrun.router.forwarder import Forwarder
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.store import Store, StoreError
+
+MAX_QUEUED_REQUESTS = 16
+MAX_SCHEDULED_CONDITIONS = 8
+# Deadlines are on the wall clock and sleeps on the monotonic one. This bounds the delay of a timer
+# after the wall clock steps forward.
+MAX_SLEEP_S = 0.5
+
+logger = logging.getLogger(__name__)
+
+
+class RouterRuntime:
+    """Every method runs on the event loop; only disk writes leave it."""
+
+    def __init__(
+        self, config: RouterConfig, settings: ClusterSettings, store: Store, log: EventLogWriter
+    ) -> None:
+        now_s = time.time()
+        self._topology = config.network.topology
+        self._store = store
+        self._log = log
+        self._core = Router(config, settings, store.load(), log.append, now_s, secrets.randbits(63))
+        self.forwarder = Forwarder(config, settings, log.append, now_s)
+        self.adjacencies = {
+            neighbour: Adjacency(lambda: self._status.advertisements)
+            for neighbour in self.forwarder.neighbours
+        }
+        self._requests: asyncio.Queue[tuple[RouterRequest, asyncio.Future[RouterReply]]] = (
+            asyncio.Queue(MAX_QUEUED_REQUESTS)
+        )
+        self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
+        self._offered_gbps = self.forwarder.offered.rate_gbps
+        self._status = self._core.get_status()
+        self._status_changed = asyncio.Event()
+        self._wake_at_s = -math.inf
+        self._deadline_moved = asyncio.Event()
+
+    async def run_forever(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._run_timers())
+            tasks.create_task(self._process_requests())
+
+    def submit_request(
+        self, request: RouterRequest, flow_generations: Mapping[int, int]
+    ) -> asyncio.Future[RouterReply]:
+        """Raise ``asyncio.QueueFull`` past the bound. Cancelling the reply interrupts no write."""
+        reply: asyncio.Future[RouterReply] = asyncio.get_running_loop().create_future()
+        self._requests.put_nowait((request, reply))
+        self.forwarder.receive_acknowledged_generations(flow_generations)
+        return reply
+
+    def schedule_conditions(self, conditions: SiteConditions) -> None:
+        scheduled = self._scheduled_conditions | {conditions.effective_at_s: conditions}
+        if len(scheduled) > MAX_SCHEDULED_CONDITIONS:
+            del scheduled[max(scheduled)]
+        self._scheduled_conditions = scheduled
+        self._reschedule_timers()
+        if conditions.effective_at_s not in scheduled:
+            raise InputError(f"{MAX_SCHEDULED_CONDITIONS} earlier conditions are already scheduled")
+
+    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+        now_s = time.time()
+        if newer := self._core.receive_advertisements(advertisements, now_s):
+            self._flood_advertisements(newer)
+            self._publish_changes(now_s)
+
+    def receive_flows(self, neighbour: int, update: FlowUpdate) -> None:
+        self.forwarder.receive_update(neighbour, update, time.time())
+        self._reschedule_timers()
+
+    def withdraw_flows(self, neighbour: int) -> None:
+        self.forwarder.withdraw_flows(neighbour, time.time())
+        self._reschedule_timers()
+
+    async def watch_status(self) -> AsyncGenerator[RouterStatus]:
+        while True:
+            status_changed = self._status_changed
+            yield self._status
+            await status_changed.wait()
+
+    def get_state(self) -> RouterState:
+        now_s = time.time()
+        forwarder = self.forwarder
+        return RouterState(
+            status=self._status,
+            policies=self._core.policies,
+            allowance=self._core.allowance,
+            time_s=now_s,
+            offered_gbps=self._offered_gbps,
+            offered_byte_count=forwarder.offered.read_counts(now_s),
+            admitted_byte_count=forwarder.admitted.read_counts(now_s),
+            outgoing_arc=forwarder.outgoing_arc,
+            capacity_gbps=forwarder.reading.capacity_gbps,
+            slice_load_gbps=forwarder.reading.slice_load_gbps,
+            policer_drop_gbps=forwarder.reading.policer_drop_gbps,
+            sent_byte_count=forwarder.transmitted.read_counts(now_s),
+            dropped_byte_count=forwarder.dropped.read_counts(now_s),
+            delivered_gbps=forwarder.reading.delivered_gbps,
+        )
+
+    async def _process_requests(self) -> None:
+        while True:
+            request, future = await self._requests.get()
+            if not future.cancelled():
+                reply = await self._execute_request(request)
+                if not future.cancelled():
+                    future.set_result(reply)
+
+    async def _execute_request(self, request: RouterRequest) -> RouterReply:
+        outcome = self._core.begin_request(request, time.time())
+        self._publish_changes(time.time())
+        if isinstance(outcome, RouterReply):
+            return outcome
+        is_durable = True
+        try:
+            await asyncio.to_thread(self._store.save, outcome.record)
+        except StoreError as error:
+            logger.error("%s", error)
+            is_durable = False
+        reply = self._core.finish_request(outcome, is_durable, time.time())
+        self._publish_changes(time.time())
+        # The record of an acknowledged plan must survive a power loss too, to be verified.
+        await asyncio.to_thread(self._log.sync)
+        return reply
+
+    async def _run_timers(self) -> None:
+        while True:
+            now_s = time.time()
+            for effective_at_s in sorted(self._scheduled_conditions):
+                if effective_at_s <= now_s:
+                    self._apply_conditions(self._scheduled_conditions.pop(effective_at_s), now_s)
+            self._core.advance(now_s)
+            self._publish_changes(now_s)
+            for neighbour, update in self.forwarder.advance(now_s).items():
+                self.adjacencies[neighbour].send_flows(update)
+            self._wake_at_s = min(self._get_next_deadline(), now_s + MAX_SLEEP_S)
+            self._deadline_moved.clear()
+            with suppress(TimeoutError):
+                async with asyncio.timeout(min(self._wake_at_s - time.time(), MAX_SLEEP_S)):
+                    await self._deadline_moved.wait()
+
+    def _get_next_deadline(self) -> float:
+        return min(
+            self._core.get_next_deadline(),
+            self.forwarder.get_next_deadline(),
+            *self._scheduled_conditions,
+        )
+
+    def _reschedule_timers(self) -> None:
+        if self._get_next_deadline() < self._wake_at_s:
+            self._deadline_moved.set()
+
+    def _apply_conditions(self, conditions: SiteConditions, now_s: float) -> None:
+        self._offered_gbps = conditions.offered_gbps
+        self._core.set_offered(conditions.offered_gbps, now_s)
+        self.forwarder.set_down_links(conditions.down_links)
+        live_bundles = np.delete(self._topology.link_bundle, list(conditions.down_links))
+        has_signal = np.isin(self.forwarder.outgoing_arc // 2, live_bundles).tolist()
+        for adjacency, is_up in zip(self.adjacencies.values(), has_signal, strict=True):
+            adjacency.set_signal(is_up)
+        self._flood_advertisements(self._core.set_down_links(conditions.down_links, now_s))
+
+    def _flood_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
+        for adjacency in self.adjacencies.values():
+            adjacency.send_advertisements(advertisements)
+
+    def _publish_changes(self, now_s: float) -> None:
+        """Pass the core's state on to the data plane, the watchers and the timers."""
+        previous, status = self._status, self._core.get_status()
+        self._status = status
+        # A bridge fits the safe allowance as well, so only a plan's flows expire.
+        is_leased = status.kind is ForwardingKind.PLAN
+        expires_at_s = min(status.bridge_at_s, status.safe_at_s) if is_leased else math.inf
+        self.forwarder.set_ingress(self._core.policies, self._offered_gbps, expires_at_s, now_s)
+        if (status.kind, status.advertisements) != (previous.kind, previous.advertisements):
+            failed_links = _collect_down_links(status) - _collect_down_links(previous)
+            self.forwarder.expedite_repair(failed_links, now_s)
+            self._status_changed.set()
+            self._status_changed = asyncio.Event()
+        self._reschedule_timers()
+
+
+def _collect_down_links(status: RouterStatus) -> set[int]:
+    return {link for advertisement in status.advertisements for link in advertisement.down_links}

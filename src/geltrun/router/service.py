@@ -1,0 +1,161 @@
+"""The router process: its gRPC services, and who may call each."""
+
+import asyncio
+from collections.abc import AsyncIterator, Collection
+from contextlib import AsyncExitStack
+from typing import Any
+
+import grpc
+
+from geltrun.cluster.context import NodeContext
+from geltrun.cluster.transport import OBSERVER, OPERATOR
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.protocol.control_messages import (
+    decode_request,
+    encode_reply,
+    encode_state,
+    encode_status,
+)
+from geltrun.protocol.forwarding_messages import (
+    decode_conditions,
+    decode_flow_update,
+    decode_link_state,
+)
+from geltrun.protocol.generated import (
+    control_pb2,
+    control_pb2_grpc,
+    forwarding_pb2,
+    forwarding_pb2_grpc,
+)
+from geltrun.protocol.streams import SENDER_METADATA_KEY, ForwardingClient, consume_stream
+from geltrun.router.runtime import MAX_QUEUED_REQUESTS, RouterRuntime
+from geltrun.storage.deployment import read_router_config
+from geltrun.storage.store import SqliteStore
+
+# ruff: noqa: N802 (gRPC dictates the method names)
+
+Call = grpc.aio.ServicerContext[Any, Any]
+
+
+async def serve_router(context: NodeContext) -> None:
+    """Run the router until the task is cancelled."""
+    config = read_router_config(context.deployment_directory, context.node.index)
+    store = SqliteStore(context.store_path)
+    runtime = RouterRuntime(config, context.settings, store, context.event_log)
+
+    def add_services(server: grpc.aio.Server) -> None:
+        control_pb2_grpc.add_RouterServicer_to_server(
+            ControlService(context, config, runtime), server
+        )
+        forwarding_pb2_grpc.add_ForwardingServicer_to_server(
+            ForwardingService(context, config, runtime), server
+        )
+
+    async with (
+        context.serve(add_services),
+        AsyncExitStack() as channels,
+        asyncio.TaskGroup() as tasks,
+    ):
+        tasks.create_task(runtime.run_forever())
+        for neighbour, adjacency in runtime.adjacencies.items():
+            channel = context.open_channel(NodeId(Role.ROUTER, neighbour))
+            await channels.enter_async_context(channel)
+            tasks.create_task(adjacency.run_streams(ForwardingClient(channel, context.node)))
+
+
+class ControlService:
+    """Service ``Router`` of ``control.proto``."""
+
+    def __init__(self, context: NodeContext, config: RouterConfig, runtime: RouterRuntime) -> None:
+        self._context = context
+        self._runtime = runtime
+        self._controller = NodeId(Role.CONTROLLER, config.slice_index)
+        self._readers = (self._controller, OBSERVER, OPERATOR)
+
+    async def SendRequest(
+        self, message: control_pb2.RouterRequest, call: Call
+    ) -> control_pb2.RouterReply:
+        await self._context.authorize(call, [self._controller])
+        try:
+            future = self._runtime.submit_request(decode_request(message), message.flow_generations)
+        except InputError as error:
+            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+        except asyncio.QueueFull:
+            detail = f"{MAX_QUEUED_REQUESTS} requests are already waiting for the store"
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+        reply = encode_reply(await future)
+        reply.status.flow_generation = self._runtime.forwarder.generation
+        return reply
+
+    async def WatchStatus(
+        self, _: control_pb2.WatchStatusRequest, call: Call
+    ) -> AsyncIterator[control_pb2.RouterStatus]:
+        await self._context.authorize(call, self._readers)
+        async for status in self._runtime.watch_status():
+            message = encode_status(status)
+            message.flow_generation = self._runtime.forwarder.generation
+            yield message
+
+    async def GetState(self, _: control_pb2.GetStateRequest, call: Call) -> control_pb2.RouterState:
+        await self._context.authorize(call, self._readers)
+        return encode_state(self._runtime.get_state())
+
+
+class ForwardingService:
+    """Service ``Forwarding`` of ``forwarding.proto``."""
+
+    def __init__(self, context: NodeContext, config: RouterConfig, runtime: RouterRuntime) -> None:
+        self._context = context
+        self._runtime = runtime
+        self._topology = config.network.topology
+        self._site = config.site
+        self._replayer = NodeId(Role.REPLAYER, config.slice_index)
+        self._neighbours = [NodeId(Role.ROUTER, site) for site in runtime.adjacencies]
+        # A restarted neighbour can open a stream before the keepalive has ended its previous one.
+        self._latest_flow_call: dict[NodeId, Call] = {}
+
+    async def StreamFlows(
+        self, messages: AsyncIterator[forwarding_pb2.FlowUpdate], call: Call
+    ) -> forwarding_pb2.StreamSummary:
+        def handle_update(message: forwarding_pb2.FlowUpdate) -> None:
+            update = decode_flow_update(message, self._topology, self._site)
+            self._latest_flow_call[sender] = call
+            self._runtime.receive_flows(sender.index, update)
+
+        sender = await self._authorize_sender(call, self._neighbours)
+        try:
+            return await consume_stream(messages, sender, handle_update)
+        finally:
+            if self._latest_flow_call.get(sender) is call:
+                del self._latest_flow_call[sender]
+                self._runtime.withdraw_flows(sender.index)
+
+    async def StreamLinkState(
+        self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
+    ) -> forwarding_pb2.StreamSummary:
+        def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
+            self._runtime.receive_advertisements(decode_link_state(message, self._topology))
+
+        sender = await self._authorize_sender(call, self._neighbours)
+        return await consume_stream(messages, sender, handle_update)
+
+    async def StreamConditions(
+        self, messages: AsyncIterator[forwarding_pb2.SiteConditions], call: Call
+    ) -> forwarding_pb2.StreamSummary:
+        def handle_conditions(message: forwarding_pb2.SiteConditions) -> None:
+            conditions = decode_conditions(message, self._topology, self._site)
+            self._runtime.schedule_conditions(conditions)
+
+        sender = await self._authorize_sender(call, [self._replayer])
+        return await consume_stream(messages, sender, handle_conditions)
+
+    async def _authorize_sender(self, call: Call, allowed: Collection[NodeId]) -> NodeId:
+        """Return the sender named in the metadata, if it is allowed and matches the certificate."""
+        name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
+        if name not in map(str, allowed):
+            detail = f"sender {name!r} may not make this call on {self._context.node}"
+            await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
+        await self._context.authorize(call, [name])
+        return NodeId.from_name(name)
