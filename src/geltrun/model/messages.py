@@ -4,7 +4,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 
 
 @dataclass(frozen=True)
@@ -15,6 +15,7 @@ class LinkAdvertisement:
     sequence: int
     down_links: tuple[int, ...]
     drained_links: tuple[int, ...] = ()
+    is_site_drained: bool = False  # the origin is to carry no transit traffic
 
 
 @dataclass(frozen=True)
@@ -25,6 +26,9 @@ class Fence:
     slice_index: int
     headend: int
     election_id: int
+    # The router raises its ID only from this one, so a controller sees every ID that it replaces.
+    previous_election_id: int = 0
+    request_id: int = 0  # echoed by the reply
 
 
 RouterRequest = Plan | Fence
@@ -41,6 +45,7 @@ class RouterStatus:
     bridge_at_s: float
     safe_at_s: float
     advertisements: tuple[LinkAdvertisement, ...]
+    clock_s: float = 0.0  # the router's clock at its latest input
 
 
 @dataclass(frozen=True, eq=False)
@@ -83,3 +88,5 @@ class RouterReply:
     status: RouterStatus
     refusal: Refusal | None = None
     detail: str = ""
+    request_id: int = 0  # of a fence
+    routing: Routing | None = None  # in reply to a fence: the last accepted plan's, if any

@@ -65,6 +65,19 @@ class Allowance:
         fraction[self.arc] = self.fraction
         return fraction
 
+    def compute_minimum(self, other: "Allowance") -> "Allowance":
+        return Allowance.from_dense(np.minimum(*self._align_with(other)))
+
+    def compute_maximum(self, other: "Allowance") -> "Allowance":
+        return Allowance.from_dense(np.maximum(*self._align_with(other)))
+
+    def _align_with(self, other: "Allowance") -> tuple[FloatArray, FloatArray]:
+        arc_count = 1 + max(self.arc.max(initial=0), other.arc.max(initial=0))
+        return self.to_dense(arc_count), other.to_dense(arc_count)
+
+
+NO_ALLOWANCE = Allowance(np.zeros(0, np.int32), np.zeros(0))
+
 
 @dataclass(frozen=True, eq=False)
 class Routing:
@@ -86,6 +99,7 @@ class Plan:
     safe_at_s: float  # node clock; from here the headend forwards by its safe plan
     boot_nonce: int  # the router's, as last reported to the controller
     routing: Routing
+    drained_links: tuple[int, ...] = ()  # the allowance is a fraction of capacity without these
 
 
 class ForwardingKind(StrEnum):

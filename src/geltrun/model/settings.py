@@ -38,6 +38,12 @@ class ClusterSettings:
     def get_cycle_start(self, cycle: int) -> float:
         return self.epoch_s + cycle * self.cycle_s
 
+    def compute_lease_bound(self, now_s: float) -> float:
+        """Return the latest end of any lease granted so far, by a controller with any clock."""
+        # The microsecond keeps a rounding error from selecting the previous cycle.
+        latest_clock_s = now_s + 2 * self.clock_error_s + 1e-6
+        return self.get_cycle_start(self.get_cycle(latest_clock_s) + LEASE_CYCLES)
+
     def to_scenario_seconds(self, time_s: float) -> float:
         """Return the scenario seconds since the start of cycle 0."""
         return (time_s - self.epoch_s) * self.interval_s / self.cycle_s

@@ -53,6 +53,7 @@ def encode_request(request: RouterRequest) -> control_pb2.RouterRequest:
         boot_nonce=request.boot_nonce,
         policies=_encode_policies(request.routing.policies),
         allowance=_encode_allowance(request.routing.allowance),
+        drained_links=request.drained_links,
     )
     return control_pb2.RouterRequest(plan=plan)
 
@@ -60,7 +61,14 @@ def encode_request(request: RouterRequest) -> control_pb2.RouterRequest:
 def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
     if message.HasField("fence"):
         fence = message.fence
-        return Fence(fence.deployment_id, fence.slice_index, fence.headend, fence.election_id)
+        return Fence(
+            fence.deployment_id,
+            fence.slice_index,
+            fence.headend,
+            fence.election_id,
+            fence.previous_election_id,
+            fence.request_id,
+        )
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
     plan = message.plan
@@ -74,7 +82,8 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
         bridge_at_s=plan.bridge_at_s,
         safe_at_s=plan.safe_at_s,
         boot_nonce=plan.boot_nonce,
-        routing=Routing(_decode_policies(plan.policies), _decode_allowance(plan.allowance)),
+        routing=_decode_routing(plan),
+        drained_links=tuple(plan.drained_links),
     )
 
 
@@ -85,6 +94,9 @@ def encode_reply(reply: RouterReply) -> control_pb2.RouterReply:
         status=encode_status(reply.status),
         refusal=f"REFUSAL_{reply.refusal.name}" if reply.refusal else None,
         detail=reply.detail,
+        request_id=reply.request_id,
+        policies=_encode_policies(reply.routing.policies) if reply.routing else None,
+        allowance=_encode_allowance(reply.routing.allowance) if reply.routing else None,
     )
 
 
@@ -97,6 +109,8 @@ def decode_reply(message: control_pb2.RouterReply) -> RouterReply:
         decode_status(message.status),
         _REFUSAL_BY_NUMBER[message.refusal],
         message.detail,
+        message.request_id,
+        _decode_routing(message) if message.HasField("policies") else None,
     )
 
 
@@ -111,6 +125,7 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         bridge_at_s=status.bridge_at_s,
         safe_at_s=status.safe_at_s,
         advertisements=map(encode_advertisement, status.advertisements),
+        clock_s=status.clock_s,
     )
 
 
@@ -127,6 +142,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         bridge_at_s=message.bridge_at_s,
         safe_at_s=message.safe_at_s,
         advertisements=tuple(map(decode_advertisement, message.advertisements)),
+        clock_s=message.clock_s,
     )
 
 
@@ -136,7 +152,11 @@ def encode_advertisement(advertisement: LinkAdvertisement) -> control_pb2.LinkAd
 
 def decode_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:
     return LinkAdvertisement(
-        message.origin, message.sequence, tuple(message.down_links), tuple(message.drained_links)
+        message.origin,
+        message.sequence,
+        tuple(message.down_links),
+        tuple(message.drained_links),
+        message.is_site_drained,
     )
 
 
@@ -181,6 +201,10 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         dropped_byte_count=unpack_array(message, "dropped_byte_count", UINT64, arc_count),
         delivered_gbps=message.delivered_gbps,
     )
+
+
+def _decode_routing(message: control_pb2.Plan | control_pb2.RouterReply) -> Routing:
+    return Routing(_decode_policies(message.policies), _decode_allowance(message.allowance))
 
 
 def _encode_policies(policies: PolicyTable) -> control_pb2.PolicyTable:

@@ -1,64 +1,316 @@
-"""The router's control plane (signatures; the implementation follows)."""
+"""A router's control plane, without I/O: requests, link state and time in; policies out.
 
+Invariants:
+
+1. The record in force is durable. A request takes effect, and is acknowledged, only in
+   ``finish_request``, after the adapter has saved it.
+2. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
+   Until a restarted router has heard a neighbour, it assumes the smallest member of each bundle.
+3. The policies are a pure function of the record, the lease state, the link state and the offered
+   rates. They are never fitted from earlier policies, so the order of inputs does not matter.
+
+``router.lease`` holds the rules of the record, and ``controller.ledger`` the argument that the
+allowances of a slice's routers fit its share.
+"""
+
+import math
 from collections.abc import Collection, Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
+import numpy as np
+
+from geltrun.model import events
 from geltrun.model.arrays import FloatArray
+from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.events import EventSink
-from geltrun.model.messages import LinkAdvertisement, RouterReply, RouterRequest, RouterStatus
-from geltrun.model.plan import PolicyTable
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import (
+    Fence,
+    LinkAdvertisement,
+    Refusal,
+    RouterReply,
+    RouterRequest,
+    RouterStatus,
+)
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.router.headend import fit_policies
+from geltrun.router.lease import RouterRecord
+from geltrun.router.validation import RefusalError, validate_plan
+
+# A headend needs this long to measure a change of its offered rates and to reprogram its policers.
+POOLING_DELAY_SCENARIO_S = 1.0
+MIN_POOLING_DELAY_S = 0.05
+# Absorbs the rounding error of summing the loads of many headends.
+BUDGET_FRACTION = 1 - 1e-12
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, eq=False)
 class PendingWrite:
+    """An accepted request. The adapter saves ``record`` and then calls ``finish_request``."""
+
+    request: RouterRequest
+    next_record: RouterRecord
     record: bytes
 
 
 def build_initial_record(config: RouterConfig) -> bytes:
-    return config.deployment_id.encode()
+    """Return the record of a router that has never run, and so starts on its safe plan."""
+    return encode_value(RouterRecord(config.deployment_id))
 
 
 class Router:
-    policies: PolicyTable
-
     def __init__(
         self,
         config: RouterConfig,
         settings: ClusterSettings,
         record: bytes | None,
-        log: EventSink,
+        log: events.EventSink,
         now_s: float,
         boot_nonce: int,
     ) -> None:
-        raise NotImplementedError
+        """``record`` is None if the store was lost. ``boot_nonce`` differs at every start."""
+        self.config = config
+        self._settings = settings
+        self._log = log
+        self._boot_nonce = boot_nonce
+        self._now_s = now_s
+        # The latest clock reading during the current lease; a backward step does not undo it.
+        self._lease_clock_s = now_s
+        self._database = LinkStateDatabase(config.network.topology)
+        self._own_down_links: frozenset[int] = frozenset()
+        # No link fails before the first cycle.
+        self._has_link_state = now_s <= settings.epoch_s + settings.clock_error_s
+        self._offered_gbps: FloatArray = np.zeros(config.network.topology.site_count)
+        self._measured_gbps = self._offered_gbps
+        self._pool_at_s = math.inf
+        self._record = self._recover_record(record)
+        self._kind = self._get_lease_state()[0]
+        self.policies = NO_POLICIES
+        self.allowance = NO_ALLOWANCE
+        self._update_forwarding(self._kind)
 
     def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
-        raise NotImplementedError
+        """Return the reply, or the write that must precede it. One request is open at a time."""
+        self.advance(now_s)
+        try:
+            next_record = self._apply_request(request)
+        except RefusalError as error:
+            return self._refuse_request(request, error.refusal, str(error))
+        if next_record is self._record:
+            return self._build_reply(request)
+        return PendingWrite(request, next_record, encode_value(next_record))
 
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
-        raise NotImplementedError
+        self.advance(now_s)
+        request = pending.request
+        if not is_durable:
+            return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
+        if request.election_id > self._record.election_id:
+            self._log(events.FenceAccepted(now_s, request.election_id))
+        self._record = pending.next_record
+        if isinstance(request, Plan):
+            self._start_lease(request)
+        return self._build_reply(request)
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
-        raise NotImplementedError
+        """Record the rate offered to each site. The policies follow after the pooling delay."""
+        self.advance(now_s)
+        if self._settings.mode is Mode.BUDGETED and np.any(offered_gbps != self._offered_gbps):
+            self._offered_gbps = offered_gbps.astype(np.float64)
+            delay_s = POOLING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
+            self._pool_at_s = min(self._pool_at_s, now_s + max(delay_s, MIN_POOLING_DELAY_S))
 
     def set_down_links(
         self, own_down_links: Collection[int], now_s: float
     ) -> list[LinkAdvertisement]:
-        raise NotImplementedError
+        """Record which of this router's links have no signal. Return what to flood."""
+        self.advance(now_s)
+        down_links = frozenset(map(int, own_down_links))
+        for link in sorted(down_links ^ self._own_down_links):
+            self._log(events.LinkStatusChanged(now_s, link, is_up=link not in down_links))
+        self._own_down_links = down_links
+        return self._merge_link_state((), self._has_link_state)
 
     def receive_advertisements(
         self, advertisements: Iterable[LinkAdvertisement], now_s: float
     ) -> list[LinkAdvertisement]:
-        raise NotImplementedError
+        """Return what to flood to every neighbour, including the sender.
+
+        On each new connection the adapter passes the neighbour's whole database, even if empty.
+        """
+        self.advance(now_s)
+        return self._merge_link_state(advertisements, has_link_state=True)
 
     def advance(self, now_s: float) -> None:
-        raise NotImplementedError
+        self._now_s = now_s
+        self._lease_clock_s = max(self._lease_clock_s, now_s)
+        is_pooling_due = now_s >= self._pool_at_s
+        if is_pooling_due:
+            self._measured_gbps, self._pool_at_s = self._offered_gbps, math.inf
+        kind = self._get_lease_state()[0]
+        if kind is not self._kind:
+            self._kind = kind
+            self._update_forwarding(kind)
+        elif is_pooling_due:
+            self._update_forwarding(ForwardingKind.REPAIR)
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
-        raise NotImplementedError
+        return min(self._get_lease_state()[1], self._pool_at_s)
 
     def get_status(self) -> RouterStatus:
-        raise NotImplementedError
+        record, plan = self._record, self._record.plan
+        return RouterStatus(
+            site=self.config.site,
+            deployment_id=self.config.deployment_id,
+            boot_nonce=self._boot_nonce,
+            election_id=record.election_id,
+            version=record.version,
+            kind=self._kind,
+            bridge_at_s=plan.bridge_at_s if plan else 0.0,
+            safe_at_s=plan.safe_at_s if plan else record.empty_until_s or 0.0,
+            advertisements=tuple(self._database.advertisements.values()),
+            clock_s=self._now_s,
+        )
+
+    def _recover_record(self, content: bytes | None) -> RouterRecord:
+        record = decode_value(content, RouterRecord) if content else None
+        if record and record.deployment_id == self.config.deployment_id:
+            digest = compute_digest(record.plan) if record.plan else ""
+            self._log(events.RouterStarted(self._now_s, True, record.version, digest))
+            return record
+        self._log(events.RouterStarted(self._now_s, has_store=False, version=0, digest=""))
+        empty_until_s = self._settings.compute_lease_bound(self._now_s)
+        return RouterRecord(self.config.deployment_id, empty_until_s=empty_until_s)
+
+    def _get_lease_state(self) -> tuple[ForwardingKind, float]:
+        return self._record.get_lease_state(self._lease_clock_s)
+
+    def _apply_request(self, request: RouterRequest) -> RouterRecord:
+        """Return the record after ``request``: the current object if nothing is to be written."""
+        record = self._record
+        self._check_recipient(request)
+        if isinstance(request, Fence) and request.election_id == 0:
+            return record
+        self._check_election(request)
+        if isinstance(request, Fence):
+            return record.apply_fence(request)
+        if request.boot_nonce != self._boot_nonce:
+            raise RefusalError(
+                Refusal.BOOT_NONCE,
+                f"boot nonce is {request.boot_nonce}; expected {self._boot_nonce}",
+            )
+        validate_plan(request, self.config, self._settings)
+        is_retry = request.version == record.version
+        if is_retry and compute_digest(request) == compute_digest(record.plan):
+            return record
+        return record.apply_plan(request, self._settings, self._now_s)
+
+    def _check_recipient(self, request: RouterRequest) -> None:
+        recipient = request.deployment_id, request.slice_index, request.headend
+        expected = self.config.deployment_id, self.config.slice_index, self.config.site
+        if recipient != expected:
+            raise RefusalError(
+                Refusal.FOREIGN, f"(deployment, slice, headend) is {recipient}; expected {expected}"
+            )
+
+    def _check_election(self, request: RouterRequest) -> None:
+        election_id = self._record.election_id
+        if isinstance(request, Fence) and request.election_id > election_id:
+            name, value = "previous_election_id", request.previous_election_id
+        else:
+            name, value = "election_id", request.election_id
+        if value != election_id:
+            raise RefusalError(Refusal.FENCED, f"{name} is {value}; expected {election_id}")
+
+    def _start_lease(self, plan: Plan) -> None:
+        self._log(
+            events.PlanAccepted(
+                self._now_s,
+                plan.slice_index,
+                plan.election_id,
+                plan.version,
+                plan.cycle,
+                plan.bridge_at_s,
+                plan.safe_at_s,
+                compute_digest(plan),
+            )
+        )
+        self._lease_clock_s = self._now_s
+        self._kind = self._get_lease_state()[0]
+        self._update_forwarding(self._kind)
+
+    def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
+        reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
+        if isinstance(request, Plan):
+            self._log(
+                events.PlanRefused(self._now_s, reply.election_id, reply.version, refusal, detail)
+            )
+        return reply
+
+    def _build_reply(self, request: RouterRequest) -> RouterReply:
+        status, plan = self.get_status(), self._record.plan
+        if isinstance(request, Plan):
+            return RouterReply(request.election_id, request.version, status)
+        routing = plan.routing if plan and request.election_id else None
+        return RouterReply(
+            request.election_id, 0, status, request_id=request.request_id, routing=routing
+        )
+
+    def _merge_link_state(
+        self, advertisements: Iterable[LinkAdvertisement], has_link_state: bool
+    ) -> list[LinkAdvertisement]:
+        previous = self._database.link_state, self._has_link_state
+        self._has_link_state = has_link_state
+        merged = self._database.merge_advertisements(advertisements)
+        merged += self._database.merge_advertisements(self._originate_advertisement())
+        if (self._database.link_state, has_link_state) != previous:
+            self._update_forwarding(ForwardingKind.REPAIR)
+        return list({advertisement.origin: advertisement for advertisement in merged}.values())
+
+    def _originate_advertisement(self) -> list[LinkAdvertisement]:
+        """Supersede this router's entry if it is wrong, as one from before a restart can be."""
+        site = self.config.site
+        entry = self._database.advertisements.get(site, LinkAdvertisement(site, 0, ()))
+        expected = LinkAdvertisement(site, entry.sequence, tuple(sorted(self._own_down_links)))
+        if entry == expected:
+            return []
+        # With the clock in the sequence, the first advertisement after a restart is usually newest.
+        return [replace(expected, sequence=max(entry.sequence + 1, int(self._now_s * 1000)))]
+
+    def _update_forwarding(self, kind: ForwardingKind) -> None:
+        routing = self._select_routing()
+        self.allowance = routing.allowance
+        policies = fit_policies(routing.policies, self._compute_budget(), self._measured_gbps)
+        if kind is ForwardingKind.REPAIR and (
+            np.array_equal(policies.weight, self.policies.weight)
+            and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
+        ):
+            return
+        self.policies = policies
+        self._log(events.ForwardingChanged(self._now_s, kind, self._record.version, policies))
+
+    def _select_routing(self) -> Routing:
+        plan, safe_routing = self._record.plan, self.config.safe_routing
+        if self._kind is ForwardingKind.EMPTY:
+            return Routing(NO_POLICIES, NO_ALLOWANCE)
+        if plan is None or self._kind is ForwardingKind.SAFE:
+            return safe_routing
+        if self._kind is ForwardingKind.BRIDGE:
+            allowance = plan.routing.allowance.compute_minimum(safe_routing.allowance)
+            return Routing(plan.routing.policies, allowance)
+        return plan.routing
+
+    def _compute_budget(self) -> FloatArray:
+        topology, link_state = self.config.network.topology, self._database.link_state
+        plan = self._record.plan
+        # Under a lease, a drain takes effect with the plan that reroutes the traffic.
+        has_lease = self._kind is not ForwardingKind.SAFE
+        drained_links = plan.drained_links if plan and has_lease else link_state.drained_links
+        capacity_gbps = topology.compute_arc_capacity(link_state.down_links.union(drained_links))
+        if self._settings.mode is not Mode.BUDGETED:
+            return np.where(capacity_gbps > 0, np.inf, 0.0)
+        if not self._has_link_state:
+            capacity_gbps = np.minimum(capacity_gbps, topology.compute_smallest_member_capacity())
+        return self.allowance.to_dense(topology.arc_count) * capacity_gbps * BUDGET_FRACTION

@@ -1,0 +1,114 @@
+"""The checks that a plan must pass whatever the router's state. A plan is refused whole."""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.messages import Refusal
+from geltrun.model.plan import Allowance, Plan, PolicyTable
+from geltrun.model.settings import ClusterSettings, Mode
+
+
+class RefusalError(Exception):
+    def __init__(self, refusal: Refusal, detail: str) -> None:
+        super().__init__(detail)
+        self.refusal = refusal
+
+
+def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -> None:
+    """Raise ``RefusalError`` unless ``plan`` fits the topology and the router's limits."""
+    policies, network = plan.routing.policies, config.network
+    if not (math.isfinite(plan.bridge_at_s) and plan.bridge_at_s <= plan.safe_at_s):
+        raise RefusalError(
+            Refusal.MALFORMED,
+            f"bridge_at_s is {plan.bridge_at_s}; expected at most safe_at_s {plan.safe_at_s}",
+        )
+    if len(policies.endpoint) > network.max_policy_count:
+        raise RefusalError(
+            Refusal.OVER_LIMIT,
+            f"{len(policies.endpoint)} policies; expected at most {network.max_policy_count}",
+        )
+    _check_indexes("drained_links", np.array(plan.drained_links), network.topology.link_count)
+    _validate_shapes(policies, plan.routing.allowance)
+    _validate_policies(policies, config)
+    _validate_segment_lists(policies, config)
+    _validate_allowance(plan.routing.allowance, config)
+    if settings.mode is Mode.BUDGETED:
+        limit_gbps = policies.rate_limit_gbps
+        _check_all("rate_limit_gbps", limit_gbps, limit_gbps < np.inf, "finite", Refusal.OVER_LIMIT)
+
+
+def _validate_shapes(policies: PolicyTable, allowance: Allowance) -> None:
+    paths = policies.paths
+    for name, length, expected_length in (
+        ("rate_limit_gbps", len(policies.rate_limit_gbps), len(policies.endpoint)),
+        ("policy_offset", len(paths.demand_offset), len(policies.endpoint) + 1),
+        ("path_offset", len(paths.path_offset), len(policies.weight) + 1),
+        ("fraction", len(allowance.fraction), len(allowance.arc)),
+    ):
+        if length != expected_length:
+            raise RefusalError(
+                Refusal.MALFORMED, f"{name} has {length} entries; expected {expected_length}"
+            )
+    for name, offset, element_count, min_row_length in (
+        ("policy_offset", paths.demand_offset, paths.path_count, 0),
+        ("path_offset", paths.path_offset, len(paths.arc), 1),
+    ):
+        is_valid = np.append(offset[0] == 0, np.diff(offset.astype(np.int64)) >= min_row_length)
+        is_valid[-1] &= offset[-1] == element_count
+        _check_all(name, offset, is_valid, f"ascending offsets from 0 to {element_count}")
+
+
+def _validate_policies(policies: PolicyTable, config: RouterConfig) -> None:
+    endpoint, limit_gbps = policies.endpoint, policies.rate_limit_gbps
+    _check_indexes("endpoint", endpoint, config.network.topology.site_count)
+    _check_all("endpoint", endpoint, np.diff(endpoint, prepend=-1) > 0, "ascending sites")
+    _check_all("rate_limit_gbps", limit_gbps, limit_gbps >= 0, "at least 0")
+
+
+def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None:
+    paths, topology = policies.paths, config.network.topology
+    depth, max_depth = np.diff(paths.path_offset), config.network.max_segment_depth
+    _check_all("depth", depth, depth <= max_depth, f"at most {max_depth}", Refusal.OVER_LIMIT)
+    _check_indexes("arc", paths.arc, topology.arc_count)
+
+    head = topology.arc_head[paths.arc]
+    expected_tail = np.roll(head, 1)
+    expected_tail[paths.path_offset[:-1]] = config.site
+    is_connected = topology.arc_tail[paths.arc] == expected_tail
+    _check_all("arc", paths.arc, is_connected, "an arc from the previous site of its path")
+    last_site = head[paths.path_offset[1:] - 1]
+    is_endpoint = last_site == policies.endpoint[paths.path_demand]
+    _check_all("last site of path", last_site, is_endpoint, "its policy's endpoint")
+
+    visit_key = paths.hop_path.astype(np.int64) * topology.site_count + head
+    is_first_visit = np.zeros(len(head), bool)
+    is_first_visit[np.unique(visit_key, return_index=True)[1]] = True
+    _check_all("arc", paths.arc, is_first_visit & (head != config.site), "a path without a loop")
+
+
+def _validate_allowance(allowance: Allowance, config: RouterConfig) -> None:
+    arc, fraction = allowance.arc, allowance.fraction
+    _check_indexes("allowance arc", arc, config.network.topology.arc_count)
+    _check_all("allowance arc", arc, np.diff(arc, prepend=-1) > 0, "ascending arcs")
+    _check_all("fraction", fraction, fraction >= 0, "at least 0")
+    is_within_share = fraction <= config.share[arc]
+    _check_all("fraction", fraction, is_within_share, "at most the share", Refusal.OVER_LIMIT)
+
+
+def _check_indexes(name: str, index: IntArray, count: int) -> None:
+    _check_all(name, index, (index >= 0) & (index < count), f"0 to {count - 1}")
+
+
+def _check_all(
+    name: str,
+    values: IntArray | FloatArray,
+    is_valid: BoolArray,
+    expected: str,
+    refusal: Refusal = Refusal.MALFORMED,
+) -> None:
+    if not is_valid.all():
+        index = int(np.argmin(is_valid))
+        raise RefusalError(refusal, f"{name}[{index}] is {values[index]}; expected {expected}")
