@@ -57,7 +57,7 @@ class RouterRuntime:
             asyncio.Queue(MAX_QUEUED_REQUESTS)
         )
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
-        self._offered_gbps = self.forwarder.offered.rate_gbps
+        self._conditions = SiteConditions(-math.inf, np.zeros(self._topology.site_count), ())
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
         self._wake_at_s = -math.inf
@@ -78,13 +78,18 @@ class RouterRuntime:
         return reply
 
     def schedule_conditions(self, conditions: SiteConditions) -> None:
-        scheduled = self._scheduled_conditions | {conditions.effective_at_s: conditions}
-        if len(scheduled) > MAX_SCHEDULED_CONDITIONS:
-            del scheduled[max(scheduled)]
-        self._scheduled_conditions = scheduled
+        # After a reconnection the replayer repeats itself.
+        if conditions.effective_at_s <= self._conditions.effective_at_s:
+            return
+        scheduled = self._scheduled_conditions
+        scheduled[conditions.effective_at_s] = conditions
         self._reschedule_timers()
-        if conditions.effective_at_s not in scheduled:
-            raise InputError(f"{MAX_SCHEDULED_CONDITIONS} earlier conditions are already scheduled")
+        if len(scheduled) > MAX_SCHEDULED_CONDITIONS:
+            last = scheduled.pop(max(scheduled))
+            raise InputError(
+                f"{MAX_SCHEDULED_CONDITIONS} conditions are scheduled before "
+                f"effective_at_s {last.effective_at_s}"
+            )
 
     def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
         now_s = time.time()
@@ -114,7 +119,7 @@ class RouterRuntime:
             policies=self._core.policies,
             allowance=self._core.allowance,
             time_s=now_s,
-            offered_gbps=self._offered_gbps,
+            offered_gbps=self._conditions.offered_gbps,
             offered_byte_count=forwarder.offered.read_counts(now_s),
             admitted_byte_count=forwarder.admitted.read_counts(now_s),
             outgoing_arc=forwarder.outgoing_arc,
@@ -179,7 +184,7 @@ class RouterRuntime:
             self._deadline_moved.set()
 
     def _apply_conditions(self, conditions: SiteConditions, now_s: float) -> None:
-        self._offered_gbps = conditions.offered_gbps
+        self._conditions = conditions
         self._core.set_offered(conditions.offered_gbps, now_s)
         self.forwarder.set_down_links(conditions.down_links)
         live_bundles = np.delete(self._topology.link_bundle, list(conditions.down_links))
@@ -199,7 +204,8 @@ class RouterRuntime:
         # A bridge fits the safe allowance as well, so only a plan's flows expire.
         is_leased = status.kind is ForwardingKind.PLAN
         expires_at_s = min(status.bridge_at_s, status.safe_at_s) if is_leased else math.inf
-        self.forwarder.set_ingress(self._core.policies, self._offered_gbps, expires_at_s, now_s)
+        offered_gbps = self._conditions.offered_gbps
+        self.forwarder.set_ingress(self._core.policies, offered_gbps, expires_at_s, now_s)
         if (status.kind, status.advertisements) != (previous.kind, previous.advertisements):
             failed_links = _collect_down_links(status) - _collect_down_links(previous)
             self.forwarder.expedite_repair(failed_links, now_s)

@@ -1,0 +1,146 @@
+"""Real router and replayer services in one event loop, over loopback with mutual TLS.
+
+The network is a square: site 0 reaches site 3 through site 1 or site 2.
+"""
+
+import asyncio
+import dataclasses
+import functools
+import socket
+import time
+from contextlib import ExitStack
+
+import numpy as np
+
+from geltrun.cluster.certificates import issue_certificates
+from geltrun.cluster.context import NodeContext
+from geltrun.cluster.inventory import Inventory, InventoryEntry, get_node_slice, list_nodes
+from geltrun.cluster.transport import OBSERVER, OPERATOR, Connector, read_credentials
+from geltrun.emulator.replayer import serve_replayer
+from geltrun.model.deployment import Deployment, Network, PlanningModel
+from geltrun.model.node import NodeId, Role
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import NO_POLICIES, Allowance, Plan, PolicyTable, Routing
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.traffic import TrafficSeries
+from geltrun.protocol.clients import RouterClient
+from geltrun.router.core import build_initial_record
+from geltrun.router.service import serve_router
+from geltrun.storage.deployment import write_deployment
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.store import SqliteStore
+from tests.router.fluid_network import find_arcs
+from tests.topologies import build_topology
+
+TIMEOUT_S = 60
+OFFERED_GBPS = 30
+TOPOLOGY = build_topology([(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 1), (2, 3, 100, 1)])
+PATHS = PathSet.from_lists([[find_arcs(TOPOLOGY, [0, 1, 3]), find_arcs(TOPOLOGY, [0, 2, 3])]])
+TRAFFIC = TrafficSeries(np.int32([0]), np.int32([3]), np.full((1, 1), float(OFFERED_GBPS)), 0, 300)
+DEPLOYMENT = Deployment(
+    "square",
+    Network(TOPOLOGY, 2, np.int32([0, 0, 1, 1]), 8, 100),
+    np.full((2, TOPOLOGY.arc_count), 0.5),
+    PlanningModel(TRAFFIC.get_demands(0), np.zeros(1), PATHS, np.ones(TOPOLOGY.arc_count, bool)),
+    (Routing(NO_POLICIES, Allowance.from_dense(np.zeros(0))),) * TOPOLOGY.site_count,
+)
+NODES = list_nodes(DEPLOYMENT.network)
+
+
+def run_in_event_loop(test):
+    @functools.wraps(test)
+    def run_test(**arguments):
+        asyncio.run(asyncio.wait_for(test(**arguments), TIMEOUT_S))
+
+    return run_test
+
+
+class LoopbackCluster:
+    """An async context manager that runs the nodes in ``names``."""
+
+    def __init__(self, root, names, faults=(), cycle_s=5.0):
+        self.directory = RunDirectory(root)
+        self.settings = ClusterSettings(epoch_s=time.time(), cycle_s=cycle_s, clock_error_s=0.01)
+        self._names = names
+        self._scenario = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 2, faults=faults)
+        self._tasks = {}
+        self._channels = []
+        with ExitStack() as stack:
+            sockets = [stack.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in NODES]
+            self._inventory = Inventory(
+                {
+                    str(node): InventoryEntry(*listener.getsockname(), str(node))
+                    for node, listener in zip(NODES, sockets, strict=True)
+                }
+            )
+        slices = {str(node): get_node_slice(DEPLOYMENT.network, node) for node in NODES}
+        slices |= {OBSERVER: None, OPERATOR: None}
+        issue_certificates(slices, self.directory.certificate_directory, root / "authority", 1)
+        write_deployment(DEPLOYMENT, self.directory.deployment_directory)
+        for site in range(TOPOLOGY.site_count):
+            store = SqliteStore(self._build_context(f"router-{site}").store_path)
+            store.save(build_initial_record(DEPLOYMENT.build_router_config(site)))
+            store.close()
+
+    async def __aenter__(self):
+        for name in self._names:
+            self.start_node(name)
+        return self
+
+    async def __aexit__(self, *_):
+        for channel in self._channels:
+            await channel.close()
+        for name in list(self._tasks):
+            await self.stop_node(name)
+
+    def start_node(self, name):
+        context = self._build_context(name)
+        is_router = context.node.role is Role.ROUTER
+        service = serve_router(context) if is_router else serve_replayer(context, self._scenario)
+        self._tasks[name] = asyncio.create_task(service)
+
+    async def stop_node(self, name):
+        task = self._tasks.pop(name)
+        task.cancel()
+        await asyncio.wait([task])
+        assert task.cancelled(), task.result()
+
+    async def connect(self, caller, name):
+        channel = self._build_connector(caller).open_channel(NodeId.from_name(name))
+        self._channels.append(channel)
+        await channel.channel_ready()
+        return channel
+
+    async def wait_for_state(self, name, is_expected):
+        client = RouterClient(await self.connect(OBSERVER, name))
+        while not is_expected(state := await client.get_state(TIMEOUT_S)):
+            await asyncio.sleep(0.02)
+        return state
+
+    async def install_plan(self, version=1, **changes):
+        """Send site 0's traffic through site 1, with the path through site 2 as a standby."""
+        client = RouterClient(await self.connect("controller-0", "router-0"))
+        boot_nonce = (await client.get_state(TIMEOUT_S)).status.boot_nonce
+        policies = PolicyTable(np.int32([3]), np.array([40.0]), PATHS, np.uint32([1, 0]))
+        routing = Routing(policies, Allowance.from_dense(DEPLOYMENT.share[0]))
+        cycle = self.settings.get_cycle(time.time())
+        end_s = self.settings.get_cycle_start(cycle + LEASE_CYCLES)
+        plan = Plan("square", 0, 0, 1, version, cycle, end_s, end_s, boot_nonce, routing)
+        return await client.send_request(dataclasses.replace(plan, **changes), TIMEOUT_S)
+
+    def _build_connector(self, name):
+        credentials = read_credentials(self.directory.certificate_directory, name)
+        return Connector(self._inventory, credentials)
+
+    def _build_context(self, name):
+        return NodeContext(
+            NodeId.from_name(name),
+            self.settings,
+            self.directory.deployment_directory,
+            self.directory.root / name,
+            EventLogWriter(self.directory.get_event_log_path(name)),
+            self._build_connector(name),
+            self._inventory.entries[name].address,
+        )

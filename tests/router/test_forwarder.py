@@ -1,0 +1,178 @@
+import itertools
+
+import numpy as np
+import pytest
+
+from geltrun.model.settings import Mode
+from geltrun.router.counters import ByteCounters
+from geltrun.router.links import police_load
+from tests.router.fluid_network import FluidNetwork
+from tests.topologies import build_topology
+
+
+def build_network(pairs, site_slice=None, **settings):
+    topology = build_topology([(*pair, 100, 1) for pair in pairs])
+    return FluidNetwork(topology, site_slice, **settings)
+
+
+def build_bottleneck(site_slice=None, **settings):
+    """Sites 0 and 1 reach site 4 through site 2 or 3; from there one path leads to site 6."""
+    pairs = [(0, 2), (0, 3), (1, 2), (1, 3), (2, 4), (3, 4), (4, 5), (5, 6)]
+    return build_network(pairs, site_slice, **settings)
+
+
+def test_traffic_follows_its_segment_list_within_its_rate_limit():
+    network = build_bottleneck()
+    network.send_traffic([0, 3, 4, 5], 70, rate_limit_gbps=40)
+    network.run_for(5)
+    loads = [network.get_load(*arc) for arc in [(0, 2), (0, 3), (3, 4), (4, 5), (5, 6)]]
+    assert loads == [0, 40, 40, 40, 0]
+    assert network.get_delivered(5) == 40
+
+
+def test_a_rerouted_flow_is_not_counted_twice():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 100)
+    network.run_for(5)
+    network.delay_s[2, 4] = 60
+    network.send_traffic([0, 3, 4, 5], 100)
+    network.run_for(100)
+    assert network.get_peak_load(4, 5) == network.get_delivered(5) == 100
+
+
+@pytest.mark.parametrize(("is_acknowledged", "expected_gbps"), [(True, 100), (False, 170)])
+def test_growth_adds_to_a_delayed_shrink_only_if_it_did_not_wait(is_acknowledged, expected_gbps):
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 100)
+    network.run_for(5)
+    network.delay_s[2, 4] = 60
+    generation = network.send_traffic([0, 2, 4, 5], 30)
+    if is_acknowledged:
+        network.forwarders[1].receive_acknowledged_generations({0: generation})
+    network.send_traffic([1, 3, 4, 5], 70)
+    network.run_for(100)
+    assert network.get_peak_load(4, 5) == expected_gbps
+    assert network.get_load(4, 5) == 100
+
+
+def test_a_controller_cannot_invalidate_flows_of_another_slice():
+    network = build_bottleneck([0, 1, 0, 0, 0, 0, 0])
+    generation = network.send_traffic([0, 2, 4, 5], 50)
+    network.forwarders[1].receive_acknowledged_generations({0: generation + 1})
+    network.send_traffic([1, 3, 4, 5], 10)
+    network.run_for(5)
+    assert network.get_delivered(5) == 60
+
+
+def test_a_headend_whose_generation_is_behind_catches_up():
+    network = build_bottleneck()
+    network.forwarders[0].receive_acknowledged_generations({0: 10**15})
+    network.send_traffic([0, 2, 4], 50)
+    network.run_for(5)
+    assert network.get_delivered(4) == 50
+
+
+def test_flows_of_a_paused_headend_expire_with_its_lease():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 100, expires_at_s=10)
+    network.run_for(12)
+    network.send_traffic([1, 3, 4, 5], 60)
+    network.run_for(5)
+    assert (network.get_peak_load(4, 5), network.get_load(4, 5)) == (100, 60)
+
+
+@pytest.mark.parametrize("seed", range(101, 106))
+def test_no_delay_makes_a_correct_rollout_read_as_an_overload(seed):
+    generator = np.random.default_rng(seed)
+    network = build_bottleneck()
+    acknowledged = {}
+    rate_gbps = [0, 0]
+    for _ in range(30):
+        for channel in itertools.permutations(range(7), 2):
+            network.delay_s[channel] = generator.exponential(2.0)
+        first_gbps = int(generator.integers(101))
+        shrink_first = [0, 1] if first_gbps < rate_gbps[0] else [1, 0]
+        rate_gbps = [first_gbps, 100 - first_gbps]
+        for site in shrink_first:
+            network.forwarders[site].receive_acknowledged_generations(acknowledged)
+            path = [site, int(generator.integers(2, 4)), 4, 5, 6]
+            acknowledged[site] = network.send_traffic(path, rate_gbps[site])
+            network.run_for(generator.exponential(1.0))
+    network.run_for(100)
+    assert network.get_peak_load(4, 5) == network.get_peak_load(5, 6) == 100
+    assert network.get_delivered(6) == 100
+
+
+def test_the_policer_confines_a_rogue_slice_to_its_share():
+    network = build_bottleneck([0, 1, 0, 0, 0, 0, 0])
+    network.send_traffic([0, 2, 4, 5], 50)
+    network.send_traffic([1, 2, 4, 5, 6], 400)
+    network.run_for(5)
+    assert (network.get_delivered(5), network.get_delivered(6)) == (50, 50)
+    drop_gbps = sum(each.reading.policer_drop_gbps.sum(axis=1) for each in network.forwarders)
+    assert drop_gbps.tolist() == [0, 350]
+
+
+def test_the_policer_passes_a_load_that_exceeds_its_budget_by_rounding_error():
+    load_gbps = np.array([0.1 + 0.2])
+    assert police_load(load_gbps, np.array([0.3]), np.ones(1)) == load_gbps
+
+
+def test_drops_converge_on_an_overloaded_ring():
+    site_count, hop_count = 8, 6
+    pairs = [(site, (site + 1) % site_count) for site in range(site_count)]
+    network = build_network(pairs, mode=Mode.LP)
+    for site in range(site_count):
+        network.send_traffic([(site + hop) % site_count for hop in range(hop_count + 1)], 30)
+    network.run_for(60)
+    message_count = network.message_count
+    network.run_for(60)
+    assert network.message_count == message_count
+    # Every arc passes the fraction f for which 30 * (f + f^2 + ... + f^6) = 100.
+    fraction = max(np.roots([30] * hop_count + [-100]).real)
+    assert network.get_delivered(0) == pytest.approx(30 * fraction**hop_count, rel=1e-3)
+
+
+def test_scavenger_traffic_gets_only_the_capacity_that_is_left():
+    network = build_bottleneck([0, 1, 0, 0, 0, 0, 0], has_scavenger_class=True)
+    network.send_traffic([0, 2, 4, 5], 30)
+    network.send_traffic([1, 3, 4, 5, 6], 90, rate_limit_gbps=50)
+    network.run_for(5)
+    assert (network.get_delivered(5), network.get_delivered(6)) == (30, 70)
+    assert network.get_peak_load(4, 5) == 80
+
+
+def test_a_dead_bundle_forwards_nothing_until_it_returns():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 50)
+    for down_links, expected_gbps in [([], 50), ([4], 0), ([], 50)]:
+        network.forwarders[2].set_down_links(down_links)
+        network.run_for(5)
+        assert network.get_delivered(5) == expected_gbps
+        assert not network.forwarders[2].reading.policer_drop_gbps.any()
+
+
+def test_a_repair_reaches_the_failed_bundle_ahead_of_the_step_interval():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5, 6], 100)
+    while network.get_load(5, 6) == 0:
+        network.run_for(0.01)
+    for forwarder in network.forwarders:
+        forwarder.expedite_repair([7], network.now_s)
+    network.send_traffic([0, 2, 4, 5, 6], 50)
+    network.run_for(0.1)
+    assert network.get_load(5, 6) == 50
+
+
+def test_a_router_without_links_delivers_nothing():
+    network = FluidNetwork(build_topology([(0, 1, 100, 1), (2, 2, 100, 1)]))
+    network.run_for(1)
+    assert network.get_delivered(2) == 0
+
+
+def test_counters_integrate_rates_and_wrap():
+    counters = ByteCounters(2)
+    counters.set_rates(np.array([8.0, 2.0**63 * 8e-9]), 10.0)
+    counters.set_rates(np.array([16.0, 0.0]), 13.0)
+    assert counters.read_counts(14.0).tolist() == [5 * 10**9, pytest.approx(2**63)]
+    assert counters.read_counts(12.0)[0] == 5 * 10**9

@@ -1,0 +1,216 @@
+import asyncio
+import threading
+import time
+
+import grpc
+import numpy as np
+import pytest
+
+from geltrun.cluster.transport import MAX_MESSAGE_BYTES, OBSERVER, OPERATOR
+from geltrun.model.messages import Fence, Refusal
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.protocol.clients import RouterClient, TelemetryClient
+from geltrun.protocol.generated import forwarding_pb2, telemetry_pb2
+from geltrun.protocol.streams import SENDER_METADATA_KEY
+from geltrun.router.runtime import MAX_QUEUED_REQUESTS
+from geltrun.storage.store import SqliteStore, StoreError
+from tests.router.loopback_cluster import (
+    NODES,
+    OFFERED_GBPS,
+    TIMEOUT_S,
+    LoopbackCluster,
+    run_in_event_loop,
+)
+
+ALL_SERVERS = [*(f"router-{site}" for site in range(4)), "replayer-0", "replayer-1"]
+READERS = ["controller-0", OBSERVER, OPERATOR]
+# By method: a node that serves it, and every caller that this node accepts.
+METHODS = {
+    "Router/SendRequest": ("router-0", ["controller-0"]),
+    "Router/WatchStatus": ("router-0", READERS),
+    "Router/GetState": ("router-0", READERS),
+    "Forwarding/StreamFlows": ("router-0", ["router-1", "router-2"]),
+    "Forwarding/StreamLinkState": ("router-0", ["router-1", "router-2"]),
+    "Forwarding/StreamConditions": ("router-0", ["replayer-0"]),
+    "Telemetry/Read": ("replayer-0", ["controller-0"]),
+}
+
+
+async def send_bytes(channel, method, sender, *messages):
+    """Return the status code, and the first response if there is one."""
+    call = channel.stream_stream(f"/geltrun.v1.{method}")(
+        iter(messages), metadata=((SENDER_METADATA_KEY, sender),), timeout=TIMEOUT_S
+    )
+    try:
+        return grpc.StatusCode.OK, await call.read()
+    except grpc.aio.AioRpcError as error:
+        return error.code(), None
+    finally:
+        call.cancel()
+
+
+def is_delivering(state):
+    return state.delivered_gbps == pytest.approx(OFFERED_GBPS, rel=1e-3)
+
+
+@run_in_event_loop
+async def test_traffic_follows_a_plan_across_restarts_of_its_routers(tmp_path):
+    async with LoopbackCluster(tmp_path, ALL_SERVERS, cycle_s=10.0) as cluster:
+        assert (await cluster.install_plan()).refusal is None
+        for name in ("router-1", "router-0"):
+            await cluster.wait_for_state("router-3", is_delivering)
+            await cluster.stop_node(name)
+            await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == 0)
+            cluster.start_node(name)
+        await cluster.wait_for_state("router-3", is_delivering)
+        state = await cluster.wait_for_state("router-0", lambda state: state.sent_byte_count.any())
+        assert state.status.version == 1
+        assert state.slice_load_gbps.tolist() == [[OFFERED_GBPS, 0], [0, 0]]
+
+
+@run_in_event_loop
+async def test_a_headend_repairs_a_remote_failure_and_reports_it(tmp_path):
+    faults = (Fault(FaultKind.LINK_DOWN, 1, 0),)
+    async with LoopbackCluster(tmp_path, ALL_SERVERS[:4], faults, cycle_s=10.0) as cluster:
+        await cluster.install_plan()
+        statuses = RouterClient(await cluster.connect("controller-0", "router-0")).watch_status()
+        await anext(statuses)
+        # Only site 3 detects the failure, so the advertisement has to travel through site 2.
+        cluster.start_node("replayer-1")
+        while not any(each.down_links == (1,) for each in (await anext(statuses)).advertisements):
+            pass
+        await statuses.aclose()
+        cluster.start_node("replayer-0")
+        await cluster.wait_for_state("router-3", is_delivering)
+
+
+@run_in_event_loop
+async def test_a_router_that_starts_late_learns_the_link_state(tmp_path):
+    faults = (Fault(FaultKind.LINK_DOWN, 1, 0),)
+    async with LoopbackCluster(tmp_path, ["router-3", "replayer-1"], faults) as cluster:
+        await cluster.wait_for_state("router-3", lambda state: state.capacity_gbps[0] == 0)
+        for _ in range(2):
+            cluster.start_node("router-2")
+            await cluster.wait_for_state(
+                "router-2", lambda state: any(a.down_links for a in state.status.advertisements)
+            )
+            await cluster.stop_node("router-2")
+
+
+@run_in_event_loop
+async def test_a_lease_ends_by_the_timer_of_the_router(tmp_path):
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        reply = await cluster.install_plan(bridge_at_s=time.time() + 0.5)
+        assert reply.refusal is None
+        client = RouterClient(await cluster.connect(OBSERVER, "router-0"))
+        async for status in client.watch_status():
+            if status.kind is not ForwardingKind.PLAN:
+                break
+        assert status.kind is ForwardingKind.BRIDGE
+
+
+@run_in_event_loop
+async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        is_writing, may_finish = threading.Event(), threading.Event()
+        monkeypatch.setattr(
+            SqliteStore, "save", lambda *_: (is_writing.set(), may_finish.wait(TIMEOUT_S))
+        )
+        installation = asyncio.create_task(cluster.install_plan())
+        await asyncio.to_thread(is_writing.wait, TIMEOUT_S)
+        client = RouterClient(await cluster.connect("controller-0", "router-0"))
+        fences = [
+            asyncio.create_task(client.send_request(Fence("square", 0, 0, 0), TIMEOUT_S))
+            for _ in range(MAX_QUEUED_REQUESTS + 1)
+        ]
+        (refused,), queued = await asyncio.wait(fences, return_when=asyncio.FIRST_COMPLETED)
+        assert refused.exception().code() is grpc.StatusCode.RESOURCE_EXHAUSTED
+        assert (await client.get_state(TIMEOUT_S)).status.version == 0
+        assert not installation.done()
+        may_finish.set()
+        replies = await asyncio.gather(installation, *queued)
+        assert {reply.status.version for reply in replies} == {1}
+
+
+@run_in_event_loop
+async def test_a_failed_write_is_refused(tmp_path, monkeypatch):
+    def fail_write(*_):
+        raise StoreError("the disk is full")
+
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        monkeypatch.setattr(SqliteStore, "save", fail_write)
+        reply = await cluster.install_plan()
+        assert (reply.refusal, reply.status.version) == (Refusal.STORE_FAILED, 0)
+
+
+@run_in_event_loop
+async def test_each_method_accepts_only_its_callers(tmp_path):
+    async with LoopbackCluster(tmp_path, ["router-0", "replayer-0"]) as cluster:
+        for method, (server, allowed) in METHODS.items():
+            messages = [] if "Stream" in method else [b""]
+            for caller in [*map(str, NODES), OBSERVER, OPERATOR]:
+                channel = await cluster.connect(caller, server)
+                for sender in [caller] if caller in allowed else [caller, allowed[0]]:
+                    code, _ = await send_bytes(channel, method, sender, *messages)
+                    is_denied = code is grpc.StatusCode.PERMISSION_DENIED
+                    assert is_denied == (caller not in allowed), (method, caller, sender, code)
+
+
+@run_in_event_loop
+async def test_undecodable_and_oversized_messages_leave_the_plan_in_force(tmp_path):
+    async with LoopbackCluster(tmp_path, ["router-0", "replayer-0"], cycle_s=60.0) as cluster:
+        await cluster.install_plan()
+        truncated = b"\x0a\x7f\x01"
+        # Field 15 is unknown to every request, so only the size makes this message invalid.
+        oversized = b"\x78\x01" * (MAX_MESSAGE_BYTES // 2 + 1)
+        for method, (server, allowed) in METHODS.items():
+            channel = await cluster.connect(allowed[0], server)
+            for message in (truncated, b"\xff" * 64, oversized):
+                code, _ = await send_bytes(channel, method, allowed[0], message)
+                assert code not in (grpc.StatusCode.OK, grpc.StatusCode.DEADLINE_EXCEEDED), method
+            assert channel.get_state() is grpc.ChannelConnectivity.READY
+        state = await cluster.wait_for_state("router-0", lambda state: state.sent_byte_count.any())
+        assert (state.status.kind, state.status.version) == (ForwardingKind.PLAN, 1)
+        assert (await cluster.install_plan(version=2)).refusal is None
+
+
+@run_in_event_loop
+async def test_a_stream_continues_after_an_invalid_message(tmp_path):
+    valid = forwarding_pb2.SiteConditions(offered_gbps=np.full(4, 7.0).tobytes())
+    cases = [
+        ("StreamConditions", "replayer-0", forwarding_pb2.SiteConditions(down_links=[1]), valid),
+        (
+            "StreamFlows",
+            "router-1",
+            forwarding_pb2.FlowUpdate(header=b"\x00"),
+            forwarding_pb2.FlowUpdate(min_generation=bytes(32)),
+        ),
+        (
+            "StreamLinkState",
+            "router-1",
+            forwarding_pb2.LinkStateUpdate(advertisements=[{}] * 5),
+            forwarding_pb2.LinkStateUpdate(),
+        ),
+    ]
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        for method, sender, *messages in cases:
+            channel = await cluster.connect(sender, "router-0")
+            contents = [message.SerializeToString() for message in messages]
+            _, summary = await send_bytes(channel, f"Forwarding/{method}", sender, *contents * 2)
+            assert forwarding_pb2.StreamSummary.FromString(summary).discarded_count == 2
+        await cluster.wait_for_state("router-0", lambda state: state.offered_gbps[3] == 7)
+
+
+@run_in_event_loop
+async def test_the_feed_serves_a_cycle_only_once_it_has_started(tmp_path):
+    async with LoopbackCluster(tmp_path, ["replayer-0"], cycle_s=0.2) as cluster:
+        channel = await cluster.connect("controller-0", "replayer-0")
+        cycle = cluster.settings.get_cycle(time.time()) + 2
+        samples = await TelemetryClient(channel, 4).read(cycle - 4, cycle, TIMEOUT_S)
+        assert time.time() >= cluster.settings.get_cycle_start(cycle)
+        assert [sample.cycle for sample in samples] == list(range(cycle - 4, cycle + 1))
+        for first_cycle in (1, -(2**62)):
+            request = telemetry_pb2.ReadRequest(first_cycle=first_cycle).SerializeToString()
+            code, _ = await send_bytes(channel, "Telemetry/Read", "controller-0", request)
+            assert code is grpc.StatusCode.INVALID_ARGUMENT
