@@ -36,7 +36,10 @@ TELEMETRY_CODEC = (
 )
 CASES = {
     "plan": (PLAN, *REQUEST_CODEC),
-    "empty_plan": (dataclasses.replace(PLAN, routing=Routing(NO_POLICIES, ALLOWANCE)), *REQUEST_CODEC),
+    "empty_plan": (
+        dataclasses.replace(PLAN, routing=Routing(NO_POLICIES, ALLOWANCE)),
+        *REQUEST_CODEC,
+    ),
     "fence": (Fence("", 0, 0, 0), *REQUEST_CODEC),
     "reads": (READS, *TELEMETRY_CODEC),
     "view": (VIEW, *TELEMETRY_CODEC),

@@ -18,6 +18,7 @@ from geltrun.cluster.inventory import Inventory, InventoryEntry, get_node_slice,
 from geltrun.cluster.transport import OBSERVER, OPERATOR, Connector, read_credentials
 from geltrun.emulator.replayer import serve_replayer
 from geltrun.model.deployment import Deployment, Network, PlanningModel
+from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, Allowance, Plan, PolicyTable, Routing
@@ -122,7 +123,9 @@ class LoopbackCluster:
     async def install_plan(self, version=1, **changes):
         """Send site 0's traffic through site 1, with the path through site 2 as a standby."""
         client = RouterClient(await self.connect("controller-0", "router-0"))
-        boot_nonce = (await client.get_state(TIMEOUT_S)).status.boot_nonce
+        boot_nonce = (
+            await client.send_request(Fence("square", 0, 0, 1), TIMEOUT_S)
+        ).status.boot_nonce
         policies = PolicyTable(np.int32([3]), np.array([40.0]), PATHS, np.uint32([1, 0]))
         routing = Routing(policies, Allowance.from_dense(DEPLOYMENT.share[0]))
         cycle = self.settings.get_cycle(time.time())

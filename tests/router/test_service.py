@@ -113,11 +113,12 @@ async def test_a_lease_ends_by_the_timer_of_the_router(tmp_path):
 @run_in_event_loop
 async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
     async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        await cluster.install_plan()
         is_writing, may_finish = threading.Event(), threading.Event()
         monkeypatch.setattr(
             SqliteStore, "save", lambda *_: (is_writing.set(), may_finish.wait(TIMEOUT_S))
         )
-        installation = asyncio.create_task(cluster.install_plan())
+        installation = asyncio.create_task(cluster.install_plan(version=2))
         await asyncio.to_thread(is_writing.wait, TIMEOUT_S)
         client = RouterClient(await cluster.connect("controller-0", "router-0"))
         fences = [
@@ -126,11 +127,11 @@ async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
         ]
         (refused,), queued = await asyncio.wait(fences, return_when=asyncio.FIRST_COMPLETED)
         assert refused.exception().code() is grpc.StatusCode.RESOURCE_EXHAUSTED
-        assert (await client.get_state(TIMEOUT_S)).status.version == 0
+        assert (await client.get_state(TIMEOUT_S)).status.version == 1
         assert not installation.done()
         may_finish.set()
         replies = await asyncio.gather(installation, *queued)
-        assert {reply.status.version for reply in replies} == {1}
+        assert {reply.status.version for reply in replies} == {2}
 
 
 @run_in_event_loop
@@ -139,9 +140,10 @@ async def test_a_failed_write_is_refused(tmp_path, monkeypatch):
         raise StoreError("the disk is full")
 
     async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        await cluster.install_plan()
         monkeypatch.setattr(SqliteStore, "save", fail_write)
-        reply = await cluster.install_plan()
-        assert (reply.refusal, reply.status.version) == (Refusal.STORE_FAILED, 0)
+        reply = await cluster.install_plan(version=2)
+        assert (reply.refusal, reply.status.version) == (Refusal.STORE_FAILED, 1)
 
 
 @run_in_event_loop

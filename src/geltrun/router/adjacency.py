@@ -35,7 +35,7 @@ class Adjacency:
         if self._has_signal:
             for advertisement in advertisements:
                 self._unsent_advertisements[advertisement.origin] = advertisement
-                self._advertisements_changed.set()
+            self._advertisements_changed.set()
 
     def set_signal(self, has_signal: bool) -> None:
         """Link state crosses a bundle only while one of its members is up."""
@@ -44,6 +44,7 @@ class Adjacency:
             self.send_advertisements(self._get_database())
 
     async def _generate_advertisements(self) -> AsyncGenerator[Iterable[LinkAdvertisement]]:
+        # An empty database is sent too: a restarted neighbour waits for it to use full capacity.
         self.send_advertisements(self._get_database())
         while True:
             await self._advertisements_changed.wait()

@@ -7,6 +7,7 @@ import secrets
 import time
 from collections.abc import AsyncGenerator, Iterable, Mapping
 from contextlib import suppress
+from dataclasses import replace
 
 import numpy as np
 
@@ -93,9 +94,8 @@ class RouterRuntime:
 
     def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
         now_s = time.time()
-        if newer := self._core.receive_advertisements(advertisements, now_s):
-            self._flood_advertisements(newer)
-            self._publish_changes(now_s)
+        self._flood_advertisements(self._core.receive_advertisements(advertisements, now_s))
+        self._publish_changes(now_s)
 
     def receive_flows(self, neighbour: int, update: FlowUpdate) -> None:
         self.forwarder.receive_update(neighbour, update, time.time())
@@ -108,14 +108,14 @@ class RouterRuntime:
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         while True:
             status_changed = self._status_changed
-            yield self._status
+            yield replace(self._status, clock_s=time.time())
             await status_changed.wait()
 
     def get_state(self) -> RouterState:
         now_s = time.time()
         forwarder = self.forwarder
         return RouterState(
-            status=self._status,
+            status=replace(self._status, clock_s=now_s),
             policies=self._core.policies,
             allowance=self._core.allowance,
             time_s=now_s,
@@ -194,8 +194,9 @@ class RouterRuntime:
         self._flood_advertisements(self._core.set_down_links(conditions.down_links, now_s))
 
     def _flood_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
-        for adjacency in self.adjacencies.values():
-            adjacency.send_advertisements(advertisements)
+        if advertisements:
+            for adjacency in self.adjacencies.values():
+                adjacency.send_advertisements(advertisements)
 
     def _publish_changes(self, now_s: float) -> None:
         """Pass the core's state on to the data plane, the watchers and the timers."""
