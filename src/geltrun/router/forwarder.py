@@ -119,7 +119,9 @@ class Forwarder:
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Give priority to the flows that cross ``failed_links``, anywhere in the network."""
-        bundles = self._topology.link_bundle[list(failed_links)]
+        link_bundle = self._topology.link_bundle
+        # An advertisement can name links that only a later deployment has.
+        bundles = [link_bundle[link] for link in failed_links if 0 <= link < len(link_bundle)]
         self._urgent_until_s.reshape(-1, 2)[bundles] = now_s + URGENT_DURATION_S
         self._has_urgent_change |= self._has_change and len(bundles) > 0
 

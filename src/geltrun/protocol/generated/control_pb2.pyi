@@ -84,7 +84,7 @@ class Allowance(_message.Message):
     def __init__(self, arc: _Optional[bytes] = ..., fraction: _Optional[bytes] = ...) -> None: ...
 
 class Plan(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "version", "cycle", "bridge_at_s", "safe_at_s", "boot_nonce", "policies", "allowance")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "version", "cycle", "bridge_at_s", "safe_at_s", "boot_nonce", "policies", "allowance", "drained_links")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
@@ -96,6 +96,7 @@ class Plan(_message.Message):
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
+    DRAINED_LINKS_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
@@ -107,52 +108,65 @@ class Plan(_message.Message):
     boot_nonce: int
     policies: PolicyTable
     allowance: Allowance
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
+    drained_links: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
     ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    PREVIOUS_ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
     election_id: int
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ...) -> None: ...
+    previous_election_id: int
+    request_id: int
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
 
 class RouterReply(_message.Message):
-    __slots__ = ("election_id", "version", "status", "refusal", "detail")
+    __slots__ = ("election_id", "version", "status", "refusal", "detail", "request_id", "policies", "allowance")
     ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     VERSION_FIELD_NUMBER: _ClassVar[int]
     STATUS_FIELD_NUMBER: _ClassVar[int]
     REFUSAL_FIELD_NUMBER: _ClassVar[int]
     DETAIL_FIELD_NUMBER: _ClassVar[int]
+    REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    POLICIES_FIELD_NUMBER: _ClassVar[int]
+    ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
     election_id: int
     version: int
     status: RouterStatus
     refusal: Refusal
     detail: str
-    def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ...) -> None: ...
+    request_id: int
+    policies: PolicyTable
+    allowance: Allowance
+    def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
 
 class LinkAdvertisement(_message.Message):
-    __slots__ = ("origin", "sequence", "down_links", "drained_links")
+    __slots__ = ("origin", "sequence", "down_links", "drained_links", "is_site_drained")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
     DRAINED_LINKS_FIELD_NUMBER: _ClassVar[int]
+    IS_SITE_DRAINED_FIELD_NUMBER: _ClassVar[int]
     origin: int
     sequence: int
     down_links: _containers.RepeatedScalarFieldContainer[int]
     drained_links: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
+    is_site_drained: bool
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., drained_links: _Optional[_Iterable[int]] = ..., is_site_drained: bool = ...) -> None: ...
 
 class WatchStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "flow_generation")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "flow_generation")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -162,6 +176,7 @@ class RouterStatus(_message.Message):
     BRIDGE_AT_S_FIELD_NUMBER: _ClassVar[int]
     SAFE_AT_S_FIELD_NUMBER: _ClassVar[int]
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    CLOCK_S_FIELD_NUMBER: _ClassVar[int]
     FLOW_GENERATION_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
@@ -172,8 +187,9 @@ class RouterStatus(_message.Message):
     bridge_at_s: float
     safe_at_s: float
     advertisements: _containers.RepeatedCompositeFieldContainer[LinkAdvertisement]
+    clock_s: float
     flow_generation: int
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., flow_generation: _Optional[int] = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., flow_generation: _Optional[int] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
