@@ -22,6 +22,10 @@ COMMAND_SUMMARIES = {
     "generate": "write a synthetic scenario",
     "import": "convert topology and traffic files to a scenario",
     "provision": "compute a deployment from a topology and its traffic history",
+    "configure": "write the directory from which a cluster of machines starts",
+    "certify": "issue a cluster's TLS certificates",
+    "start": "start and supervise this machine's nodes",
+    "node": "run one controller, router or replayer in the foreground",
     "report": "compute the report and trace from the nodes' logs",
     "verify": "check the five promises from the nodes' logs",
 }

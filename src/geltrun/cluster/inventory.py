@@ -4,11 +4,10 @@ import ipaddress
 from dataclasses import dataclass
 from pathlib import Path
 
-import msgspec
-
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
+from geltrun.storage.run_directory import read_json
 
 
 @dataclass(frozen=True)
@@ -58,12 +57,5 @@ def get_node_slice(network: Network, node: NodeId) -> int:
     return int(network.site_slice[node.index]) if node.role is Role.ROUTER else node.index
 
 
-def write_inventory(inventory: Inventory, path: Path) -> None:
-    path.write_bytes(msgspec.json.format(msgspec.json.encode(inventory)))
-
-
 def read_inventory(path: Path) -> Inventory:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=Inventory)
-    except (OSError, msgspec.DecodeError) as error:
-        raise InputError(f"{path} is not the inventory of a cluster: {error}") from error
+    return read_json(path, Inventory)

@@ -1,13 +1,24 @@
 """The layout of a run's output directory, which is all that evaluation reads."""
 
+import fcntl
+import os
+import shutil
+from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Literal, TypeVar
 
 import msgspec
 
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
+from geltrun.model.scenario import Fault
 from geltrun.model.settings import ClusterSettings
+
+# Its presence shows that the run's files in the directory were written by geltrun.
+LOCK_FILE_NAME = ".geltrun.lock"
+
+Value = TypeVar("Value")
 
 
 @dataclass(frozen=True)
@@ -15,6 +26,7 @@ class RunManifest:
     settings: ClusterSettings
     cycle_count: int
     is_simulated: bool
+    format_version: Literal[1] = 1
 
 
 @dataclass(frozen=True)
@@ -50,15 +62,82 @@ class RunDirectory:
     def certificate_directory(self) -> Path:
         return self.root / "certificates"
 
+    @property
+    def fault_list_path(self) -> Path:
+        return self.root / "faults.json"
+
+    @property
+    def process_list_path(self) -> Path:
+        return self.root / "processes.json"
+
+    @property
+    def resource_usage_path(self) -> Path:
+        return self.root / "resources.json"
+
     def get_event_log_path(self, writer: NodeId | str) -> Path:
         """``writer`` is a node, or a name that starts with ``supervisor``."""
         return self.log_directory / f"{writer}.events"
 
     def write_manifest(self, manifest: RunManifest) -> None:
-        self.manifest_path.write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
+        write_json(manifest, self.manifest_path)
 
     def read_manifest(self) -> RunManifest:
+        return read_json(self.manifest_path, RunManifest)
+
+    def write_faults(self, faults: tuple[Fault, ...]) -> None:
+        write_json(faults, self.fault_list_path)
+
+    def read_faults(self) -> list[Fault]:
+        return read_json(self.fault_list_path, list[Fault])
+
+    def acquire(self, input_paths: Collection[Path]) -> None:
+        """Lock the directory until this process exits, unless a run would replace other files."""
+        lock_path = self.root / LOCK_FILE_NAME
+        protected_paths = [self.certificate_directory]
+        if not lock_path.exists():
+            protected_paths += [self.scenario_directory, self.deployment_directory]
+            protected_paths += self._list_result_paths()
+        for path in protected_paths:
+            if path.exists() and path not in input_paths:
+                raise InputError(f"{path} exists and would be replaced; choose another --output")
         try:
-            return msgspec.json.decode(self.manifest_path.read_bytes(), type=RunManifest)
-        except (OSError, msgspec.DecodeError) as error:
-            raise InputError(f"{self.manifest_path} is not a run manifest: {error}") from error
+            self.root.mkdir(parents=True, exist_ok=True)
+            descriptor = os.open(lock_path, os.O_CREAT | os.O_WRONLY, 0o644)
+            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise InputError(f"another run is using {self.root}") from error
+        except OSError as error:
+            raise InputError(f"cannot use {self.root} as --output: {error}") from error
+
+    def clear(self) -> None:
+        """Delete the results of an earlier run."""
+        for path in self._list_result_paths():
+            if path.is_dir():
+                shutil.rmtree(path)
+            path.unlink(missing_ok=True)
+
+    def _list_result_paths(self) -> list[Path]:
+        return [
+            self.manifest_path,
+            self.inventory_path,
+            self.fault_list_path,
+            self.process_list_path,
+            self.resource_usage_path,
+            self.log_directory,
+            self.reference.root,
+            *(self.root / name for name in ("nodes", "trace", "report.json", "slices.csv")),
+        ]
+
+
+def write_json(value: object, path: Path) -> None:
+    """Replace ``path`` atomically, since other processes may be reading it."""
+    temporary_path = path.with_name(f".{path.name}.tmp")
+    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(value)))
+    temporary_path.replace(path)
+
+
+def read_json(path: Path, value_type: type[Value]) -> Value:
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=value_type)
+    except (OSError, msgspec.DecodeError) as error:
+        raise InputError(f"{path.parent} has no valid {path.name}: {error}") from error

@@ -1,0 +1,132 @@
+"""The options and the preparation that ``run``, ``simulate`` and ``configure`` have in common."""
+
+import argparse
+from collections.abc import Callable
+from dataclasses import dataclass, replace
+from pathlib import Path
+
+from geltrun.cli.argument_types import parse_count, parse_positive_number
+from geltrun.emulator.generator.presets import generate_scenario
+from geltrun.formats.scenario import read_scenario, write_scenario
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.errors import InputError
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.storage.deployment import read_deployment, write_deployment
+from geltrun.storage.run_directory import RunDirectory, RunManifest
+
+MIN_CYCLE_S = 0.1
+
+
+@dataclass(frozen=True)
+class PreparedRun:
+    scenario: Scenario
+    deployment: Deployment
+    run_directory: RunDirectory
+    cycle_count: int
+    settings: ClusterSettings
+
+    def write_cluster_files(self, cycle_s: float, epoch_s: float = 0.0) -> None:
+        """Write the manifest and the fault list that a cluster of processes starts from."""
+        clock_error_s = min(self.settings.clock_error_s, cycle_s / 20)
+        settings = replace(
+            self.settings, epoch_s=epoch_s, cycle_s=cycle_s, clock_error_s=clock_error_s
+        )
+        self.run_directory.write_manifest(RunManifest(settings, self.cycle_count, False))
+        self.run_directory.write_faults(self.scenario.faults)
+
+
+def parse_cycle_seconds(text: str) -> float:
+    cycle_s = parse_positive_number(text)
+    if cycle_s < MIN_CYCLE_S:
+        raise argparse.ArgumentTypeError(f"{text} is below the minimum of {MIN_CYCLE_S} seconds")
+    return cycle_s
+
+
+def add_run_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "scenario_directory", nargs="?", type=Path, help="default: the embedded demo network"
+    )
+    parser.add_argument(
+        "--output",
+        type=Path,
+        default=Path("geltrun-output"),
+        metavar="DIRECTORY",
+        help="an earlier run in it is replaced (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--cycles", type=parse_count, metavar="N", help="default: every row of the traffic"
+    )
+    parser.add_argument(
+        "--mode",
+        choices=[mode.value for mode in Mode],
+        default=Mode.BUDGETED,
+        help="only budgeted, the default, prevents overload",
+    )
+    parser.add_argument(
+        "--deployment",
+        type=Path,
+        metavar="DIRECTORY",
+        help="use this output of `geltrun provision` instead of provisioning",
+    )
+    parser.add_argument(
+        "--scavenger-class",
+        action="store_true",
+        help="send traffic above the rate limits at the lowest priority; it can overload links",
+    )
+
+
+def add_trace_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--trace", action="store_true", help="write every forwarding change to trace/"
+    )
+
+
+def prepare_run(
+    arguments: argparse.Namespace, check_network: Callable[[Network], object] = lambda _: None
+) -> PreparedRun:
+    """Load and provision the scenario, and copy both into the output directory.
+
+    An earlier run is deleted only once all input, and ``check_network``, has passed.
+    """
+    if arguments.scenario_directory is None:
+        scenario = generate_scenario("demo", cycle_count=arguments.cycles)
+    else:
+        scenario = read_scenario(arguments.scenario_directory)
+    row_count, interval_s = scenario.traffic.row_count, scenario.traffic.interval_s
+    cycle_count = arguments.cycles or row_count
+    if cycle_count > row_count:
+        raise InputError(f"--cycles is {cycle_count}, but traffic.npz has only {row_count} rows")
+    directory = RunDirectory(arguments.output.resolve())
+    input_paths = [
+        path.resolve() for path in (arguments.scenario_directory, arguments.deployment) if path
+    ]
+    directory.acquire(input_paths)
+    deployment = _load_deployment(scenario, arguments.deployment)
+    check_network(deployment.network)
+
+    directory.clear()
+    if directory.scenario_directory not in input_paths:
+        write_scenario(scenario, directory.scenario_directory)
+    write_deployment(deployment, directory.deployment_directory)
+    settings = ClusterSettings(
+        Mode(arguments.mode),
+        cycle_s=interval_s,
+        interval_s=interval_s,
+        has_scavenger_class=arguments.scavenger_class,
+    )
+    return PreparedRun(scenario, deployment, directory, cycle_count, settings)
+
+
+def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:
+    if deployment_directory is None:
+        settings = ProvisionSettings(scenario.slice_count, scenario.paths_per_demand)
+        return provision_deployment(scenario.topology, scenario.history, settings)
+    deployment = read_deployment(deployment_directory)
+    if compute_digest(deployment.network.topology) != compute_digest(scenario.topology):
+        raise InputError(
+            f"{deployment_directory} was provisioned for another topology than the scenario's"
+        )
+    return deployment

@@ -1,0 +1,33 @@
+"""``geltrun start``: the nodes that the inventory assigns to one machine."""
+
+import argparse
+import asyncio
+import socket
+
+from geltrun.cli.node_command import add_node_arguments, build_node_options
+from geltrun.cluster.inventory import read_inventory
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.supervisor.machine import supervise_nodes
+from geltrun.supervisor.node import run_until_terminated
+from geltrun.supervisor.processes import raise_descriptor_limit
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_node_arguments(parser)
+    parser.add_argument("--host", help="this machine's name in the inventory (default: hostname)")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
+    nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
+    node_options = [build_node_options(arguments, inventory, node) for node in nodes]
+    for options in node_options:
+        print(f"Starting {options.node} on {options.get_listen_address()}", flush=True)
+
+    async def supervise_forever() -> None:
+        async with supervise_nodes(node_options, f"supervisor-{nodes[0]}"):
+            await asyncio.Future()
+
+    raise_descriptor_limit()
+    asyncio.run(run_until_terminated(supervise_forever()))
+    return 0

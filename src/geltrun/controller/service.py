@@ -1,0 +1,153 @@
+"""The controller process: connects the core to its feed, its routers, its disk and the clock."""
+
+import asyncio
+import logging
+import secrets
+import time
+from collections.abc import Callable
+from contextlib import AsyncExitStack, closing, suppress
+
+import grpc
+
+from geltrun.cluster.context import NodeContext
+from geltrun.controller.core import Controller
+from geltrun.controller.estimator import WARM_UP_CYCLES
+from geltrun.controller.planning_job import PlanningJob
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.errors import InputError
+from geltrun.model.events import EventSink
+from geltrun.model.messages import RouterRequest
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import ClusterSettings
+from geltrun.protocol.clients import RouterClient, TelemetryClient
+from geltrun.storage.deployment import read_controller_config
+from geltrun.storage.store import SqliteStore, Store
+
+# The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
+REQUEST_TIMEOUT_S = 10.0
+TELEMETRY_TIMEOUT_S = 60.0
+RETRY_DELAY_S = 0.1
+# Deadlines are on the node clock, which can step while the event loop sleeps.
+MAX_SLEEP_S = 0.5
+
+BuildController = Callable[
+    [ControllerConfig, ClusterSettings, Store, EventSink, float, int], Controller
+]
+logger = logging.getLogger(__name__)
+
+
+async def serve_controller(
+    context: NodeContext, build_controller: BuildController = Controller
+) -> None:
+    """Run the controller of ``context.node`` until the task is cancelled."""
+    config = read_controller_config(context.deployment_directory, context.node.index)
+    async with AsyncExitStack() as stack:
+
+        async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
+            return await stack.enter_async_context(context.open_channel(NodeId(role, index)))
+
+        flow_generations: dict[int, int] = {}
+        routers = {
+            site: RouterClient(await open_channel(Role.ROUTER, site), flow_generations)
+            for site in config.network.find_slice_sites(config.slice_index)
+        }
+        feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
+        feed = TelemetryClient(feed_channel, config.network.topology.site_count)
+        # Listening first keeps a second instance on this machine away from the ledger.
+        await stack.enter_async_context(context.serve(lambda server: None))
+        store = stack.enter_context(closing(SqliteStore(context.store_path)))
+        log, instance_nonce = context.event_log.append, secrets.randbits(63)
+        core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
+        await ControllerRuntime(core, context.settings, routers, feed).run()
+
+
+class ControllerRuntime:
+    """Passes each input to the core on the event loop. Only the planning job runs in a thread."""
+
+    def __init__(
+        self,
+        core: Controller,
+        settings: ClusterSettings,
+        routers: dict[int, RouterClient],
+        feed: TelemetryClient,
+    ) -> None:
+        self._core = core
+        self._settings = settings
+        self._routers = routers
+        self._feed = feed
+        self._has_input = asyncio.Event()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._read_telemetry())
+            for site in self._routers:
+                tasks.create_task(self._watch_router(site))
+            while True:
+                self._has_input.clear()
+                for request in self._core.advance(time.time()):
+                    tasks.create_task(self._send_request(request))
+                if job := self._core.start_planning(time.time()):
+                    tasks.create_task(self._run_planning_job(job))
+                delay_s = min(self._core.get_next_deadline() - time.time(), MAX_SLEEP_S)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(delay_s):
+                        await self._has_input.wait()
+
+    async def _read_telemetry(self) -> None:
+        first_unread_cycle = -WARM_UP_CYCLES
+        while True:
+            cycle = max(first_unread_cycle, self._settings.get_cycle(time.time()), 0)
+            delay_s = self._settings.get_cycle_start(cycle) - time.time()
+            if delay_s > 2 * MAX_SLEEP_S:
+                await asyncio.sleep(MAX_SLEEP_S)
+                continue
+            # The feed holds an early request until the cycle starts, which saves half a round trip.
+            first_cycle = max(first_unread_cycle, cycle - WARM_UP_CYCLES)
+            try:
+                samples = await self._feed.read(first_cycle, cycle, TELEMETRY_TIMEOUT_S)
+            except (grpc.aio.AioRpcError, InputError) as error:
+                await _delay_retry(f"telemetry read of cycle {cycle}", error)
+                continue
+            self._core.receive_telemetry(samples, time.time())
+            self._has_input.set()
+            first_unread_cycle = cycle + 1
+
+    async def _watch_router(self, site: int) -> None:
+        while True:
+            try:
+                async for status in self._routers[site].watch_status():
+                    _check_sender(site, status.site)
+                    self._core.receive_status(status, time.time())
+                    self._has_input.set()
+                await asyncio.sleep(RETRY_DELAY_S)
+            except (grpc.aio.AioRpcError, InputError) as error:
+                await _delay_retry(f"status stream of router-{site}", error)
+
+    async def _send_request(self, request: RouterRequest) -> None:
+        try:
+            reply = await self._routers[request.headend].send_request(request, REQUEST_TIMEOUT_S)
+            _check_sender(request.headend, reply.status.site)
+            self._core.receive_reply(reply, time.time())
+            self._has_input.set()
+        except (grpc.aio.AioRpcError, InputError) as error:
+            _log_failure(f"request to router-{request.headend}", error)
+
+    async def _run_planning_job(self, job: PlanningJob) -> None:
+        result = await asyncio.to_thread(job.run)
+        self._core.finish_planning(result, time.time())
+        self._has_input.set()
+
+
+def _check_sender(site: int, reported_site: int) -> None:
+    if reported_site != site:
+        raise InputError(f"the address of router-{site} answered as router-{reported_site}")
+
+
+def _log_failure(operation: str, error: Exception) -> None:
+    reason = error.details() if isinstance(error, grpc.aio.AioRpcError) else error
+    logger.warning("%s failed: %s", operation, reason)
+
+
+async def _delay_retry(operation: str, error: Exception) -> None:
+    _log_failure(operation, error)
+    await asyncio.sleep(RETRY_DELAY_S)

@@ -1,0 +1,90 @@
+"""A whole cluster on loopback, for a fixed number of cycles."""
+
+import asyncio
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
+
+import psutil
+
+from geltrun.cluster.inventory import Inventory, InventoryEntry, list_nodes
+from geltrun.model.node import NodeId, Role
+from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.supervisor.machine import supervise_nodes
+from geltrun.supervisor.node import NodeOptions
+from geltrun.supervisor.processes import raise_descriptor_limit
+
+# Cycle 0 starts this long after the nodes have loaded, plus the time that loading took: connecting
+# scales with the cluster's size and the machine's load as loading does.
+MIN_CONNECT_TIME_S = 1.5
+
+
+@dataclass
+class ResourceUsage:
+    """Of all processes of one role, sampled once per cycle."""
+
+    max_resident_mib: float = 0.0  # of the largest process, counting shared pages in full
+    max_total_mib: float = 0.0  # proportional set size, which counts shared pages once
+    cpu_s: float = 0.0  # of the processes alive at the end
+
+
+async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
+    """Run the prepared ``directory``, and set the epoch in its manifest."""
+    raise_descriptor_limit()
+    manifest, started_at_s = directory.read_manifest(), time.time()
+
+    def set_epoch() -> None:
+        connect_time_s = MIN_CONNECT_TIME_S + time.time() - started_at_s
+        epoch_s = time.time() + connect_time_s + 2 * manifest.settings.clock_error_s
+        settings = replace(manifest.settings, epoch_s=epoch_s)
+        directory.write_manifest(replace(manifest, settings=settings))
+
+    usage: dict[Role, ResourceUsage] = defaultdict(ResourceUsage)
+    nodes = list_nodes(read_network(directory.deployment_directory))
+    with reserve_loopback_ports(nodes) as inventory:
+        write_json(inventory, directory.inventory_path)
+        options = [NodeOptions(directory, inventory, node) for node in nodes]
+        async with supervise_nodes(options, "supervisor", set_epoch) as supervisor:
+            settings = directory.read_manifest().settings
+            for cycle in range(manifest.cycle_count):
+                await asyncio.sleep(settings.get_cycle_start(cycle + 1) - time.time())
+                await asyncio.to_thread(on_cycle_end, cycle)
+                await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
+    write_json(usage, directory.resource_usage_path)
+
+
+@contextmanager
+def reserve_loopback_ports(nodes: Sequence[NodeId]) -> Iterator[Inventory]:
+    """Hold a port per node, so that no other socket takes it while the node is down.
+
+    With ``SO_REUSEADDR`` on both sockets, the node can listen on a port that is only bound here.
+    """
+    with ExitStack() as stack:
+        entries = {}
+        for node in nodes:
+            reservation = stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            host, port = reservation.getsockname()
+            entries[str(node)] = InventoryEntry(host, port, f"nodes/{node}")
+        yield Inventory(entries)
+
+
+def _sample_usage(process_ids: Mapping[NodeId, int], usage: dict[Role, ResourceUsage]) -> None:
+    total_mib, cpu_s = dict.fromkeys(Role, 0.0), dict.fromkeys(Role, 0.0)
+    for node, process_id in process_ids.items():
+        try:
+            process = psutil.Process(process_id)
+            memory, cpu_times = process.memory_full_info(), process.cpu_times()
+        except psutil.Error:
+            continue
+        total_mib[node.role] += memory.pss / 2**20
+        cpu_s[node.role] += cpu_times.user + cpu_times.system
+        role_usage = usage[node.role]
+        role_usage.max_resident_mib = max(role_usage.max_resident_mib, memory.rss / 2**20)
+        role_usage.max_total_mib = max(role_usage.max_total_mib, total_mib[node.role])
+        role_usage.cpu_s = cpu_s[node.role]

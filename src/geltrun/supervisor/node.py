@@ -1,0 +1,118 @@
+"""The main function of a node process. A role's modules are imported only for that role."""
+
+import asyncio
+import gc
+import logging
+import signal
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+from geltrun.cluster.context import STORE_FILE_NAME, NodeContext
+from geltrun.cluster.inventory import Inventory
+from geltrun.cluster.transport import Connector, read_credentials
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault
+from geltrun.storage.deployment import read_controller_config, read_router_config
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.store import SqliteStore
+
+Serve = Callable[[NodeContext], Coroutine[None, None, None]]
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    directory: RunDirectory
+    inventory: Inventory
+    node: NodeId
+    listen_host: str | None = None  # default: the host in the inventory
+    is_insecure: bool = False
+    rogue_faults: tuple[Fault, ...] = ()
+
+    @property
+    def data_directory(self) -> Path:
+        return self.directory.root / self.inventory.get_entry(self.node).data_directory
+
+    def get_listen_address(self) -> str:
+        """Raise ``InputError`` if the node would use plain text beyond loopback unasked."""
+        entry = self.inventory.get_entry(self.node)
+        entry = replace(entry, host=self.listen_host or entry.host)
+        if not self.is_insecure and not self.directory.certificate_directory.exists():
+            for peer in (entry, *self.inventory.entries.values()):
+                if not peer.is_loopback:
+                    raise InputError(
+                        f"{peer.address} is beyond loopback and {self.directory.root} has no"
+                        " certificates; run `geltrun certify`, or pass --insecure"
+                    )
+        return entry.address
+
+
+def run_node(options: NodeOptions, wait_for_start: Callable[[], None] = lambda: None) -> None:
+    """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
+    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    directory, listen_address = options.directory, options.get_listen_address()
+    credentials = read_credentials(directory.certificate_directory, str(options.node))
+    serve, initial_record = _load_role(options)
+    gc.freeze()
+    wait_for_start()
+
+    settings = directory.read_manifest().settings
+    options.data_directory.mkdir(parents=True, exist_ok=True)
+    directory.log_directory.mkdir(exist_ok=True)
+    # No plan exists before cycle 0, so until then a missing store is a first start. From then on
+    # it is a lost disk.
+    if initial_record and time.time() < settings.epoch_s - 2 * settings.clock_error_s:
+        with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
+            if store.load() is None:
+                store.save(initial_record)
+    with closing(EventLogWriter(directory.get_event_log_path(options.node))) as event_log:
+        context = NodeContext(
+            options.node,
+            settings,
+            directory.deployment_directory,
+            options.data_directory,
+            event_log,
+            Connector(options.inventory, credentials),
+            listen_address,
+        )
+        asyncio.run(run_until_terminated(serve(context)))
+
+
+async def run_until_terminated(service: Coroutine[None, None, None]) -> None:
+    task = asyncio.create_task(service)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def _load_role(options: NodeOptions) -> tuple[Serve, bytes | None]:
+    """Return the role's service, and the first record of its store if it has one."""
+    deployment_directory, index = options.directory.deployment_directory, options.node.index
+    match options.node.role:
+        case Role.ROUTER:
+            from geltrun.router import core as router_core
+            from geltrun.router.service import serve_router
+
+            router_config = read_router_config(deployment_directory, index)
+            return serve_router, router_core.build_initial_record(router_config)
+        case Role.CONTROLLER:
+            from geltrun.controller.core import build_initial_record
+            from geltrun.controller.service import serve_controller
+            from geltrun.supervisor.rogue_periods import serve_rogue_periods
+
+            record = build_initial_record(read_controller_config(deployment_directory, index))
+            if options.rogue_faults:
+                return partial(serve_rogue_periods, faults=options.rogue_faults), record
+            return serve_controller, record
+        case Role.REPLAYER:
+            from geltrun.emulator.replayer import serve_replayer
+            from geltrun.formats.scenario import read_scenario
+
+            scenario = read_scenario(options.directory.scenario_directory)
+            return partial(serve_replayer, scenario=scenario), None

@@ -1,0 +1,48 @@
+"""When a supervisor starts and ends each fault of a scenario."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
+
+# A controller fault starts this fraction of a cycle early, so that it precedes the counter read.
+CONTROLLER_FAULT_LEAD = 0.02
+
+
+@dataclass(frozen=True)
+class FaultChange:
+    time_s: float
+    fault: Fault
+    is_active: bool
+
+
+def get_fault_node(fault: Fault) -> NodeId | None:
+    """Return None for a link fault, which the replayers signal to the link's routers."""
+    role = fault.kind.partition("_")[0]
+    return None if fault.kind is FaultKind.LINK_DOWN else NodeId(Role(role), fault.target)
+
+
+def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> list[FaultChange]:
+    """Return the changes in time order. Overlapping faults of one kind and target are merged."""
+    changes = []
+    for fault in faults:
+        start_s, end_cycle = settings.get_cycle_start(fault.start_cycle), fault.end_cycle
+        if fault.kind.startswith(Role.CONTROLLER):
+            start_s -= CONTROLLER_FAULT_LEAD * settings.cycle_s
+        elif fault.kind.startswith(Role.ROUTER) and end_cycle is None:
+            end_cycle = fault.start_cycle
+        changes.append(FaultChange(start_s, fault, is_active=True))
+        if end_cycle is not None:
+            changes.append(FaultChange(settings.get_cycle_start(end_cycle), fault, is_active=False))
+
+    active_count: Counter[tuple[FaultKind, int]] = Counter()
+    merged_changes = []
+    for change in sorted(changes, key=lambda change: (change.time_s, not change.is_active)):
+        key = change.fault.kind, change.fault.target
+        active_count[key] += 1 if change.is_active else -1
+        if active_count[key] == int(change.is_active):
+            merged_changes.append(change)
+    return merged_changes
