@@ -49,6 +49,10 @@ class Row:
             raise self.build_error(column, f"a number from {minimum:g} to {maximum:g}")
         return value
 
+    def parse_quantity(self, column: str, unit_factor: float, maximum: float) -> float:
+        """Return the cell times ``unit_factor``, from 0 to ``maximum``."""
+        return round(unit_factor * self.parse_number(column, 0, maximum / unit_factor), 12)
+
     def parse_site(self, column: str, site_index: Mapping[str, int]) -> int:
         index = site_index.get(self.get_text(column))
         if index is None:
@@ -106,11 +110,22 @@ def parse_rows(
             location = f"{path}, row {header_index + 1 + reader.line_num}"
             cells = [cell.strip() for cell in raw_cells]
             if any(cells[len(columns) :]):
-                raise InputError(
-                    f"{location}: {delimiter.join(cells)[:80]!r} has {len(cells)} cells; "
-                    f"expected {len(columns)}"
-                )
+                raise _build_length_error(location, delimiter.join(cells), len(cells), len(columns))
             if any(cells):
                 yield Row(location, dict(zip(columns, cells, strict=False)), has_decimal_comma)
     except csv.Error as error:
         raise InputError(f"{path}, row {header_index + 1 + reader.line_num}: {error}") from error
+
+
+def split_rows(path: Path, text: str, first_row: int, columns: Sequence[str]) -> Iterator[Row]:
+    """Yield the non-empty rows of whitespace-separated ``text``, which starts at ``first_row``."""
+    for number, line in enumerate(io.StringIO(text), first_row):
+        if cells := line.split():
+            location = f"{path}, row {number}"
+            if len(cells) != len(columns):
+                raise _build_length_error(location, line.strip(), len(cells), len(columns))
+            yield Row(location, dict(zip(columns, cells, strict=True)))
+
+
+def _build_length_error(location: str, line: str, cell_count: int, expected: int) -> InputError:
+    return InputError(f"{location}: {line[:80]!r} has {cell_count} cells; expected {expected}")

@@ -62,8 +62,8 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
         np.array([site.longitude for site in sites]),
         np.array([link.source for link in links], np.int32),
         np.array([link.target for link in links], np.int32),
-        np.array([link.capacity_gbps for link in links]),
-        np.array([link.latency_ms for link in links]),
+        np.array([link.capacity_gbps for link in links], float),
+        np.array([link.latency_ms for link in links], float),
     )
 
 

@@ -1,0 +1,103 @@
+"""``geltrun import``: convert topology and traffic files to a scenario."""
+
+import argparse
+import logging
+from dataclasses import replace
+from pathlib import Path
+
+from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
+from geltrun.cli.generate_command import print_summary
+from geltrun.cli.import_options import add_file_options, build_topology_options
+from geltrun.cli.main import ExitStatus
+from geltrun.emulator.generator.imported import synthesize_traffic
+from geltrun.emulator.generator.scaling import scale_to_utilization
+from geltrun.emulator.generator.traffic import TrafficSettings
+from geltrun.formats.scenario import get_default_slice_count, write_scenario
+from geltrun.formats.topology_import import import_topology
+from geltrun.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
+from geltrun.model.errors import InputError
+from geltrun.model.scenario import Scenario
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands, TrafficSeries
+
+GRAVITY_UTILIZATION = 0.8
+
+logger = logging.getLogger(__name__)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add(
+        "topology",
+        type=Path,
+        metavar="TOPOLOGY",
+        help="CSV, GraphML, GML, node-link JSON, REPETITA or Abilene's link list",
+    )
+    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
+    add_file_options(parser)
+    history_options = parser.add_mutually_exclusive_group()
+    history_options.add_argument(
+        "--history", type=Path, metavar="FILE", help="earlier traffic (default: --traffic)"
+    )
+    history_options.add_argument(
+        "--vary", action="store_true", help="synthesize traffic around the mean of --traffic"
+    )
+    add(
+        "--utilization",
+        type=parse_positive_number,
+        metavar="FRACTION",
+        help="scale traffic so that the best routing's busiest link has this utilization in the "
+        f"median cycle (default: unscaled; {GRAVITY_UTILIZATION} without --traffic)",
+    )
+    add(
+        "--interval-seconds",
+        type=parse_count,
+        default=DEFAULT_INTERVAL_S,
+        metavar="S",
+        help="between matrices that have no timestamps (default: 300)",
+    )
+    add("--cycles", type=parse_count, metavar="N", help="default: every matrix, or 12 if synthetic")
+    add("--slices", type=parse_count, metavar="N", help="default: 8, at most one per site")
+    add("--seed", type=parse_index, default=1, metavar="N", help="default: 1")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    topology = import_topology(arguments.topology, build_topology_options(arguments))
+    slice_count = arguments.slices or get_default_slice_count(topology)
+    if slice_count > topology.site_count:
+        raise InputError(f"--slices is {slice_count}; expected at most {topology.site_count}")
+    history, traffic = _load_traffic(arguments, topology)
+    scenario = Scenario(topology, traffic, history, slice_count, seed=arguments.seed)
+    if arguments.utilization or not arguments.traffic:
+        scenario = scale_to_utilization(scenario, arguments.utilization or GRAVITY_UTILIZATION)
+    write_scenario(scenario, arguments.scenario_directory)
+    print_summary(scenario, arguments.scenario_directory)
+    return ExitStatus.SUCCESS
+
+
+def _load_traffic(
+    arguments: argparse.Namespace, topology: Topology
+) -> tuple[TrafficSeries, TrafficSeries]:
+    """Return (history, traffic)."""
+    settings = TrafficSettings(arguments.cycles or TrafficSettings.cycle_count)
+    if arguments.traffic is None:
+        if arguments.history:
+            raise InputError("--history requires --traffic")
+        logger.warning("no --traffic: synthesizing gravity traffic")
+        return synthesize_traffic(topology, arguments.seed, settings)
+
+    unit, interval_s = arguments.traffic_unit, arguments.interval_seconds
+    history = traffic = import_traffic(arguments.traffic, topology, unit, interval_s)
+    if arguments.vary:
+        mean = Demands(traffic.source, traffic.target, traffic.rate_gbps.mean(axis=0, dtype=float))
+        return synthesize_traffic(topology, arguments.seed, settings, mean)
+    if (arguments.cycles or 0) > traffic.row_count:
+        raise InputError(
+            f"--cycles is {arguments.cycles}, but {arguments.traffic} ends after "
+            f"{traffic.row_count}; pass --vary to synthesize any number of cycles"
+        )
+    if arguments.history:
+        history = import_traffic(arguments.history, topology, unit, interval_s)
+    else:
+        logger.warning("no --history: provisioning will see the traffic, a perfect forecast")
+    return history, replace(traffic, rate_gbps=traffic.rate_gbps[: arguments.cycles])
