@@ -1,6 +1,5 @@
 """Parse each supported topology format into rows of nodes and edges, without interpreting them."""
 
-import io
 import re
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
@@ -95,7 +94,7 @@ def _parse_with_networkx(path: Path, text: str) -> GraphFile:
             text = re.sub(r"(?m)^\s*graph\s*\[", r"\g<0> multigraph 1 ", text, count=1)
             graph = networkx.parse_gml(text, label="id")
         else:
-            graph = networkx.read_graphml(io.StringIO(text), force_multigraph=True)
+            graph = networkx.parse_graphml(text, force_multigraph=True)
     except (
         networkx.NetworkXError,
         ParseError,

@@ -38,7 +38,9 @@ def import_topology(path: Path, options: TopologyOptions | None = None) -> Topol
     links = _convert_edges(path, graph, node_index, options)
     if graph.is_directed or options.is_directed:
         links = _merge_directions(graph, links)
-    elif Counter(link[:2] for link in links) == Counter((link.target, link.source) for link in links):
+    elif Counter(link[:2] for link in links) == Counter(
+        (link.target, link.source) for link in links
+    ):
         logger.warning(
             "%s lists every link in both directions, and each row counts as a full-duplex link; "
             "if each row is one direction, pass --directed",

@@ -118,7 +118,9 @@ def _parse_matrix_form(
         rates[source] = [row.parse_number(f"rate to {name}", 0, math.inf, 0.0) for name in targets]
     if not rates:
         raise InputError(f"{header_location}: no rows of traffic follow the header")
-    pair_id = np.add.outer(np.array(list(rates)) * len(site_index), [site_index[name] for name in targets])
+    pair_id = np.add.outer(
+        np.array(list(rates)) * len(site_index), [site_index[name] for name in targets]
+    )
     return _TrafficFile(pair_id.ravel(), np.array(list(rates.values())).reshape(1, -1))
 
 

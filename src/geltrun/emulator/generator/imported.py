@@ -1,11 +1,7 @@
 """Build a scenario around an imported topology."""
 
-import logging
-from dataclasses import replace
-
 import numpy as np
 
-from geltrun.emulator.generator.scaling import compute_scale, scale_traffic
 from geltrun.emulator.generator.traffic import (
     TrafficSettings,
     generate_gravity_matrix,
@@ -13,7 +9,6 @@ from geltrun.emulator.generator.traffic import (
 )
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_traffic_size
-from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.paths import compute_distances
@@ -30,7 +25,9 @@ def synthesize_traffic(
         arc_weight = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
         source, target = np.indices((topology.site_count,) * 2)
         latency_ms = compute_distances(topology, arc_weight, source.ravel(), target.ravel())
-        mean = generate_gravity_matrix(rng, latency_ms.reshape(source.shape), MAX_GRAVITY_PAIR_COUNT)
+        mean = generate_gravity_matrix(
+            rng, latency_ms.reshape(source.shape), MAX_GRAVITY_PAIR_COUNT
+        )
     total_gbps = float(mean.rate_gbps.sum())
     if total_gbps == 0:
         raise InputError("cannot synthesize traffic: no pair of sites has a path and a rate")

@@ -1,24 +1,25 @@
 """Scale traffic to a topology.
 
-The measure of load is the least peak utilization that any routing achieves. Frank-Wolfe on
-``sum(exp(sharpness * utilization))`` approaches it from above. For any arc weights ``w``, the
-shortest-path load ``y`` bounds it from below by ``(w @ y) / (w @ capacity)``.
+The measure of load is the least peak utilization that any routing achieves. That linear program is
+solved by column generation: a column sends all of one source's traffic along a shortest-path tree.
+For arc weights ``w``, the shortest-path load ``y`` gives the bound ``(w @ y) / (w @ capacity)``.
 """
 
 from dataclasses import replace
 
 import numpy as np
+from scipy import optimize, sparse
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.model.traffic import Demands
 from geltrun.solver.paths import find_shortest_paths
 
-GAP_TOLERANCE = 0.01
-MAX_ITERATIONS = 150
-STEP_SIZES = np.geomspace(1e-4, 1, 32)
+GAP_TOLERANCE = 0.005
+MAX_ITERATIONS = 100
+TIE_BREAK_PRICE = 1e-3  # spread over the arcs, so that new trees also avoid nearly full ones
 # The median is taken over as many evenly spaced rows as these two limits allow.
 MAX_SAMPLED_ROWS = 101
 MAX_SAMPLED_RATES = 50_000
@@ -27,28 +28,55 @@ MAX_SAMPLED_RATES = 50_000
 def compute_least_peak_utilization(topology: Topology, demands: Demands) -> tuple[float, float]:
     """Return a lower and an upper bound. Unreachable pairs are ignored."""
     capacity_gbps = topology.compute_arc_capacity()
-    is_live = capacity_gbps > 0
-
-    def compute_utilization(price: FloatArray) -> FloatArray:
-        arc_weight = np.full(topology.arc_count, np.inf)
-        arc_weight[is_live] = price / capacity_gbps[is_live]
-        paths = find_shortest_paths(topology, arc_weight, demands.source, demands.target)
-        load_gbps = paths.compute_arc_load(demands.rate_gbps[paths.path_demand], len(is_live))
-        return load_gbps[is_live] / capacity_gbps[is_live]
-
-    utilization = compute_utilization(np.ones(is_live.sum()))
-    lower, upper = 0.0, float(utilization.max(initial=0))
-    for iteration in range(MAX_ITERATIONS):
+    columns = _compute_tree_utilization(topology, demands, np.ones(topology.arc_count))
+    initial_peak = float(columns.sum(axis=1).max(initial=0))
+    if initial_peak == 0:
+        return 0.0, 0.0
+    lower = 0.0
+    for _ in range(MAX_ITERATIONS):
+        fraction, price = _mix_trees(columns / initial_peak, topology.site_count)
+        utilization = columns @ fraction
+        upper = float(utilization.max())
+        tie_break = np.exp(10 * utilization / upper) * (capacity_gbps > 0)
+        price = price + TIE_BREAK_PRICE * tie_break / tie_break.sum()
+        trees = _compute_tree_utilization(topology, demands, price)
+        lower = max(lower, float(np.average(trees.sum(axis=1), weights=price)))
         if upper - lower <= GAP_TOLERANCE * upper:
             break
-        sharpness = (10 + iteration / 2) / upper
-        price = np.exp(sharpness * (utilization - upper)) + 1e-9
-        vertex = compute_utilization(price)
-        lower = max(lower, float(np.average(vertex, weights=price)))
-        candidates = utilization + np.outer(STEP_SIZES, vertex - utilization)
-        utilization = candidates[np.logaddexp.reduce(sharpness * candidates, axis=1).argmin()]
-        upper = min(upper, float(utilization.max()))
+        columns = sparse.hstack([columns, trees], "csc")
     return lower, upper
+
+
+def _compute_tree_utilization(
+    topology: Topology, demands: Demands, price: FloatArray
+) -> sparse.csc_array:
+    """Return ``utilization[arc, source]`` on shortest paths; ``price`` is per unit of it."""
+    capacity_gbps = topology.compute_arc_capacity()
+    arc_weight = np.full(topology.arc_count, np.inf)
+    np.divide(price, capacity_gbps, out=arc_weight, where=capacity_gbps > 0)
+    paths = find_shortest_paths(topology, arc_weight, demands.source, demands.target)
+    hop_demand = paths.path_demand[paths.hop_path]
+    hop_utilization = demands.rate_gbps[hop_demand] / capacity_gbps[paths.arc]
+    shape = topology.arc_count, topology.site_count
+    return sparse.csr_array(
+        (hop_utilization, (paths.arc, demands.source[hop_demand])), shape
+    ).tocsc()
+
+
+def _mix_trees(columns: sparse.csc_array, site_count: int) -> tuple[FloatArray, FloatArray]:
+    """Minimize the peak over mixtures of each source's trees; return (fractions, arc prices)."""
+    arc_count, column_count = columns.shape
+    source_rows = [sparse.eye_array(site_count)] * (column_count // site_count)
+    result = optimize.linprog(
+        np.r_[np.zeros(column_count), 1],
+        A_ub=sparse.hstack([columns, -np.ones((arc_count, 1))]),
+        b_ub=np.zeros(arc_count),
+        A_eq=sparse.hstack([*source_rows, np.zeros((site_count, 1))]),
+        b_eq=np.ones(site_count),
+    )
+    if not result.success:
+        raise RunError(f"cannot compute the least peak utilization: {result.message}")
+    return result.x[:-1], np.maximum(-result.ineqlin.marginals, 0)
 
 
 def scale_to_utilization(scenario: Scenario, peak_utilization: float) -> Scenario:

@@ -1,0 +1,174 @@
+"""The named, seeded workloads that the benchmarks share. Run this module to list them."""
+
+import argparse
+import os
+from collections.abc import Sequence
+from dataclasses import dataclass, replace
+from enum import StrEnum
+from pathlib import Path
+
+import numpy as np
+from tabulate import tabulate
+
+from geltrun.emulator.generator.imported import synthesize_traffic
+from geltrun.emulator.generator.presets import generate_scenario
+from geltrun.emulator.generator.scaling import scale_to_utilization
+from geltrun.emulator.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT, Drift, TrafficSettings
+from geltrun.formats.topology_import import TopologyOptions, import_topology
+from geltrun.formats.traffic_import import import_traffic
+from geltrun.model.arrays import IntArray
+from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
+from geltrun.model.topology import Topology
+
+DATA_DIRECTORY = Path(
+    os.environ.get("GELTRUN_PUBLIC_DATA", Path(__file__).parents[2] / "shared" / "data")
+)
+REGION_BOUNDARY_LONGITUDES = (-30, 60)  # the Americas; Europe and Africa; Asia and Oceania
+FAILED_BUNDLE_COUNT = 3
+ZOO_DEFAULT_CAPACITY_GBPS = 10.0
+# Name: (topology file, demand file, unit of the delays).
+REPETITA_FILES = {
+    "rf1755": ("rf1755_real_hard.graph", "rf1755_real_hard.demands", "ms"),
+    "rf6461": ("rf6461_real_hard.graph", "rf6461_real_hard.demands", "ms"),
+    "cogentco": ("Cogentco.graph", "Cogentco.0000.demands", "us"),
+}
+ZOO_FILES = {
+    name.lower(): f"{name}.graphml" for name in ("UsCarrier", "Interoute", "Uninett2010", "Kdl")
+}
+
+
+class Shift(StrEnum):
+    HEAVY_DRIFT = "heavy-drift"
+    SITES = "site-surge"  # 8 sites x2.5
+    REGION = "region-shift"  # one region x1.6
+    SLICES = "slice-shift"  # two slices x1.6, the others x0.8
+
+
+@dataclass(frozen=True)
+class SyntheticWorkload:
+    """Workloads with equal ``preset`` and seed share a topology, a history and a deployment."""
+
+    preset: str = "backbone"
+    load: float = 1.0  # the total after any shift, over the forecast peak
+    shift: Shift | None = None
+    telemetry: TelemetryModel = TelemetryModel.COUNTERS
+    has_bundle_failures: bool = False
+    hold_peak: bool = True
+    cycle_count: int = 12
+
+    def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
+        rng = np.random.default_rng([seed, 1])
+        drift = self._build_drift(rng, seed, site_slice)
+        scenario = generate_scenario(
+            self.preset, seed, self.cycle_count, self.load, drift=drift, hold_peak=self.hold_peak
+        )
+        faults = self._build_faults(rng, scenario.topology) if self.has_bundle_failures else ()
+        return replace(scenario, telemetry=TelemetrySettings(self.telemetry), faults=faults)
+
+    def _build_drift(
+        self, rng: np.random.Generator, seed: int, site_slice: IntArray | None
+    ) -> Drift:
+        if self.shift in (None, Shift.HEAVY_DRIFT):
+            return HEAVY_DRIFT if self.shift else ORDINARY_DRIFT
+        if self.shift is Shift.SLICES:
+            if site_slice is None:
+                raise ValueError("a slice shift requires site_slice, from the deployment")
+            slices = rng.choice(site_slice.max() + 1, 2, replace=False)
+            return Drift(source_factor=np.where(np.isin(site_slice, slices), 1.6, 0.8))
+        topology = generate_scenario(self.preset, seed, 1).topology
+        if self.shift is Shift.SITES:
+            return Drift(source_factor=np.where(rng.permutation(topology.site_count) < 8, 2.5, 1))
+        region = np.digitize(topology.longitude, REGION_BOUNDARY_LONGITUDES)
+        return Drift(source_factor=np.where(region == rng.integers(3), 1.6, 1))
+
+    def _build_faults(self, rng: np.random.Generator, topology: Topology) -> tuple[Fault, ...]:
+        """Fail bundles from the largest tenth, one after another, for the rest of the run."""
+        bundle_gbps = topology.compute_arc_capacity()[::2]
+        largest = np.flatnonzero(bundle_gbps >= np.quantile(bundle_gbps, 0.9))
+        bundles = rng.choice(largest, FAILED_BUNDLE_COUNT, replace=False)
+        return tuple(
+            Fault(FaultKind.LINK_DOWN, int(link), number * self.cycle_count // (len(bundles) + 1))
+            for number, bundle in enumerate(bundles, start=1)
+            for link in np.flatnonzero(topology.link_bundle == bundle)
+        )
+
+
+@dataclass(frozen=True)
+class PublicWorkload:
+    network: str
+    peak_utilization: float = 0.9  # of the best routing, in the median cycle
+    cycle_count: int = 12
+
+    def build_scenario(self, seed: int) -> Scenario:
+        if self.network == "abilene":
+            return self._build_abilene(seed)
+        if self.network in REPETITA_FILES:
+            graph_name, demands_name, latency_unit = REPETITA_FILES[self.network]
+            directory = DATA_DIRECTORY / "repetita"
+            options = TopologyOptions(latency_unit=latency_unit)
+            topology = import_topology(directory / graph_name, options)
+            mean = import_traffic(directory / demands_name, topology).get_demands(0)
+        else:
+            path = DATA_DIRECTORY / "topology-zoo" / ZOO_FILES[self.network]
+            options = TopologyOptions(default_capacity_gbps=ZOO_DEFAULT_CAPACITY_GBPS)
+            topology, mean = import_topology(path, options), None
+        settings = TrafficSettings(self.cycle_count, hold_peak=True)
+        history, traffic = synthesize_traffic(topology, seed, settings, mean)
+        scenario = Scenario(topology, traffic, history, seed=seed)
+        return scale_to_utilization(scenario, self.peak_utilization)
+
+    def _build_abilene(self, seed: int) -> Scenario:
+        directory = DATA_DIRECTORY / "abilene"
+        topology = import_topology(directory / "Abilene")
+        history = import_traffic(directory / "AbileneTM", topology, "abilene")
+        traffic = import_traffic(directory / "AbileneTM2", topology, "abilene")
+        week = Scenario(topology, traffic, history, slice_count=4, seed=seed)
+        week = scale_to_utilization(week, self.peak_utilization)
+        rate_gbps = week.traffic.rate_gbps[: self.cycle_count]
+        return replace(week, traffic=replace(week.traffic, rate_gbps=rate_gbps))
+
+
+LOAD_SUFFIXES = {"": 1.0, "-1.15": 1.15, "-1.3": 1.3}
+WORKLOADS: dict[str, SyntheticWorkload | PublicWorkload] = {
+    "ordinary-day": SyntheticWorkload(hold_peak=False, cycle_count=288),
+    "half-load": SyntheticWorkload(load=0.5),
+    **{
+        f"{shift or 'peak'}{suffix}": SyntheticWorkload(load=load, shift=shift)
+        for shift in (None, *Shift)
+        for suffix, load in LOAD_SUFFIXES.items()
+    },
+    **{
+        model.replace("_", "-"): SyntheticWorkload(telemetry=model)
+        for model in TelemetryModel
+        if model is not TelemetryModel.COUNTERS
+    },
+    "bundle-failures": SyntheticWorkload(has_bundle_failures=True),
+    "longhaul": SyntheticWorkload("longhaul"),
+    "longhaul-failures": SyntheticWorkload("longhaul", has_bundle_failures=True),
+    "growth": SyntheticWorkload("growth"),
+    **{f"abilene-{level}": PublicWorkload("abilene", level, 2016) for level in (0.3, 0.6, 0.9)},
+    **{network: PublicWorkload(network) for network in (*REPETITA_FILES, *ZOO_FILES)},
+}
+
+
+def build_workload(
+    name: str, seed: int, cycle_count: int | None = None, site_slice: IntArray | None = None
+) -> Scenario:
+    """``site_slice[site]`` is required by the ``slice-shift`` workloads and ignored by the rest."""
+    workload = replace(WORKLOADS[name], cycle_count=cycle_count or WORKLOADS[name].cycle_count)
+    if isinstance(workload, PublicWorkload):
+        return workload.build_scenario(seed)
+    return workload.build_scenario(seed, site_slice)
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args(argv)
+    rows = [
+        (name, ", ".join(f"{key}={value}" for key, value in vars(workload).items() if value))
+        for name, workload in WORKLOADS.items()
+    ]
+    print(tabulate(rows, ["workload", "definition"], "github"))
+
+
+if __name__ == "__main__":
+    main()
