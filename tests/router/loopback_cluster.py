@@ -123,9 +123,8 @@ class LoopbackCluster:
     async def install_plan(self, version=1, **changes):
         """Send site 0's traffic through site 1, with the path through site 2 as a standby."""
         client = RouterClient(await self.connect("controller-0", "router-0"))
-        boot_nonce = (
-            await client.send_request(Fence("square", 0, 0, 1), TIMEOUT_S)
-        ).status.boot_nonce
+        fence = Fence("square", 0, 0, election_id=1 if version == 1 else 0)
+        boot_nonce = (await client.send_request(fence, TIMEOUT_S)).status.boot_nonce
         policies = PolicyTable(np.int32([3]), np.array([40.0]), PATHS, np.uint32([1, 0]))
         routing = Routing(policies, Allowance.from_dense(DEPLOYMENT.share[0]))
         cycle = self.settings.get_cycle(time.time())
