@@ -7,6 +7,8 @@ from geltrun.model.paths import PathSet
 
 # Far below one bit per second. It replaces a zero divisor.
 EPSILON_GBPS = 1e-30
+# Computed limits use this fraction of a budget, so that rounding errors cannot exceed it.
+USABLE_FRACTION = 1 - 1e-9
 
 
 def shrink_flows(paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:

@@ -9,11 +9,9 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.packing import fill_flows, grow_flows, shrink_flows
+from geltrun.model.packing import USABLE_FRACTION, fill_flows, grow_flows, shrink_flows
 from geltrun.model.plan import PolicyTable
 
-# Fitted limits use this fraction of the budget, so that rounding errors cannot exceed it.
-USABLE_FRACTION = 1 - 1e-9
 FILL_ROUNDS = 6
 GROWTH_ROUNDS = 2
 

@@ -1,0 +1,55 @@
+"""Verify finished routings against the budget. Nothing here depends on how they were computed."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.errors import RunError
+from geltrun.model.plan import PolicyTable, Routing
+
+
+class PlanningError(RunError):
+    """No valid plan was computed. The last plan stays in force, and its lease is not renewed."""
+
+
+def verify_routings(
+    network: Network, routings: dict[int, Routing], capacity_gbps: FloatArray, share: FloatArray
+) -> None:
+    """Check that limits fit allowances, and that allowances fit ``share``, with no tolerance."""
+    total_fraction = np.zeros(len(share))
+    for site, routing in routings.items():
+        policies = routing.policies
+        verify_paths(network, site, policies)
+        fraction = routing.allowance.to_dense(len(share))
+        total_fraction += fraction
+        flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
+        load_gbps = policies.paths.compute_arc_load(flow_gbps, len(share))
+        _verify_bound(f"the load in Gbps of headend {site}", load_gbps, fraction * capacity_gbps)
+    _verify_bound("the sum of allowances", total_fraction, share)
+
+
+def verify_paths(network: Network, headend: int, policies: PolicyTable) -> None:
+    """Check that each segment list leads from ``headend`` to its endpoint within the depth."""
+    paths, topology = policies.paths, network.topology
+    expected_tail = np.roll(topology.arc_head[paths.arc], 1)
+    expected_tail[paths.path_offset[:-1]] = headend
+    last_site = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]]
+    if np.any(topology.arc_tail[paths.arc] != expected_tail) or np.any(
+        last_site != policies.endpoint[paths.path_demand]
+    ):
+        raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
+    depth = np.diff(paths.path_offset).max(initial=0)
+    if depth > network.max_segment_depth:
+        raise PlanningError(
+            f"headend {headend} has a path of {depth} segments; "
+            f"max_segment_depth is {network.max_segment_depth}"
+        )
+
+
+def _verify_bound(description: str, value: FloatArray, bound: FloatArray) -> None:
+    is_valid = (value >= 0) & (value <= bound)  # False for NaN
+    if not is_valid.all():
+        arc = int(np.argmin(is_valid))
+        raise PlanningError(
+            f"{description} on arc {arc} is {value[arc]}; expected 0 to {bound[arc]}"
+        )
