@@ -47,6 +47,10 @@ DEPLOYMENT = Deployment(
     PlanningModel(TRAFFIC.get_demands(0), np.zeros(1), PATHS, np.ones(TOPOLOGY.arc_count, bool)),
     (Routing(NO_POLICIES, Allowance.from_dense(np.zeros(0))),) * TOPOLOGY.site_count,
 )
+ROUTING = Routing(
+    PolicyTable(np.int32([3]), np.array([40.0]), PATHS, np.uint32([1, 0])),
+    Allowance.from_dense(DEPLOYMENT.share[0]),
+)
 NODES = list_nodes(DEPLOYMENT.network)
 
 
@@ -125,11 +129,9 @@ class LoopbackCluster:
         client = RouterClient(await self.connect("controller-0", "router-0"))
         fence = Fence("square", 0, 0, election_id=1 if version == 1 else 0)
         boot_nonce = (await client.send_request(fence, TIMEOUT_S)).status.boot_nonce
-        policies = PolicyTable(np.int32([3]), np.array([40.0]), PATHS, np.uint32([1, 0]))
-        routing = Routing(policies, Allowance.from_dense(DEPLOYMENT.share[0]))
         cycle = self.settings.get_cycle(time.time())
         end_s = self.settings.get_cycle_start(cycle + LEASE_CYCLES)
-        plan = Plan("square", 0, 0, 1, version, cycle, end_s, end_s, boot_nonce, routing)
+        plan = Plan("square", 0, 0, 1, version, cycle, end_s, end_s, boot_nonce, ROUTING)
         return await client.send_request(dataclasses.replace(plan, **changes), TIMEOUT_S)
 
     def _build_connector(self, name):
