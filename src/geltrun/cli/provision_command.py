@@ -1,0 +1,60 @@
+"""``geltrun provision``: compute a deployment from a scenario's topology and history."""
+
+import argparse
+from pathlib import Path
+
+import numpy as np
+from tabulate import tabulate
+
+from geltrun.cli.argument_types import parse_count
+from geltrun.cli.main import ExitStatus
+from geltrun.formats.scenario import read_scenario
+from geltrun.model.deployment import Deployment
+from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.storage.deployment import check_replaceable, write_deployment
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
+    add("deployment_directory", type=Path, metavar="DEPLOYMENT_DIRECTORY")
+    add(
+        "--max-segment-depth",
+        type=parse_count,
+        metavar="N",
+        help="hops in the longest segment list; default: twice the diameter, and at least 12",
+    )
+    add("--workers", type=parse_count, metavar="N", help="default: one per core")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    check_replaceable(arguments.deployment_directory)
+    scenario = read_scenario(arguments.scenario_directory)
+    settings = ProvisionSettings(
+        scenario.slice_count,
+        scenario.paths_per_demand,
+        max_segment_depth=arguments.max_segment_depth,
+        worker_count=arguments.workers,
+        show_progress=True,
+    )
+    deployment = provision_deployment(scenario.topology, scenario.history, settings)
+    write_deployment(deployment, arguments.deployment_directory)
+    print(_format_slices(deployment))
+    print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")
+    return ExitStatus.SUCCESS
+
+
+def _format_slices(deployment: Deployment) -> str:
+    network, forecast = deployment.network, deployment.planning_model.forecast
+    rate_gbps = np.zeros((network.topology.site_count, network.topology.site_count))
+    rate_gbps[forecast.source, forecast.target] = forecast.rate_gbps
+    rows = []
+    for slice_index in range(network.slice_count):
+        sites = network.find_slice_sites(slice_index)
+        safe_gbps = sum(
+            deployment.safe_routings[site].policies.compute_path_flow(rate_gbps[site]).sum()
+            for site in sites
+        )
+        rows.append((slice_index, len(sites), rate_gbps[sites].sum(), safe_gbps))
+    headers = "slice", "sites", "forecast peak (Gbps)", "carried by safe plans (Gbps)"
+    return tabulate(rows, headers, floatfmt=",.1f")
