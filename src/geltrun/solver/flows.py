@@ -1,9 +1,24 @@
-"""Solve a FlowProblem by diagonally preconditioned primal-dual hybrid gradient (PDHG)."""
+"""Solve a FlowProblem by Gauss-Seidel sweeps on its augmented Lagrangian.
+
+An arc with load ``y`` has the price
+
+    curvature * (y + background_gbps) + max(0, limit_price + penalty * (y - limit_gbps))
+
+where ``penalty = overload_price / limit_gbps``, so that arcs of any size behave alike. A sweep
+gives each demand in turn one proximal step at the current prices, and reprices its arcs at once.
+After each sweep, ``limit_price`` becomes the second term above. Most demands rest on one path, so
+most sweeps visit only the demands that moved in the last full sweep.
+
+Scaling the flows to fit the limits gives a lower bound, and weak duality an upper bound.
+``docs/solver.md`` has the derivations, and ``journal/solver-algorithm.md`` the constants' effects.
+"""
+
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.solver.compilation import compile_kernel
+from geltrun.model.arrays import FloatArray
+from geltrun.solver import sweeps
 from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import (
     FlowProblem,
@@ -14,64 +29,25 @@ from geltrun.solver.problem import (
 )
 
 DEFAULT_SETTINGS = SolverSettings()
-EPOCH_ITERATIONS = 40
+FULL_SWEEP_INTERVAL = 5
+BOUNDS_INTERVAL = 10
+# overload_price is what an overload of 100% adds to an arc's price. It adapts, by at most
+# MAX_ADAPTATION at a time, toward GAP_RATIO between the gap's parts: overload and misrouting.
+INITIAL_OVERLOAD_PRICE = 1.0
+OVERLOAD_PRICE_RANGE = (1e-3, 1e3)
+MAX_ADAPTATION = 1.5
+GAP_RATIO = 2.0
+# A step assumes that a slack arc's price rises at this fraction of its penalty, per slack sweep.
+ACTIVITY_DECAY = 0.5
+MIN_ACTIVITY = 1e-3
 
 
-@compile_kernel
-def _iterate(
-    demand_offset: IntArray,
-    path_offset: IntArray,
-    arc: IntArray,
-    cost: FloatArray,
-    quadratic: FloatArray,
-    tier_end: FloatArray,
-    tier_value: FloatArray,
-    limit: FloatArray,
-    curvature: FloatArray,
-    background: FloatArray,
-    path_step: FloatArray,
-    arc_step: FloatArray,
-    flow: FloatArray,
-    price: FloatArray,
-    marginal: FloatArray,
-) -> None:
-    point, slope = np.empty(len(flow)), np.empty(len(flow))
-    for _ in range(EPOCH_ITERATIONS):
-        load = np.zeros(len(price))
-        for demand in range(len(demand_offset) - 1):
-            first, last = demand_offset[demand], demand_offset[demand + 1]
-            for path in range(first, last):
-                weight = cost[path]
-                for hop in range(path_offset[path], path_offset[path + 1]):
-                    weight += price[arc[hop]]
-                shrink = 1 / (1 + path_step[path] * quadratic[path])
-                slope[path] = path_step[path] * shrink
-                point[path] = flow[path] * shrink - slope[path] * weight
-            level = tier_value[demand, 0]
-            for tier in range(tier_end.shape[1]):
-                floor = tier_value[demand, tier + 1] if tier + 1 < tier_end.shape[1] else -np.inf
-                for _ in range(last - first):
-                    excess, derivative = -tier_end[demand, tier], 0.0
-                    for path in range(first, last):
-                        if point[path] + slope[path] * level > 0:
-                            excess += point[path] + slope[path] * level
-                            derivative += slope[path]
-                    if excess <= 1e-12 * tier_end[demand, tier] or derivative == 0:
-                        break
-                    level = max(level - excess / derivative, floor)
-                if level > floor:
-                    break
-            marginal[demand] = level
-            for path in range(first, last):
-                updated = max(point[path] + slope[path] * level, 0.0)
-                for hop in range(path_offset[path], path_offset[path + 1]):
-                    load[arc[hop]] += 2 * updated - flow[path]
-                flow[path] = updated
-        for index in range(len(price)):
-            step = arc_step[index]
-            trial = price[index] + step * load[index]
-            supply = (trial - curvature[index] * background[index]) / (step + curvature[index])
-            price[index] = max(trial - step * min(supply, limit[index]), 0.0)
+class _Bounds(NamedTuple):
+    flow_gbps: FloatArray  # feasible
+    price: FloatArray
+    lower: float
+    lagrangian: float  # at the iterate
+    upper: float
 
 
 def solve_flows(
@@ -80,58 +56,143 @@ def solve_flows(
     settings: SolverSettings = DEFAULT_SETTINGS,
 ) -> FlowSolution:
     """``warm_start`` is any solution on the same arcs; its demands and paths may differ."""
-    paths, limit = problem.paths, problem.limit_gbps.astype(float)
-    curvature, background = problem.curvature.astype(float), problem.background_gbps.astype(float)
-    size = problem.demand_gbps[paths.path_demand]
-    bound = np.minimum(size, paths.compute_path_minimum(limit))
-    anchor = np.zeros(len(size)) if problem.anchor_gbps is None else problem.anchor_gbps
-    quadratic = problem.split_penalty / np.where(size > 0, size, np.inf)
-    cost = problem.path_cost - quadratic * anchor
-    value = np.broadcast_to(problem.tier_value, problem.tier_gbps.shape).astype(float, order="C")
-    end = np.ascontiguousarray(np.cumsum(problem.tier_gbps, axis=1, dtype=float))
-    flow, price, marginal = np.zeros(len(size)), np.zeros(len(limit)), np.zeros(len(end))
-    if warm_start is not None:
-        match = match_paths(paths, warm_start.problem.paths)
-        flow = np.minimum(np.append(warm_start.flow_gbps, 0.0)[match], bound)
-        price = warm_start.price.astype(np.float64)
-    path_step = 4 * bound / np.diff(paths.path_offset)
-    arc_step = 0.25 / np.maximum(paths.compute_arc_load(bound, len(limit)), 1e-30)
-    count = 0
+    problem.check_arrays()
+    iterate = _Iterate(problem, warm_start)
     while True:
-        _iterate(
-            paths.demand_offset,
-            paths.path_offset,
-            paths.arc,
-            cost,
-            quadratic,
-            end,
-            value,
-            limit,
-            curvature,
-            background,
-            path_step,
-            arc_step,
+        for _ in range(min(BOUNDS_INTERVAL, settings.max_iterations - iterate.sweep_count)):
+            iterate.sweep_demands()
+        bounds = iterate.compute_bounds()
+        is_solved = compute_relative_gap(bounds.lower, bounds.upper) <= settings.gap_tolerance
+        if is_solved or iterate.sweep_count >= settings.max_iterations:
+            return FlowSolution(
+                problem,
+                bounds.flow_gbps,
+                bounds.price,
+                iterate.arcs.limit_price,
+                bounds.lower,
+                bounds.upper,
+                SolverStatus.SOLVED if is_solved else SolverStatus.ITERATION_LIMIT,
+                iterate.sweep_count,
+            )
+        iterate.adapt_penalty(bounds)
+
+
+class _Iterate:
+    """The arrays that the kernels update in place."""
+
+    def __init__(self, problem: FlowProblem, warm_start: FlowSolution | None) -> None:
+        self.demands = _build_demand_arrays(problem)
+        self.paths = _build_path_arrays(problem, self.demands, warm_start)
+        limit, curvature = problem.limit_gbps.astype(float), problem.curvature.astype(float)
+        self.arcs = sweeps.ArcArrays(
+            limit, curvature * problem.background_gbps, curvature, *np.zeros((5, len(limit)))
+        )
+        if warm_start is not None:
+            self.arcs.limit_price[:] = warm_start.limit_price
+        sweeps.load_flows(self.paths, limit, self.arcs.load)
+        self.sweep_count = 0
+        self._activity = np.ones(len(limit))
+        self._all_demands = np.arange(problem.paths.demand_count, dtype=np.uint32)
+        self._working_set = self._all_demands
+        self._scratch = np.empty((4, np.diff(problem.paths.demand_offset).max(initial=0)))
+        self._set_overload_price(INITIAL_OVERLOAD_PRICE)
+
+    def sweep_demands(self) -> None:
+        arcs = self.arcs
+        limit_term = self._compute_limit_term()
+        arcs.price[:] = arcs.idle_price + arcs.curvature * arcs.load + limit_term
+        self._activity = np.maximum(ACTIVITY_DECAY * self._activity, MIN_ACTIVITY)
+        self._activity[limit_term + arcs.limit_price > 0] = 1.0
+        arcs.model_slope[:] = arcs.curvature + self._activity * arcs.penalty
+        is_full = self.sweep_count % FULL_SWEEP_INTERVAL == 0
+        order = self._all_demands if is_full else self._working_set
+        moved = np.empty_like(order)
+        count = sweeps.sweep_demands(self.demands, self.paths, arcs, order, moved, self._scratch)
+        if is_full:
+            self._working_set = moved[:count]
+        arcs.limit_price[:] = self._compute_limit_term()
+        self.sweep_count += 1
+
+    def compute_bounds(self) -> _Bounds:
+        limit, idle_price, curvature, limit_price, _, load, _, _ = self.arcs
+
+        def compute_arc_cost(arc_load: FloatArray) -> float:
+            return float(np.sum(arc_load * (idle_price + curvature / 2 * arc_load)))
+
+        load = np.maximum(load, 0.0)  # incremental updates leave rounding errors
+        price = idle_price + curvature * load + limit_price
+        arc_scale = sweeps.MAX_FILL * limit / np.maximum(load, sweeps.MIN_DIVISOR)
+        flow, feasible_load = np.empty_like(self.paths.flow), load.copy()
+        lower, lagrangian, upper = sweeps.compute_demand_bounds(
+            self.demands, self.paths, self._all_demands, price, arc_scale,
+            flow, feasible_load, self._scratch,
+        )  # fmt: skip
+        best_load = np.minimum(
+            load + limit_price / np.maximum(curvature, sweeps.MIN_DIVISOR), limit
+        )
+        return _Bounds(
             flow,
             price,
-            marginal,
+            lower - compute_arc_cost(feasible_load),
+            lagrangian - compute_arc_cost(load) - float(np.sum(limit_price * (load - limit))),
+            upper - compute_arc_cost(best_load) + float(np.sum(price * best_load)),
         )
-        count += EPOCH_ITERATIONS
-        load = np.maximum(paths.compute_arc_load(flow, len(limit)), 1e-200)
-        feasible = flow * paths.compute_path_minimum(np.minimum(limit / load, 1))
-        load = paths.compute_arc_load(feasible, len(limit))
-        filled = paths.sum_by_demand(feasible)[:, None] - end + problem.tier_gbps
-        lower = np.sum(value * np.clip(filled, 0, problem.tier_gbps))
-        lower -= feasible @ (cost + quadratic / 2 * feasible)
-        lower -= (curvature * load) @ (load / 2 + background)
-        upper = np.sum(problem.tier_gbps * np.maximum(value - marginal[:, None], 0))
-        profit = marginal[paths.path_demand] - cost - paths.sum_along_paths(price)
-        for gain, square, most in (
-            (profit, quadratic, bound),
-            (price - curvature * background, curvature, limit),
-        ):
-            best = np.clip(gain / np.maximum(square, 1e-200), 0, most)
-            upper += best @ (gain - square / 2 * best)
-        is_solved = compute_relative_gap(lower, upper) <= settings.gap_tolerance
-        if is_solved or count >= settings.max_iterations:
-            status = SolverStatus.SOLVED if is_solved else SolverStatus.ITERATION_LIMIT
-            return FlowSolution(problem, feasible, price, float(lower), float(upper), status, count)
+
+    def adapt_penalty(self, bounds: _Bounds) -> None:
+        """A higher penalty removes overload sooner; a lower one lets flows move faster."""
+        overload_gap = max(bounds.lagrangian - bounds.lower, sweeps.MIN_DIVISOR)
+        routing_gap = max(bounds.upper - bounds.lagrangian, sweeps.MIN_DIVISOR)
+        factor = (overload_gap / routing_gap / GAP_RATIO) ** 0.5
+        factor = min(max(factor, 1 / MAX_ADAPTATION), MAX_ADAPTATION)
+        self._set_overload_price(np.clip(factor * self._overload_price, *OVERLOAD_PRICE_RANGE))
+
+    def _set_overload_price(self, overload_price: float) -> None:
+        self._overload_price = overload_price
+        self.arcs.penalty[:] = overload_price / np.maximum(self.arcs.limit, sweeps.MIN_DIVISOR)
+
+    def _compute_limit_term(self) -> FloatArray:
+        arcs = self.arcs
+        term: FloatArray = np.maximum(arcs.limit_price + arcs.penalty * (arcs.load - arcs.limit), 0)
+        return term
+
+
+def _build_demand_arrays(problem: FlowProblem) -> sweeps.DemandArrays:
+    offset = problem.paths.demand_offset.astype(np.uint32)
+    return sweeps.DemandArrays(
+        offset[:-1],
+        offset[1:],
+        problem.tier_gbps.astype(float, order="C"),
+        np.full(problem.tier_gbps.shape, problem.tier_value, float),
+        1 / np.maximum(problem.demand_gbps, sweeps.MIN_DIVISOR),
+        float(problem.split_penalty),
+    )
+
+
+def _build_path_arrays(
+    problem: FlowProblem, demands: sweeps.DemandArrays, warm_start: FlowSolution | None
+) -> sweeps.PathArrays:
+    paths = problem.paths
+    offset, cost = paths.path_offset.astype(np.uint32), problem.path_cost.astype(float)
+    if problem.anchor_gbps is not None:
+        cost -= (
+            problem.split_penalty * demands.inverse_size[paths.path_demand] * problem.anchor_gbps
+        )
+    return sweeps.PathArrays(
+        offset[:-1],
+        offset[1:],
+        paths.arc.astype(np.uint32),
+        cost,
+        problem.demand_gbps[paths.path_demand],
+        np.zeros(paths.path_count) if warm_start is None else _transfer_flows(warm_start, problem),
+    )
+
+
+def _transfer_flows(solution: FlowSolution, problem: FlowProblem) -> FloatArray:
+    """Give each path of ``problem`` the fraction of its demand that it has in ``solution``."""
+    old_paths = solution.problem.paths
+    old_size = np.maximum(solution.problem.demand_gbps, sweeps.MIN_DIVISOR)
+    fraction = solution.flow_gbps / old_size[old_paths.path_demand]
+    if problem.paths is not old_paths:
+        fraction = np.append(fraction, 0.0)[match_paths(problem.paths, old_paths)]
+    flow_gbps: FloatArray = fraction * problem.demand_gbps[problem.paths.path_demand]
+    return flow_gbps

@@ -91,7 +91,7 @@ def find_diverse_paths(
         topology.site_count if max_hops is None else int(max_hops),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
-    return _concatenate_paths(shortest, detours).paths
+    return concatenate_paths(shortest, detours).paths
 
 
 def add_priced_paths(
@@ -112,14 +112,14 @@ def add_priced_paths(
     best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
     threshold = np.minimum(best_weight, max_weight) - min_gain
     added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
-    return _concatenate_paths(paths, added)
+    return concatenate_paths(paths, added)
 
 
 def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
     """Return, for the same demands, the paths of ``first`` followed by those new in ``second``."""
     match = match_paths(second, first)
     is_new = match < 0
-    paths, first_index, new_index = _concatenate_paths(first, second.select_paths(is_new))
+    paths, first_index, new_index = concatenate_paths(first, second.select_paths(is_new))
     match[~is_new] = first_index[match[~is_new]]
     match[is_new] = new_index
     return MergedPaths(paths, first_index, match)
@@ -151,7 +151,7 @@ def _hash_paths(paths: PathSet) -> IntArray:
     return path_key
 
 
-def _concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
+def concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
     first_index = np.arange(first.path_count) + second.demand_offset[first.path_demand]
     second_index = np.arange(second.path_count) + first.demand_offset[second.path_demand + 1]
     order = np.empty(first.path_count + second.path_count, np.int32)

@@ -3,7 +3,8 @@
 With flow ``x[path] >= 0`` and arc load ``y = A x``, maximize
 
       sum over demands of  utility(total flow of the demand)
-    - sum over paths   of  path_cost * x + split_penalty / (2 * demand_gbps) * (x - anchor_gbps)^2
+    - sum over paths   of  path_cost * x
+    - sum over paths   of  split_penalty / (2 * demand_gbps) * ((x - anchor_gbps)^2 - anchor_gbps^2)
     - sum over arcs    of  curvature / 2 * ((y + background_gbps)^2 - background_gbps^2)
 
 subject to ``y <= limit_gbps``. The utility is concave and piecewise linear: tier ``t`` is
@@ -14,6 +15,8 @@ Values, costs and prices are per Gbps, on a scale where carried traffic has a va
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import cached_property
+
+import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.paths import PathSet
@@ -39,11 +42,38 @@ class FlowProblem:
         demand_gbps: FloatArray = self.tier_gbps.sum(axis=1, dtype=float)
         return demand_gbps
 
+    def check_arrays(self) -> None:
+        """Raise ValueError for a bad shape or value: the kernels check no index."""
+        paths, arc_count = self.paths, len(self.limit_gbps)
+        shapes = {
+            "path_cost": (paths.path_count,),
+            "tier_gbps": (paths.demand_count, max(self.tier_value.shape[-1], 1)),
+            "tier_value": self.tier_gbps.shape[-self.tier_value.ndim :],
+            "limit_gbps": (arc_count,),
+            "curvature": (arc_count,),
+            "background_gbps": (arc_count,),
+        }
+        if self.anchor_gbps is not None:
+            shapes["anchor_gbps"] = (paths.path_count,)
+        for name, shape in shapes.items():
+            array = getattr(self, name)
+            if array.shape != shape:
+                raise ValueError(f"{name} has shape {array.shape}, expected {shape}")
+            invalid = array[~((array >= 0) & (array < np.inf))]
+            if len(invalid):
+                raise ValueError(
+                    f"{name} must be finite and non-negative, but contains {invalid[0]}"
+                )
+        if np.any(np.diff(self.tier_value) > 0):
+            raise ValueError("tier_value must not increase along the tiers")
+        if np.any((paths.arc < 0) | (paths.arc >= arc_count)):
+            raise ValueError(f"paths contains an arc index outside 0 to {arc_count - 1}")
+
 
 @dataclass(frozen=True)
 class SolverSettings:
     gap_tolerance: float = 1e-3  # on FlowSolution.gap
-    max_iterations: int = 4000
+    max_iterations: int = 2000  # sweeps over the demands; a solve typically takes 10 to 100
 
 
 class SolverStatus(StrEnum):
@@ -57,7 +87,8 @@ class FlowSolution:
 
     problem: FlowProblem
     flow_gbps: FloatArray  # [path]
-    price: FloatArray  # [arc], the marginal cost of load: the penalty's slope plus the limit's dual
+    price: FloatArray  # [arc], the marginal cost of load; meaningless where the limit is 0
+    limit_price: FloatArray  # [arc], the part of price that is due to the limit
     objective: float
     upper_bound: float  # on the objective of any feasible flow
     status: SolverStatus
