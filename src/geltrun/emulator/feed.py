@@ -67,7 +67,7 @@ class TelemetryFeed:
         return np.random.default_rng([stream, slice_key, cycle - FIRST_CYCLE, seed])
 
     def _get_true_rates(self, cycle: int) -> FloatArray:
-        return self._traffic.get_demands(min(max(cycle, 0), self._traffic.row_count - 1)).rate_gbps
+        return self._traffic.get_demands(self._traffic.get_row(cycle)).rate_gbps
 
     def _build_view(self, cycle: int) -> DemandView:
         factor = (1 + self._scenario.telemetry.max_divergence) ** self._draw_exponents(cycle)

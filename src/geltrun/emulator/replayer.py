@@ -8,7 +8,6 @@ from functools import partial
 from typing import Any
 
 import grpc
-import numpy as np
 
 from geltrun.cluster.context import NodeContext
 from geltrun.emulator.feed import TelemetryFeed
@@ -70,12 +69,7 @@ class TelemetryService:
 def build_conditions(
     scenario: Scenario, settings: ClusterSettings, site: int, cycle: int
 ) -> SiteConditions:
-    """The first row of the traffic also holds before it, and the last row after it."""
-    traffic, topology = scenario.traffic, scenario.topology
-    pairs = slice(*np.searchsorted(traffic.source, np.array([site, site + 1], np.int32)))
-    offered_gbps = np.zeros(topology.site_count)
-    row = min(max(cycle, 0), traffic.row_count - 1)
-    offered_gbps[traffic.target[pairs]] = traffic.rate_gbps[row, pairs]
+    topology, offered_gbps = scenario.topology, scenario.get_offered_rates(site, cycle)
     down_links = {
         fault.target
         for fault in scenario.faults

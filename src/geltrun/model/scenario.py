@@ -3,6 +3,9 @@
 from dataclasses import dataclass
 from enum import StrEnum
 
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 
@@ -54,3 +57,11 @@ class Scenario:
     seed: int = 1
     telemetry: TelemetrySettings = TelemetrySettings()
     faults: tuple[Fault, ...] = ()
+
+    def get_offered_rates(self, site: int, cycle: int) -> FloatArray:
+        """Return the Gbps that ``site`` is offered for each site."""
+        traffic = self.traffic
+        pairs = slice(*traffic.source.searchsorted(np.array([site, site + 1], np.int32)))
+        offered_gbps = np.zeros(self.topology.site_count)
+        offered_gbps[traffic.target[pairs]] = traffic.rate_gbps[traffic.get_row(cycle), pairs]
+        return offered_gbps

@@ -36,6 +36,10 @@ class TrafficSeries:
     def get_demands(self, row: int) -> Demands:
         return Demands(self.source, self.target, self.rate_gbps[row].astype(np.float64))
 
+    def get_row(self, cycle: int) -> int:
+        """The first row also holds before it, and the last row after it."""
+        return min(max(cycle, 0), self.row_count - 1)
+
 
 @dataclass(frozen=True, eq=False)
 class CounterReads:

@@ -1,0 +1,48 @@
+"""Everything that a simulated node does not control: its network, disk, CPU and clock."""
+
+from dataclasses import dataclass
+
+from geltrun.model.node import NodeId
+
+WRITE_DURATION_S = 0.002
+SOLVE_DURATION_S = 0.5
+
+
+@dataclass(frozen=True)
+class WriteOutcome:
+    duration_s: float = WRITE_DURATION_S
+    is_stored: bool = True  # whether the record reaches the disk
+    is_reported: bool = True  # whether the writer is told that it did
+    crashes: bool = False  # whether the writer crashes before it learns the outcome
+
+
+class Environment:
+    """The environment of ``geltrun simulate``, in which only the scenario causes faults.
+
+    A subclass injects faults by overriding the draws.
+    """
+
+    def draw_message_delays(self, sender: NodeId, receiver: NodeId) -> tuple[float, ...]:
+        """Return the delay, beyond propagation, of each copy of a message that arrives."""
+        return (0.0,)
+
+    def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
+        return WriteOutcome()
+
+    def draw_solve_duration(self, node: NodeId) -> float:
+        return SOLVE_DURATION_S
+
+    def draw_read_delay(self, node: NodeId) -> float:
+        """Return how long after a cycle's start the controller holds that cycle's telemetry."""
+        return 0.0
+
+    def draw_crash(self, node: NodeId) -> bool:
+        """Return whether the node crashes after the step that it just finished."""
+        return False
+
+    def draw_restart_delay(self, node: NodeId) -> float:
+        return 0.0
+
+    def draw_clock_offset(self, node: NodeId) -> float:
+        """Return the node's clock minus true time, which holds until it restarts."""
+        return 0.0
