@@ -64,6 +64,12 @@ class PathSet:
         minimum: FloatArray = np.minimum.reduceat(arc_value[self.arc], self.path_offset[:-1])
         return minimum
 
+    def compute_path_keys(self) -> IntArray:
+        """Return a 64-bit hash of each path's arcs, equal across path sets."""
+        arc_key = np.random.PCG64(0).random_raw(int(self.arc.max(initial=0)) + 1)
+        path_key: IntArray = np.add.reduceat(arc_key[self.arc], self.path_offset[:-1])
+        return path_key
+
     def select_demands(self, demands: IntArray) -> "PathSet":
         demand_offset, paths = select_rows(self.demand_offset, demands)
         path_offset, hops = select_rows(self.path_offset, paths)

@@ -10,6 +10,7 @@ record and reports them as a ``LogGap``; an incomplete last record is not report
 still be in the course of being written.
 """
 
+import itertools
 import logging
 import math
 import mmap
@@ -169,10 +170,9 @@ def _decode_records(
     content: mmap.mmap, types: dict[int, type[Event]], since_s: float
 ) -> Iterator[Event]:
     records = list(_scan_records(content))
+    old_records = itertools.takewhile(lambda record: record.time_s < since_s, records)
     first_index = {
-        record.type_id: index
-        for index, record in enumerate(records)
-        if record.is_keyframe and record.time_s < since_s
+        record.type_id: index for index, record in enumerate(old_records) if record.is_keyframe
     }
     bases: dict[int, _Base] = {}
     for index, record in enumerate(records):

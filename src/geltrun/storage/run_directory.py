@@ -55,6 +55,18 @@ class RunDirectory:
         return self.root / "run.json"
 
     @property
+    def report_path(self) -> Path:
+        return self.root / "report.json"
+
+    @property
+    def slice_list_path(self) -> Path:
+        return self.root / "slices.csv"
+
+    @property
+    def trace_directory(self) -> Path:
+        return self.root / "trace"
+
+    @property
     def inventory_path(self) -> Path:
         return self.root / "inventory.json"
 
@@ -125,7 +137,10 @@ class RunDirectory:
             self.resource_usage_path,
             self.log_directory,
             self.reference.root,
-            *(self.root / name for name in ("nodes", "trace", "report.json", "slices.csv")),
+            self.report_path,
+            self.slice_list_path,
+            self.trace_directory,
+            self.root / "nodes",
         ]
 
 

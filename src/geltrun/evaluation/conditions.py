@@ -1,0 +1,108 @@
+"""The physical state of the network at any time of a run."""
+
+import dataclasses
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.events import PlanSent
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.scenario import FaultKind
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.verification.faults import ROUTER_FAULTS, FaultInterval
+from geltrun.verification.history import History
+
+FIRST_SECOND_S = 1.0  # node clock
+
+
+@dataclass(frozen=True, eq=False)
+class Conditions:
+    capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
+    is_first_second: BoolArray  # [arc], a member of the bundle has just failed
+    is_down: BoolArray  # [site]
+    is_rogue: BoolArray  # [slice]
+
+
+@dataclass(frozen=True, eq=False)
+class Environment:
+    """All that a replay needs besides traffic and policies. It is small, for worker processes."""
+
+    network: Network
+    share: FloatArray  # [slice, arc]
+    settings: ClusterSettings
+    faults: list[FaultInterval]
+
+    @classmethod
+    def from_history(cls, history: History, share: FloatArray) -> "Environment":
+        faults = [
+            _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
+            for fault in history.faults
+        ]
+        return cls(history.network, share, history.manifest.settings, faults)
+
+    @property
+    def has_policer(self) -> bool:
+        return self.settings.mode is Mode.BUDGETED
+
+    def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:
+        times_s = {fault.start_s for fault in self.faults if fault.kind is FaultKind.LINK_DOWN}
+        return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
+
+    def list_change_times(self, start_s: float, end_s: float) -> list[float]:
+        """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
+        times_s = {start_s}
+        for fault in self.faults:
+            times_s.update((fault.start_s, fault.start_s + FIRST_SECOND_S, fault.end_s))
+        return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
+
+    def compute_conditions(self, time_s: float) -> Conditions:
+        topology = self.network.topology
+        down_links = []
+        is_first_second = np.zeros(topology.arc_count // 2, bool)
+        is_down = np.zeros(topology.site_count, bool)
+        for fault in self.faults:
+            if fault.kind is FaultKind.LINK_DOWN and fault.covers_time(time_s):
+                down_links.append(fault.target)
+                if time_s < fault.start_s + FIRST_SECOND_S:
+                    is_first_second[topology.link_bundle[fault.target]] = True
+            elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
+                is_down[fault.target] = True
+        capacity_gbps = topology.compute_arc_capacity(down_links)
+        capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
+        return Conditions(
+            capacity_gbps, np.repeat(is_first_second, 2), is_down, self.find_rogue_slices(time_s)
+        )
+
+    def find_rogue_slices(self, time_s: float) -> BoolArray:
+        is_rogue = np.zeros(self.network.slice_count, bool)
+        for fault in self.faults:
+            if fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
+                is_rogue[fault.target] = True
+        return is_rogue
+
+
+def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:
+    """A slice is rogue until the last plan that its rogue controller sent is out of force."""
+    rogue_plans = {
+        (event.headend, event.version)
+        for event in history.logs.get_controller_log(fault.target).select_events(PlanSent)
+        if fault.start_s <= event.time_s <= fault.end_s
+    }
+    end_s = fault.end_s
+    for site in history.network.find_slice_sites(fault.target):
+        replaced_at_s = math.inf
+        for state in reversed(history.states[site]):
+            is_leased = state.lease_state in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
+            if is_leased and (site, state.version) in rogue_plans:
+                end_s = max(end_s, replaced_at_s)
+                break
+            replaced_at_s = state.time_s
+    return dataclasses.replace(fault, end_s=end_s)
+
+
+def compute_utilization(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+    """Traffic sent to an arc with no capacity is loss, not overload, so its utilization is 0."""
+    return load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)

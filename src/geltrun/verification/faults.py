@@ -1,0 +1,163 @@
+"""When each fault was in effect: scheduled, logged by a supervisor, or inferred from a log."""
+
+import dataclasses
+import itertools
+import math
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from geltrun.model.deployment import Network
+from geltrun.model.events import (
+    ControllerStarted,
+    FaultChanged,
+    LinkStatusChanged,
+    PlanAcknowledged,
+    PlanSent,
+    RouterStarted,
+)
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
+from geltrun.storage.run_directory import RunManifest
+from geltrun.verification.node_logs import NodeLog, NodeLogs
+
+ROUTER_FAULTS = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
+CONTROLLER_FAULTS = frozenset(FaultKind) - ROUTER_FAULTS - {FaultKind.LINK_DOWN}
+
+
+@dataclass(frozen=True)
+class FaultInterval:
+    kind: FaultKind
+    target: int  # a slice, link or site index, according to kind
+    start_s: float  # node clock
+    end_s: float  # exclusive; inf if the fault never ended
+    origin: Literal["scenario", "external", "inferred"]
+
+    def covers_time(self, time_s: float) -> bool:
+        return self.start_s <= time_s < self.end_s
+
+    def compute_overlap(self, start_s: float, end_s: float) -> float:
+        """Return the seconds in common with ``start_s`` to ``end_s``; negative if disjoint."""
+        return min(self.end_s, end_s) - max(self.start_s, start_s)
+
+
+def find_faults(
+    network: Network, manifest: RunManifest, scheduled_faults: Iterable[Fault], logs: NodeLogs
+) -> list[FaultInterval]:
+    """Return the faults that overlap the run, ascending in start time."""
+    settings = manifest.settings
+    faults = [
+        _build_link_interval(fault, network, settings, logs)
+        for fault in scheduled_faults
+        if fault.kind is FaultKind.LINK_DOWN
+    ]
+    faults += [_end_at_restart(fault, logs) for fault in _pair_fault_changes(logs)]
+    for site in range(network.topology.site_count):
+        known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
+        faults += _infer_restarts(logs.get_router_log(site), site, known)
+    for index in range(network.slice_count):
+        log = logs.get_controller_log(index)
+        known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
+        restarts = list(_infer_restarts(log, index, known))
+        faults += restarts
+        if not manifest.is_simulated:
+            faults += _infer_silences(log, index, known + restarts, manifest)
+    end_s = settings.get_cycle_start(manifest.cycle_count)
+    faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
+    return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def _build_link_interval(
+    fault: Fault, network: Network, settings: ClusterSettings, logs: NodeLogs
+) -> FaultInterval:
+    start_s = settings.get_cycle_start(fault.start_cycle)
+    end_s = math.inf if fault.end_cycle is None else settings.get_cycle_start(fault.end_cycle)
+    # A machine whose clock is ahead restores the link early, and routers then use it.
+    earliest_end_s = max(start_s, end_s - settings.clock_error_s)
+    for site in (
+        network.topology.link_source[fault.target],
+        network.topology.link_target[fault.target],
+    ):
+        for event in logs.get_router_log(int(site)).select_events(LinkStatusChanged):
+            if event.link == fault.target and event.is_up and event.time_s > earliest_end_s:
+                end_s = min(end_s, event.time_s)
+    return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
+
+
+def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
+    for log in logs.by_writer.values():
+        active: dict[tuple[FaultKind, int], FaultInterval] = {}
+        for event in log.select_events(FaultChanged):
+            if event.kind is FaultKind.LINK_DOWN and not event.is_external:
+                continue
+            if fault := active.pop((event.kind, event.target), None):
+                yield dataclasses.replace(fault, end_s=event.time_s)
+            if event.is_active:
+                active[event.kind, event.target] = FaultInterval(
+                    event.kind,
+                    event.target,
+                    event.time_s,
+                    math.inf,
+                    "external" if event.is_external else "scenario",
+                )
+        yield from active.values()
+
+
+def _end_at_restart(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
+    """A killed node is down until it logs its start, not until its process is created."""
+    if fault.kind in ROUTER_FAULTS:
+        log = logs.get_router_log(fault.target)
+    elif fault.kind is FaultKind.CONTROLLER_KILL:
+        log = logs.get_controller_log(fault.target)
+    else:
+        return fault
+    for event in log.events:
+        is_after_kill = event.time_s > fault.start_s or event.time_s >= fault.end_s
+        if is_after_kill and isinstance(event, RouterStarted | ControllerStarted):
+            # A supervisor sees that a process died, but not what happened to its disk.
+            is_empty = isinstance(event, RouterStarted) and not event.has_store
+            if is_empty and fault.origin == "external":
+                fault = dataclasses.replace(fault, kind=FaultKind.ROUTER_DISK_LOSS)
+            return dataclasses.replace(fault, end_s=event.time_s)
+    return fault
+
+
+def _infer_restarts(
+    log: NodeLog, target: int, known_faults: list[FaultInterval]
+) -> Iterator[FaultInterval]:
+    """Yield each start that no known fault explains. The node was down since its last record."""
+    for previous, event in itertools.pairwise(log.events):
+        if isinstance(event, RouterStarted):
+            kind = FaultKind.ROUTER_RESTART if event.has_store else FaultKind.ROUTER_DISK_LOSS
+        elif isinstance(event, ControllerStarted):
+            kind = FaultKind.CONTROLLER_KILL
+        else:
+            continue
+        if all(fault.compute_overlap(previous.time_s, event.time_s) < 0 for fault in known_faults):
+            yield FaultInterval(kind, target, previous.time_s, event.time_s, "inferred")
+
+
+def _infer_silences(
+    log: NodeLog, slice_index: int, known_faults: list[FaultInterval], manifest: RunManifest
+) -> Iterator[FaultInterval]:
+    """Yield the cycles in which a controller logged nothing, or no router answered its plans."""
+    settings = manifest.settings
+    logged_types: dict[int, set[type]] = {}
+    for event in log.events:
+        logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))
+
+    def classify_cycle(cycle: int) -> FaultKind | None:
+        middle_s = settings.get_cycle_start(cycle) + settings.cycle_s / 2
+        if any(fault.covers_time(middle_s) for fault in known_faults):
+            return None
+        if cycle not in logged_types:
+            return FaultKind.CONTROLLER_PAUSE
+        if PlanSent in logged_types[cycle] and PlanAcknowledged not in logged_types[cycle]:
+            return FaultKind.CONTROLLER_PARTITION
+        return None
+
+    for kind, group in itertools.groupby(range(manifest.cycle_count), classify_cycle):
+        cycles = list(group)
+        if kind is not None:
+            start_s, end_s = map(settings.get_cycle_start, (cycles[0], cycles[-1] + 1))
+            yield FaultInterval(kind, slice_index, start_s, end_s, "inferred")

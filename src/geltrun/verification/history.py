@@ -1,0 +1,64 @@
+"""The merged logs of one run, which is the input of every check."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.events import Event
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault
+from geltrun.storage.run_directory import RunManifest
+from geltrun.verification.clocks import align_forwarding_states
+from geltrun.verification.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval, find_faults
+from geltrun.verification.node_logs import ForwardingState, NodeLog, NodeLogs, summarize_router_log
+
+
+@dataclass(frozen=True, eq=False)
+class History:
+    network: Network
+    manifest: RunManifest
+    logs: NodeLogs  # each on its node's own clock
+    states: dict[int, list[ForwardingState]]  # by site, corrected for clock offsets
+    faults: list[FaultInterval]
+
+    @classmethod
+    def from_logs(
+        cls,
+        network: Network,
+        manifest: RunManifest,
+        logs: NodeLogs,
+        scheduled_faults: Iterable[Fault] = (),
+    ) -> "History":
+        states: dict[int, list[ForwardingState]] = {}
+        for index in range(network.slice_count):
+            routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
+            states |= align_forwarding_states(logs.get_controller_log(index), routers)
+        faults = find_faults(network, manifest, scheduled_faults, logs)
+        return cls(network, manifest, logs, dict(sorted(states.items())), faults)
+
+    @classmethod
+    def from_events(
+        cls, deployment: Deployment, manifest: RunManifest, events: Mapping[str, list[Event]]
+    ) -> "History":
+        """Build a history from logs in memory, given by writer name."""
+        logs = {writer: NodeLog(log) for writer, log in events.items()}
+        for site, routing in enumerate(deployment.safe_routings):
+            writer = str(NodeId(Role.ROUTER, site))
+            logs[writer] = summarize_router_log(
+                events.get(writer, []), deployment.network.topology, site, routing.policies
+            )
+        return cls.from_logs(deployment.network, manifest, NodeLogs(logs))
+
+    @property
+    def end_s(self) -> float:
+        return self.manifest.settings.get_cycle_start(self.manifest.cycle_count)
+
+    def find_router_faults(self, site: int) -> list[FaultInterval]:
+        return [f for f in self.faults if f.kind in ROUTER_FAULTS and f.target == site]
+
+    def find_controller_faults(self, slice_index: int) -> list[FaultInterval]:
+        return [f for f in self.faults if f.kind in CONTROLLER_FAULTS and f.target == slice_index]
+
+    def describe_router(self, site: int, time_s: float) -> str:
+        site_name = self.network.topology.site_names[site]
+        return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
