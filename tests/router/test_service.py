@@ -13,6 +13,7 @@ from geltrun.model.scenario import Fault, FaultKind
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.protocol.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocol.streams import SENDER_METADATA_KEY
+from geltrun.router import adjacency
 from geltrun.router.runtime import MAX_QUEUED_REQUESTS
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
@@ -48,6 +49,16 @@ async def send_bytes(channel, method, sender, *messages):
         return error.code(), None
     finally:
         call.cancel()
+
+
+@pytest.fixture(autouse=True)
+def disable_hold_timer(monkeypatch):
+    """Most tests start only some of the routers."""
+    monkeypatch.setattr(adjacency, "HOLD_TIME_S", TIMEOUT_S)
+
+
+def list_down_links(state):
+    return sorted(link for each in state.status.advertisements for link in each.down_links)
 
 
 def is_delivering(state):
@@ -92,10 +103,19 @@ async def test_a_router_that_starts_late_learns_the_link_state(tmp_path):
         await cluster.wait_for_state("router-3", lambda state: state.capacity_gbps[0] == 0)
         for _ in range(2):
             cluster.start_node("router-2")
-            await cluster.wait_for_state(
-                "router-2", lambda state: any(a.down_links for a in state.status.advertisements)
-            )
+            await cluster.wait_for_state("router-2", lambda state: list_down_links(state) == [1])
             await cluster.stop_node("router-2")
+
+
+@run_in_event_loop
+async def test_the_links_of_an_absent_neighbour_are_down_until_it_connects(tmp_path, monkeypatch):
+    monkeypatch.setattr(adjacency, "HOLD_TIME_S", 0.1)
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 2])
+        cluster.start_node("router-1")
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [1, 2])
+        await cluster.stop_node("router-1")
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 1, 2])
 
 
 @run_in_event_loop

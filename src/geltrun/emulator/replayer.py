@@ -1,6 +1,7 @@
 """The replayer process: one slice's true traffic, link signals and telemetry feed."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -8,6 +9,7 @@ from functools import partial
 from typing import Any
 
 import grpc
+import numpy as np
 
 from geltrun.cluster.context import NodeContext
 from geltrun.emulator.feed import TelemetryFeed
@@ -21,6 +23,7 @@ from geltrun.protocol.telemetry_messages import encode_telemetry
 from geltrun.storage.deployment import read_network
 
 MAX_CYCLES_PER_READ = 64
+ROUTER_FAULTS = (FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS)
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
@@ -69,16 +72,26 @@ class TelemetryService:
 def build_conditions(
     scenario: Scenario, settings: ClusterSettings, site: int, cycle: int
 ) -> SiteConditions:
-    topology, offered_gbps = scenario.topology, scenario.get_offered_rates(site, cycle)
-    down_links = {
-        fault.target
-        for fault in scenario.faults
-        if fault.kind is FaultKind.LINK_DOWN
-        and site in (topology.link_source[fault.target], topology.link_target[fault.target])
-        and fault.start_cycle <= cycle
-        and (fault.end_cycle is None or cycle < fault.end_cycle)
-    }
-    return SiteConditions(settings.get_cycle_start(cycle), offered_gbps, tuple(sorted(down_links)))
+    """A link has no signal while it is down, or while the router at its other end stays down."""
+    source, target = scenario.topology.link_source, scenario.topology.link_target
+    is_down = np.zeros(len(source), np.bool_)
+    for fault in scenario.faults:
+        is_in_period = fault.start_cycle <= cycle < (fault.end_cycle or math.inf)
+        if is_in_period and fault.kind is FaultKind.LINK_DOWN:
+            is_down[fault.target] = True
+        elif (
+            is_in_period
+            and fault.kind in ROUTER_FAULTS
+            and fault.end_cycle
+            and fault.target != site
+        ):
+            is_down |= (source == fault.target) | (target == fault.target)
+    own_down_links = np.flatnonzero(is_down & ((source == site) | (target == site)))
+    return SiteConditions(
+        settings.get_cycle_start(cycle),
+        scenario.get_offered_rates(site, cycle),
+        tuple(own_down_links.tolist()),
+    )
 
 
 async def _stream_conditions(context: NodeContext, scenario: Scenario, site: int) -> None:

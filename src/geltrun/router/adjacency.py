@@ -1,11 +1,16 @@
-"""What a router has yet to send to one neighbour."""
+"""A router's relation to one neighbour: whether it is alive, and what it has yet to be sent."""
 
 import asyncio
+import math
 from collections.abc import AsyncGenerator, Callable, Iterable
 
 from geltrun.model.flows import FlowUpdate
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.protocol.streams import ForwardingClient
+
+# The links to a neighbour count as down once it has had no link-state stream to this router for
+# this long. A process restart is faster, and so causes no rerouting.
+HOLD_TIME_S = 3.0
 
 
 class Adjacency:
@@ -14,7 +19,15 @@ class Adjacency:
     No sender waits, so a slow or paused neighbour delays nobody else and takes bounded memory.
     """
 
-    def __init__(self, get_database: Callable[[], Iterable[LinkAdvertisement]]) -> None:
+    def __init__(
+        self,
+        links: Iterable[int],
+        get_database: Callable[[], Iterable[LinkAdvertisement]],
+        start_s: float,
+    ) -> None:
+        self.links = frozenset(links)
+        self.expires_at_s = start_s + HOLD_TIME_S
+        self._inbound_stream_count = 0
         self._get_database = get_database
         self._has_signal = True
         self._unsent_advertisements: dict[int, LinkAdvertisement] = {}
@@ -26,6 +39,10 @@ class Adjacency:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.stream_link_state(self._generate_advertisements))
             tasks.create_task(client.stream_flows(self._generate_flow_updates))
+
+    def count_inbound_stream(self, is_open: bool, now_s: float) -> None:
+        self._inbound_stream_count += 1 if is_open else -1
+        self.expires_at_s = math.inf if self._inbound_stream_count else now_s + HOLD_TIME_S
 
     def send_flows(self, update: FlowUpdate) -> None:
         self._flow_update = update

@@ -31,8 +31,8 @@ from geltrun.storage.store import Store, StoreError
 
 MAX_QUEUED_REQUESTS = 16
 MAX_SCHEDULED_CONDITIONS = 8
-# Deadlines are on the wall clock and sleeps on the monotonic one. This bounds the delay of a timer
-# after the wall clock steps forward.
+# The interval at which adjacencies are polled. It also bounds the delay of a timer after the wall
+# clock steps forward, since sleeps are on the monotonic clock.
 MAX_SLEEP_S = 0.5
 
 logger = logging.getLogger(__name__)
@@ -45,20 +45,25 @@ class RouterRuntime:
         self, config: RouterConfig, settings: ClusterSettings, store: Store, log: EventLogWriter
     ) -> None:
         now_s = time.time()
-        self._topology = config.network.topology
+        topology = config.network.topology
         self._store = store
         self._log = log
         self._core = Router(config, settings, store.load(), log.append, now_s, secrets.randbits(63))
         self.forwarder = Forwarder(config, settings, log.append, now_s)
         self.adjacencies = {
-            neighbour: Adjacency(lambda: self._status.advertisements)
-            for neighbour in self.forwarder.neighbours
+            int(topology.arc_head[arc]): Adjacency(
+                np.flatnonzero(topology.link_bundle == arc // 2).tolist(),
+                lambda: self._status.advertisements,
+                start_s=max(now_s, settings.epoch_s),
+            )
+            for arc in self.forwarder.outgoing_arc
         }
+        self._own_down_links: frozenset[int] = frozenset()
         self._requests: asyncio.Queue[tuple[RouterRequest, asyncio.Future[RouterReply]]] = (
             asyncio.Queue(MAX_QUEUED_REQUESTS)
         )
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
-        self._conditions = SiteConditions(-math.inf, np.zeros(self._topology.site_count), ())
+        self._conditions = SiteConditions(-math.inf, np.zeros(topology.site_count), ())
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
         self._wake_at_s = -math.inf
@@ -162,6 +167,7 @@ class RouterRuntime:
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self._apply_conditions(self._scheduled_conditions.pop(effective_at_s), now_s)
+            self._update_own_links(now_s)
             self._core.advance(now_s)
             self._publish_changes(now_s)
             for neighbour, update in self.forwarder.advance(now_s).items():
@@ -186,12 +192,16 @@ class RouterRuntime:
     def _apply_conditions(self, conditions: SiteConditions, now_s: float) -> None:
         self._conditions = conditions
         self._core.set_offered(conditions.offered_gbps, now_s)
-        self.forwarder.set_down_links(conditions.down_links)
-        live_bundles = np.delete(self._topology.link_bundle, list(conditions.down_links))
-        has_signal = np.isin(self.forwarder.outgoing_arc // 2, live_bundles).tolist()
-        for adjacency, is_up in zip(self.adjacencies.values(), has_signal, strict=True):
-            adjacency.set_signal(is_up)
-        self._flood_advertisements(self._core.set_down_links(conditions.down_links, now_s))
+        for adjacency in self.adjacencies.values():
+            adjacency.set_signal(not adjacency.links.issubset(conditions.down_links))
+
+    def _update_own_links(self, now_s: float) -> None:
+        expired = (each.links for each in self.adjacencies.values() if each.expires_at_s <= now_s)
+        down_links = frozenset(self._conditions.down_links).union(*expired)
+        if down_links != self._own_down_links:
+            self._own_down_links = down_links
+            self.forwarder.set_down_links(down_links)
+            self._flood_advertisements(self._core.set_down_links(down_links, now_s))
 
     def _flood_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
         if advertisements:

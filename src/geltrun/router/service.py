@@ -139,7 +139,12 @@ class ForwardingService:
             self._runtime.receive_advertisements(decode_link_state(message, self._topology))
 
         sender = await self._authorize_sender(call, self._neighbours)
-        return await consume_stream(messages, sender, handle_update)
+        adjacency = self._runtime.adjacencies[sender.index]
+        adjacency.count_inbound_stream(True, time.time())
+        try:
+            return await consume_stream(messages, sender, handle_update)
+        finally:
+            adjacency.count_inbound_stream(False, time.time())
 
     async def StreamConditions(
         self, messages: AsyncIterator[forwarding_pb2.SiteConditions], call: Call
