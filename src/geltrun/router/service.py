@@ -1,6 +1,7 @@
 """The router process: its gRPC services, and who may call each."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack
 from typing import Any
