@@ -1,0 +1,198 @@
+"""Each check holds on a correct log, and fails when one record is altered."""
+
+import subprocess
+import sys
+
+import pytest
+
+from geltrun.model import events
+from geltrun.model.errors import InputError
+from geltrun.model.plan import NO_POLICIES, ForwardingKind
+from geltrun.model.scenario import FaultKind
+from geltrun.verification.durability import check_durability
+from geltrun.verification.fallback import check_fallback
+from geltrun.verification.history import History
+from geltrun.verification.isolation import check_isolation
+from geltrun.verification.traffic import CycleSummary, check_overload, check_throughput
+from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
+
+
+def build_run(directory):
+    run = RecordedRun(directory, [[50, 50]] * 6)
+    run.install_plan(0, 1, 40)
+    return run
+
+
+@pytest.fixture
+def run(tmp_path):
+    return build_run(tmp_path / "run")
+
+
+def build_history(run):
+    return History.from_events(run.deployment, run.manifest, run.events)
+
+
+def assert_violated(verdict, expected_text):
+    assert verdict.status == "violated"
+    assert expected_text in verdict.detail
+
+
+def test_a_run_without_plans_or_faults_exercises_nothing(tmp_path):
+    history = build_history(RecordedRun(tmp_path, [[1, 1]]))
+    for check_promise in check_durability, check_fallback, check_isolation:
+        assert check_promise(history).status == "not_exercised"
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_text"),
+    [
+        ({"slice_index": 1}, "a plan of slice 1"),
+        ({"version": 1}, "accepted version 1 after 1"),
+        ({"election_id": 0}, "election ID 0 after 1"),
+        ({"digest": "torn"}, "differs from the one sent"),
+        ({"safe_at_s": 49}, "after it expired"),
+    ],
+)
+def test_accepting_a_bad_plan_violates_durability(run, fields, expected_text):
+    assert check_durability(build_history(run)).status == "held"
+    run.install_plan(0, 50, 40, **fields)
+    assert_violated(check_durability(build_history(run)), expected_text)
+
+
+def test_a_plan_below_the_fence_violates_durability(run):
+    run.log_router(0, events.FenceAccepted(10, 2))
+    run.install_plan(0, 50, 40)
+    assert_violated(check_durability(build_history(run)), "election ID 1 after 2")
+
+
+def test_forwarding_by_an_unaccepted_version_violates_durability(run):
+    run.versions[0] = 7
+    run.change_table(0, 50, SAFE_TABLES[0])
+    assert_violated(check_durability(build_history(run)), "version 7, expected 1")
+
+
+def test_a_truncated_segment_list_violates_durability(run):
+    run.install_plan(0, 50, build_table(40, (0, 2)))
+    assert_violated(check_durability(build_history(run)), "does not lead to its endpoint")
+
+
+def test_an_acknowledgment_without_an_acceptance_violates_durability(run):
+    run.log_controller(0, events.PlanAcknowledged(20, 0, 1, 2))
+    run.install_plan(0, 50, 40, version=3)
+    assert_violated(check_durability(build_history(run)), "without accepting it")
+
+
+@pytest.mark.parametrize("is_log_tail_lost", [False, True])
+@pytest.mark.parametrize(
+    ("kind", "version", "expected_status"),
+    [
+        (FaultKind.ROUTER_RESTART, 2, "held"),
+        (FaultKind.ROUTER_RESTART, 1, "violated"),
+        (FaultKind.ROUTER_RESTART, 0, "violated"),
+        (FaultKind.ROUTER_DISK_LOSS, 0, "held"),
+        (None, 1, "violated"),
+    ],
+)
+def test_a_restart_must_recover_the_acknowledged_plan(
+    run, kind, version, expected_status, is_log_tail_lost
+):
+    run.install_plan(0, 50, 40)
+    if is_log_tail_lost:
+        del run.events["router-0"][-2:]
+    if kind:
+        run.log_fault(kind, 0, 50.1, 60)
+    run.log_router(0, events.RouterStarted(60, version > 0, version, f"d{version}"))
+    assert check_durability(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("time_s", "table", "kind", "expected_text"),
+    [
+        (400, SAFE_TABLES[0], ForwardingKind.SAFE, "1 routers moved to their safe plans"),
+        (300, SAFE_TABLES[0], ForwardingKind.SAFE, "100.0 s before its lease ended"),
+        (450, SAFE_TABLES[0], ForwardingKind.SAFE, "50.0 s past its lease"),
+        (398, SAFE_TABLES[0], ForwardingKind.BRIDGE, "200.0 s past its lease"),
+        (400, build_table(10, (0, 3)), ForwardingKind.SAFE, "not in its safe plan"),
+        (400, NO_POLICIES, ForwardingKind.EMPTY, "dropped all policies"),
+    ],
+)
+def test_fallback_starts_when_the_lease_ends(run, time_s, table, kind, expected_text):
+    run.change_table(0, time_s, table, kind)
+    verdict = check_fallback(build_history(run))
+    assert expected_text in verdict.detail
+    assert verdict.status == ("held" if "moved" in expected_text else "violated")
+
+
+def test_a_long_lease_does_not_excuse_a_late_fallback(run):
+    run.install_plan(0, 2, 40, cycle=5, safe_at_s=900)
+    assert_violated(check_fallback(build_history(run)), "past its lease")
+
+
+def test_a_router_that_is_down_falls_back_when_it_restarts(run):
+    run.log_fault(FaultKind.ROUTER_RESTART, 0, 350, 450)
+    run.log_router(0, events.RouterStarted(450, True, 1, "d1"))
+    run.change_table(0, 450, SAFE_TABLES[0], ForwardingKind.SAFE)
+    assert check_fallback(build_history(run)).status == "held"
+    verdict = check_fallback(build_history(run), [CycleSummary(5, 1, 1, max_utilization=1.1)])
+    assert_violated(verdict, "110.0% during fallback")
+
+
+def test_isolation_compares_other_slices_with_the_reference(run, tmp_path):
+    reference = build_run(tmp_path / "reference")
+    reference.install_plan(0, 101, 45)
+    reference.install_plan(1, 301, 45)
+    options = {"reference": reference.write_directory(), "has_baselines": False}
+    run.log_fault(FaultKind.CONTROLLER_KILL, 0, 100)
+    run.install_plan(1, 301, 45)
+    assert run.compute_report(**options).promises["isolation"].status == "held"
+    run.change_table(1, 310, build_table(45 + 1e-12, (1, 2, 3)))
+    run.change_table(1, 311, build_table(45, (1, 2, 3)))
+    assert_violated(run.compute_report(**options).promises["isolation"], "'s1' in cycle 3 differs")
+
+
+def test_a_reference_with_a_controller_fault_is_refused(run):
+    run.log_fault(FaultKind.CONTROLLER_KILL, 0, 100)
+    with pytest.raises(InputError, match="not a reference run"):
+        run.compute_report(reference=run.directory)
+
+
+def test_a_fallback_in_another_slice_violates_isolation(run):
+    run.log_fault(FaultKind.CONTROLLER_PAUSE, 1, 50)
+    assert check_isolation(build_history(run)).status == "held"
+    run.change_table(0, 400, SAFE_TABLES[0], ForwardingKind.SAFE)
+    assert_violated(check_isolation(build_history(run)), "only another slice's controller")
+
+
+@pytest.mark.parametrize(
+    ("peaks", "expected_status"),
+    [([1.0], "held"), ([1.04], "held"), ([1.06], "violated"), ([1.001, 1.001], "violated")],
+)
+def test_one_cycle_in_a_thousand_may_exceed_capacity(peaks, expected_status):
+    peaks = peaks + [1.0] * (1000 - len(peaks))
+    cycles = [CycleSummary(cycle, 1, 1, peak) for cycle, peak in enumerate(peaks)]
+    assert check_overload(cycles).status == expected_status
+
+
+def test_throughput_counts_only_with_every_controller_up():
+    outage = CycleSummary(0, 100, 50, 1, central_gbps=100, are_controllers_up=False)
+    assert check_throughput([outage]).status == "not_exercised"
+    assert check_throughput([outage, CycleSummary(1, 100, 95.1, 1, 100)]).status == "held"
+    assert check_throughput([outage, CycleSummary(1, 100, 94.9, 1, 100)]).status == "violated"
+
+
+@pytest.mark.parametrize(
+    ("offsets_s", "expected_times_s"),
+    [([0, -0.8, 0], [10, 20, 30]), ([0.5, 0.5, -0.5], [10.5, 20.5, 30.5])],
+)
+def test_clock_offsets_are_corrected_to_the_majority(run, offsets_s, expected_times_s):
+    for time_s, offset_s in zip((10, 20, 30), offsets_s, strict=True):
+        run.install_plan(1, time_s, 40, offset_s)
+    times_s = [state.time_s for state in build_history(run).states[1][1:]]
+    assert times_s == pytest.approx(expected_times_s)
+
+
+def test_verify_loads_no_controller_or_router_logic():
+    program = "import sys, geltrun.cli.verify_command; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", program], text=True).split()
+    prefixes = "geltrun.controller", "geltrun.router.", "geltrun.provision"
+    assert [name for name in modules if name.startswith(prefixes)] == ["geltrun.router.links"]
