@@ -1,18 +1,51 @@
-"""The controller's control plane (signatures; the implementation follows)."""
+"""A slice's controller, without I/O: telemetry, replies and time in; router requests out.
 
+After each input, and at ``get_next_deadline()``, the adapter calls ``advance`` and sends the
+requests, then calls ``start_planning`` and runs the job. A lost message needs no handling.
+
+The parts, each with its invariants: ``planning_job`` (when to solve), ``rollout`` (what to send),
+``ledger`` (how much is safe), ``election`` (who may send) and ``session`` (retries and timeouts).
+"""
+
+import logging
+import math
 from collections.abc import Iterable
 
-from geltrun.controller.planning_job import PlanningJob, PlanningResult
+from geltrun.controller.election import Election
+from geltrun.controller.estimator import Estimator
+from geltrun.controller.ledger import Ledger, LedgerRecord
+from geltrun.controller.planner import Planner
+from geltrun.controller.planning_job import (
+    PlanningJob,
+    PlanningResult,
+    PlanningScheduler,
+    RoutingPlanner,
+)
+from geltrun.controller.rollout import Rollout
+from geltrun.controller.session import RouterSession
+from geltrun.model import events
+from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.events import EventSink
-from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.plan import Plan
+from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import Telemetry
 from geltrun.storage.store import Store
 
+# Replies are acted on together: after the last one, or once none has arrived for this long. So a
+# rollout takes a few ledger writes and passes over the routers, whatever their number.
+BATCH_DELAY_S = 0.5
+
+logger = logging.getLogger(__name__)
+
 
 def build_initial_record(config: ControllerConfig) -> bytes:
-    return config.deployment_id.encode()
+    """Return the ledger of a slice whose routers have never accepted a plan."""
+    sites = set(config.safe_allowances)
+    return encode_value(
+        LedgerRecord(config.deployment_id, is_lost=False, election_ids=[0], fenced_sites=sites)
+    )
 
 
 class Controller:
@@ -21,30 +54,159 @@ class Controller:
         config: ControllerConfig,
         settings: ClusterSettings,
         store: Store,
-        log: EventSink,
+        log: events.EventSink,
         now_s: float,
         instance_nonce: int,
+        planner: RoutingPlanner | None = None,
     ) -> None:
-        raise NotImplementedError
+        self._config = config
+        self._settings = settings
+        self._log = log
+        self._now_s = now_s
+        self._estimator = Estimator(config, settings.interval_s)
+        self._estimated_cycle = -1
+        self._database = LinkStateDatabase(config.network.topology)
+        planner = planner or Planner(config, settings.mode)
+        self._scheduler = PlanningScheduler(config, settings, planner)
+        self._rollout: Rollout | None = None
+        self._is_rollout_logged = False
+        self._awaited_sites: set[int] = set()
+        self._batch_at_s = now_s
+        self._timer_at_s = math.inf
+
+        content = store.load()
+        record = decode_value(content, LedgerRecord) if content else None
+        if record is None or record.deployment_id != config.deployment_id:
+            record = LedgerRecord(config.deployment_id)
+        log(events.ControllerStarted(now_s, has_ledger=not record.is_lost))
+        self._ledger = Ledger(config, settings, record)
+        self._election = Election(config, settings, store, self._ledger, instance_nonce)
+        self._sessions = self._election.sessions
+        self._election.start_campaign(now_s)
 
     def receive_telemetry(self, samples: Iterable[Telemetry], now_s: float) -> None:
-        raise NotImplementedError
+        """Take samples, oldest first. Those before cycle 0 only warm up the estimator."""
+        cycle = self._estimated_cycle
+        for sample in samples:
+            self._estimator.update(sample)
+            cycle = max(cycle, sample.cycle)
+        if cycle > self._estimated_cycle:
+            self._estimated_cycle = cycle
+            estimate = self._estimator.compute_estimate(cycle)
+            self._log(events.DemandEstimated.from_demands(now_s, cycle, estimate.demands))
+            self._scheduler.set_estimate(estimate, now_s)
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
-        raise NotImplementedError
+        status, session = reply.status, self._sessions.get(reply.status.site)
+        if session is None or not session.is_answered_by(reply):
+            return
+        self._merge_link_state(status, now_s)
+        self._awaited_sites.discard(status.site)
+        if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
+            self._close_request(session, reply, now_s)
+        elif self._election.election_id:
+            self._awaited_sites.clear()
+        batch_delay_s = min(BATCH_DELAY_S, self._settings.cycle_s / 8)
+        self._batch_at_s = now_s + batch_delay_s if self._awaited_sites else now_s
 
     def receive_status(self, status: RouterStatus, now_s: float) -> None:
-        raise NotImplementedError
+        """Take a pushed status. It may be out of date, so at most it prompts a request."""
+        session = self._sessions.get(status.site)
+        if session is None:
+            return
+        self._merge_link_state(status, now_s)
+        has_restarted = session.status is None or session.status.boot_nonce != status.boot_nonce
+        is_deposed = status.election_id > self._election.election_id
+        is_clock_ahead = status.clock_s > now_s and session.has_clock_fault(status, now_s)
+        if session.request is not None and (has_restarted or session.is_silent(now_s)):
+            session.expedite_retry()
+            self._timer_at_s = now_s
+        if session.fenced_sequence and (has_restarted or is_deposed or is_clock_ahead):
+            session.fenced_sequence = None
+            self._timer_at_s = now_s
 
     def start_planning(self, now_s: float) -> PlanningJob | None:
-        raise NotImplementedError
+        self._now_s = now_s
+        return self._scheduler.start_job(self._ledger.compute_available_share, now_s)
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
-        raise NotImplementedError
+        """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
+        self._scheduler.finish_job(result)
+        rollout = Rollout(self._config, self._settings, self._ledger, self._election, result, now_s)
+        if not result.routings:
+            self._log(rollout.build_event(now_s))
+            return
+        self._log_rollout(now_s)
+        self._rollout, self._is_rollout_logged, self._timer_at_s = rollout, False, now_s
 
     def advance(self, now_s: float) -> list[RouterRequest]:
-        raise NotImplementedError
+        """Return the requests to send now."""
+        self._now_s = now_s
+        if now_s < min(self._batch_at_s, self._timer_at_s):
+            return []
+        self._election.advance(now_s)
+        confirm_since_s = -math.inf
+        if self._rollout and self._rollout.find_unfinished_sites():
+            self._open_plans(self._rollout.build_wave(now_s), now_s)
+            confirm_since_s = min(self._rollout.cycle_start_s, now_s)
+        else:
+            self._log_rollout(now_s)
+        self._election.open_fences(confirm_since_s, now_s)
+        requests = [session.poll_request(now_s) for session in self._sessions.values()]
+        self._update_silent_sites(now_s)
+        self._batch_at_s, self._timer_at_s = math.inf, self._election.get_next_deadline(now_s)
+        return [request for request in requests if request is not None]
 
     def get_next_deadline(self) -> float:
-        """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
-        raise NotImplementedError
+        """Return when to call ``advance`` and ``start_planning``; ``math.inf`` for never."""
+        return min(self._batch_at_s, self._timer_at_s, self._scheduler.get_start_time(self._now_s))
+
+    def _merge_link_state(self, status: RouterStatus, now_s: float) -> None:
+        if self._database.merge_advertisements(status.advertisements):
+            self._scheduler.set_link_state(self._database.link_state, now_s)
+
+    def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:
+        site, request = reply.status.site, session.request
+        if session.has_clock_fault(reply.status, now_s):
+            logger.error(
+                "the clock of router-%d is %+.3f s off", site, reply.status.clock_s - now_s
+            )
+            self._ledger.record_clock_fault(site)
+            session.close_refused(now_s, is_persistent=True)
+            return
+        if reply.refusal:
+            logger.info("router-%d refused a request (%s): %s", site, reply.refusal, reply.detail)
+            session.close_refused(now_s)
+            return
+        if isinstance(request, Plan):
+            self._ledger.record_acknowledged(request)
+            self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
+        else:
+            self._ledger.record_fenced(reply, session.has_plan_in_flight)
+            if session.fenced_sequence is None:
+                session.fenced_sequence = self._election.take_stamp(now_s).sequence
+        session.close_acknowledged(reply.status, now_s)
+
+    def _open_plans(self, plans: list[Plan], now_s: float) -> None:
+        for plan in plans:
+            self._ledger.record_sent(plan)
+        if not plans or not self._election.save_ledger(now_s):
+            return
+        for plan in plans:
+            self._sessions[plan.headend].open_request(plan, self._election.take_stamp(now_s))
+            digest = compute_digest(plan)
+            self._log(events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest))
+
+    def _update_silent_sites(self, now_s: float) -> None:
+        sessions = self._sessions.items()
+        silent_sites = frozenset(site for site, session in sessions if session.is_silent(now_s))
+        self._awaited_sites = {site for site, session in sessions if session.request} - silent_sites
+        # Without a quorum no plan is sent, so the useful one is for when the routers return.
+        if self._settings.mode is not Mode.BUDGETED or 2 * len(silent_sites) > len(sessions):
+            silent_sites = frozenset()
+        self._scheduler.set_silent_sites(silent_sites, now_s)
+
+    def _log_rollout(self, now_s: float) -> None:
+        if self._rollout and not self._is_rollout_logged:
+            self._is_rollout_logged = True
+            self._log(self._rollout.build_event(now_s))

@@ -82,7 +82,7 @@ class Router:
         # No link fails before the first cycle.
         self._has_link_state = now_s <= settings.epoch_s + settings.clock_error_s
         self._offered_gbps: FloatArray = np.zeros(config.network.topology.site_count)
-        self._measured_gbps = self._offered_gbps
+        self._measured_gbps: FloatArray = self._offered_gbps
         self._pool_at_s = math.inf
         self._record = self._recover_record(record)
         self._kind = self._get_lease_state()[0]

@@ -1,0 +1,133 @@
+"""Moves a slice's routers to one planning result: shrink, then grow.
+
+There are no phases to wait for. Each wave sends every idle router as much of its target allowance
+as the ledger can grant. The first wave releases what the routers no longer need and renews their
+leases; the second grants the rest and extends the bridge time. A slow router withholds only its own
+reservation. Outside mode budgeted allowances are empty, so the first wave is the last.
+
+Invariant: the last plan of a completed rollout holds the planner's routing, unchanged.
+"""
+
+import numpy as np
+
+from geltrun.controller.election import Election
+from geltrun.controller.ledger import Ledger
+from geltrun.controller.planning_job import PlanningResult
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.events import RolloutFinished
+from geltrun.model.plan import Allowance, Plan, Routing
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
+
+
+class Rollout:
+    def __init__(
+        self,
+        config: ControllerConfig,
+        settings: ClusterSettings,
+        ledger: Ledger,
+        election: Election,
+        result: PlanningResult,
+        now_s: float,
+    ) -> None:
+        self._config = config
+        self._settings = settings
+        self._ledger = ledger
+        self._election = election
+        self.result = result
+        self._planned_at_s = now_s
+        self._cycle = result.inputs.cycle
+        self.cycle_start_s = settings.get_cycle_start(self._cycle)
+        self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
+        self._bridge_at_s = ledger.compute_bridge_time(self._safe_at_s)
+        self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
+
+    def find_unfinished_sites(self) -> list[int]:
+        return [site for site in self.result.routings if not self._is_finished(site)]
+
+    def build_wave(self, now_s: float) -> list[Plan]:
+        """Return the plans that can be sent now. The caller records them in the ledger."""
+        quorum, record = self._election.find_quorum_stamp(), self._ledger.record
+        if (
+            record.is_lost
+            or quorum.time_s < self._settings.get_cycle_start(self._cycle - 1)
+            or max(now_s, record.bridge_at_s) > self._bridge_at_s
+        ):
+            return []
+        self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
+        targets = {}
+        for site in self.find_unfinished_sites():
+            session = self._election.sessions[site]
+            if session.is_idle(now_s) and 0 < (session.fenced_sequence or 0) < quorum.sequence:
+                targets[site] = self.result.routings[site].allowance
+        if not targets:
+            return []
+        grants = self._ledger.grant_allowances(targets, now_s)
+        plans = (self._build_plan(site, allowance) for site, allowance in grants)
+        return [plan for plan in plans if not self._is_installed(plan)]
+
+    def build_event(self, now_s: float) -> RolloutFinished:
+        result = self.result
+        sites = tuple(site for site in self._election.sessions if not self._is_finished(site))
+        return RolloutFinished(
+            time_s=now_s,
+            cycle=self._cycle,
+            trigger=result.trigger,
+            triggered_at_s=result.triggered_at_s,
+            planned_at_s=self._planned_at_s,
+            unacknowledged_sites=sites,
+            diagnostics=result.diagnostics,
+        )
+
+    def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
+        """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
+        is_renewed = all(map(self._get_installed, self.result.routings))
+        if is_renewed or self._ledger.record.bridge_at_s <= now_s:
+            confirmed_cycle = self._cycle if is_cycle_confirmed else self._cycle - 1
+            safe_at_s = self._settings.get_cycle_start(confirmed_cycle + LEASE_CYCLES)
+            self._ledger.extend_bridge(self._ledger.compute_bridge_time(safe_at_s))
+
+    def _build_plan(self, site: int, allowance: Allowance) -> Plan:
+        status, record = self._election.sessions[site].status, self._ledger.record
+        assert status is not None, "a fenced router has replied"
+        is_budgeted = self._settings.mode is Mode.BUDGETED
+        return Plan(
+            deployment_id=self._config.deployment_id,
+            slice_index=self._config.slice_index,
+            headend=site,
+            election_id=self._election.election_id,
+            version=record.version + 1,
+            cycle=self._cycle,
+            bridge_at_s=record.bridge_at_s if is_budgeted else self._safe_at_s,
+            safe_at_s=self._safe_at_s,
+            boot_nonce=status.boot_nonce,
+            routing=Routing(self.result.routings[site].policies, allowance),
+            drained_links=self._drained_links,
+        )
+
+    def _get_installed(self, site: int) -> Plan | None:
+        """Return the router's acknowledged plan, if it is one of this rollout."""
+        plan, target = self._election.sessions[site].installed, self.result.routings.get(site)
+        if plan and target and plan.routing.policies is target.policies:
+            is_current = (plan.cycle, plan.drained_links) == (self._cycle, self._drained_links)
+            return plan if is_current else None
+        return None
+
+    def _is_installed(self, plan: Plan) -> bool:
+        installed = self._get_installed(plan.headend)
+        return installed is not None and _has_terms(
+            installed, plan.bridge_at_s, plan.routing.allowance
+        )
+
+    def _is_finished(self, site: int) -> bool:
+        installed = self._get_installed(site)
+        return installed is not None and _has_terms(
+            installed, self._bridge_at_s, self.result.routings[site].allowance
+        )
+
+
+def _has_terms(plan: Plan, bridge_at_s: float, allowance: Allowance) -> bool:
+    return (
+        plan.bridge_at_s == bridge_at_s
+        and np.array_equal(plan.routing.allowance.fraction, allowance.fraction)
+        and np.array_equal(plan.routing.allowance.arc, allowance.arc)
+    )

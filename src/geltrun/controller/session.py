@@ -1,0 +1,117 @@
+"""A controller's conversation with one router.
+
+At most one request is open, and a retry repeats it unchanged. Only a reply to the open request is
+believed, so what a session knows never moves backwards, however replies are delayed or duplicated.
+"""
+
+import math
+from typing import NamedTuple
+
+from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.plan import ForwardingKind, Plan
+from geltrun.model.settings import ClusterSettings
+
+# Each timer is also capped at a fraction of the cycle, which can be short in an emulation.
+INITIAL_RETRY_DELAY_S = 2.0
+MAX_RETRY_DELAY_S = 15.0
+SILENCE_TIMEOUT_S = 10.0
+REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as silent
+
+
+class Stamp(NamedTuple):
+    """When a request was first sent. The sequence orders all requests of one instance."""
+
+    sequence: int = 0
+    time_s: float = -math.inf
+
+
+class RouterSession:
+    def __init__(self, settings: ClusterSettings) -> None:
+        self._settings = settings
+        self.status: RouterStatus | None = None  # of the last believed reply
+        self._silent_at_s = math.inf
+        self._exempt_until_s = -math.inf
+        self.reset_election()
+
+    def reset_election(self) -> None:
+        self.request: RouterRequest | None = None
+        self.installed: Plan | None = None  # acknowledged, with no plan sent since
+        self.has_plan_in_flight = False  # a sent plan may yet be accepted
+        self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
+        self.confirmed = Stamp()  # of the last acknowledged request
+        self.is_voter = False  # the router had its store at that acknowledgment
+        self._sent = Stamp()
+        self._send_at_s = -math.inf
+        self._retry_count = 0
+        self._refusal_count = 0
+
+    def is_idle(self, now_s: float) -> bool:
+        return self.request is None and now_s >= self._send_at_s
+
+    def is_silent(self, now_s: float) -> bool:
+        return now_s >= self._silent_at_s
+
+    def get_next_deadline(self, now_s: float) -> float:
+        deadlines_s = (self._send_at_s, self._silent_at_s, math.inf)
+        return min(deadline_s for deadline_s in deadlines_s if deadline_s > now_s)
+
+    def open_request(self, request: RouterRequest, stamp: Stamp) -> None:
+        self.request, self._sent, self._retry_count = request, stamp, 0
+        if isinstance(request, Plan):
+            self.installed, self.has_plan_in_flight = None, True
+        timeout_at_s = stamp.time_s + min(SILENCE_TIMEOUT_S, self._settings.cycle_s / 2)
+        self._silent_at_s = min(self._silent_at_s, max(timeout_at_s, self._exempt_until_s))
+
+    def poll_request(self, now_s: float) -> RouterRequest | None:
+        """Return the open request if its first transmission or a retry is due."""
+        if self.request is None or now_s < self._send_at_s:
+            return None
+        self._send_at_s = now_s + self._compute_backoff(self._retry_count, MAX_RETRY_DELAY_S)
+        self._retry_count += 1
+        return self.request
+
+    def expedite_retry(self) -> None:
+        if self.request is not None:
+            self._send_at_s, self._retry_count = -math.inf, 0
+
+    def is_answered_by(self, reply: RouterReply) -> bool:
+        request = self.request
+        if request is None or reply.election_id != request.election_id:
+            return False
+        if isinstance(request, Fence):
+            return reply.request_id == request.request_id
+        return reply.version == request.version
+
+    def has_clock_fault(self, status: RouterStatus, now_s: float) -> bool:
+        """Return whether the reply proves that the two clocks differ by more than is tolerated."""
+        tolerance_s = 2 * self._settings.clock_error_s + 1e-6
+        return not self._sent.time_s - tolerance_s <= status.clock_s <= now_s + tolerance_s
+
+    def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
+        if isinstance(self.request, Plan):
+            self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
+        elif self.installed and self.installed.version != status.version:
+            self.installed = None
+        self.confirmed, self.is_voter = self._sent, status.kind is not ForwardingKind.EMPTY
+        if self.is_silent(now_s):
+            # Otherwise a slow router would leave and rejoin the plan with each request.
+            cycle = self._settings.get_cycle(now_s)
+            self._exempt_until_s = self._settings.get_cycle_start(cycle + 1)
+        self.request, self._send_at_s, self._silent_at_s = None, -math.inf, math.inf
+
+    def close_refused(self, now_s: float, is_persistent: bool = False) -> None:
+        """Start over with a fence: at once after one refusal, and with backoff after more."""
+        self._refusal_count = max(self._refusal_count + 1, REFUSAL_LIMIT * is_persistent)
+        self.request, self.fenced_sequence, self._send_at_s = None, None, -math.inf
+        if self._refusal_count > 1:
+            self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
+        if self._refusal_count >= REFUSAL_LIMIT:
+            self._silent_at_s = min(self._silent_at_s, now_s)
+
+    def close_probe(self, now_s: float) -> None:
+        self.request, self._silent_at_s = None, math.inf
+        self._send_at_s = now_s + self._settings.cycle_s / 3
+
+    def _compute_backoff(self, attempt_count: int, max_delay_s: float) -> float:
+        delay_s = math.ldexp(INITIAL_RETRY_DELAY_S, min(attempt_count, 16))
+        return min(delay_s, max_delay_s, self._settings.cycle_s / 3)
