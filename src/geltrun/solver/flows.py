@@ -7,7 +7,7 @@ An arc with load ``y`` has the price
 where ``penalty = overload_price / limit_gbps``, so that arcs of any size behave alike. A sweep
 gives each demand in turn one proximal step at the current prices, and reprices its arcs at once.
 After each sweep, ``limit_price`` becomes the second term above. Most demands rest on one path, so
-most sweeps visit only the demands that moved in the last full sweep.
+most sweeps visit only the demands that moved in the sweep before.
 
 Scaling the flows to fit the limits gives a lower bound, and weak duality an upper bound.
 ``docs/solver.md`` has the derivations, and ``journal/solver-algorithm.md`` the constants' effects.
@@ -30,16 +30,18 @@ from geltrun.solver.problem import (
 
 DEFAULT_SETTINGS = SolverSettings()
 FULL_SWEEP_INTERVAL = 5
-BOUNDS_INTERVAL = 10
+# The bounds are computed after each epoch, which adds EPOCH_GROWTH to the sweeps so far.
+MIN_EPOCH_SWEEPS = 10
+EPOCH_GROWTH = 0.2
 # overload_price is what an overload of 100% adds to an arc's price. It adapts, by at most
 # MAX_ADAPTATION at a time, toward GAP_RATIO between the gap's parts: overload and misrouting.
 INITIAL_OVERLOAD_PRICE = 1.0
 OVERLOAD_PRICE_RANGE = (1e-3, 1e3)
-MAX_ADAPTATION = 1.5
+MAX_ADAPTATION = 2.0
 GAP_RATIO = 2.0
 # A step assumes that a slack arc's price rises at this fraction of its penalty, per slack sweep.
 ACTIVITY_DECAY = 0.5
-MIN_ACTIVITY = 1e-3
+MIN_ACTIVITY = 0.01
 
 
 class _Bounds(NamedTuple):
@@ -59,8 +61,8 @@ def solve_flows(
     problem.check_arrays()
     iterate = _Iterate(problem, warm_start)
     while True:
-        for _ in range(min(BOUNDS_INTERVAL, settings.max_iterations - iterate.sweep_count)):
-            iterate.sweep_demands()
+        sweep_count = max(MIN_EPOCH_SWEEPS, int(EPOCH_GROWTH * iterate.sweep_count))
+        iterate.run_epoch(min(sweep_count, settings.max_iterations - iterate.sweep_count))
         bounds = iterate.compute_bounds()
         is_solved = compute_relative_gap(bounds.lower, bounds.upper) <= settings.gap_tolerance
         if is_solved or iterate.sweep_count >= settings.max_iterations:
@@ -97,19 +99,29 @@ class _Iterate:
         self._scratch = np.empty((4, np.diff(problem.paths.demand_offset).max(initial=0)))
         self._set_overload_price(INITIAL_OVERLOAD_PRICE)
 
-    def sweep_demands(self) -> None:
+    def run_epoch(self, sweep_count: int) -> None:
+        """A slow solve oscillates around the optimum, so a long epoch ends at its mean iterate."""
+        is_long = sweep_count > MIN_EPOCH_SWEEPS
+        averaged = (self.paths.flow, self.arcs.load, self.arcs.limit_price) if is_long else ()
+        sums = [(array, np.zeros_like(array)) for array in averaged]
+        for index in range(sweep_count):
+            self.sweep_demands(is_full=index % FULL_SWEEP_INTERVAL == 0)
+            for array, total in sums:
+                total += array
+        for array, total in sums:
+            array[:] = total / sweep_count
+
+    def sweep_demands(self, is_full: bool) -> None:
         arcs = self.arcs
         limit_term = self._compute_limit_term()
         arcs.price[:] = arcs.idle_price + arcs.curvature * arcs.load + limit_term
         self._activity = np.maximum(ACTIVITY_DECAY * self._activity, MIN_ACTIVITY)
         self._activity[limit_term + arcs.limit_price > 0] = 1.0
         arcs.model_slope[:] = arcs.curvature + self._activity * arcs.penalty
-        is_full = self.sweep_count % FULL_SWEEP_INTERVAL == 0
         order = self._all_demands if is_full else self._working_set
         moved = np.empty_like(order)
         count = sweeps.sweep_demands(self.demands, self.paths, arcs, order, moved, self._scratch)
-        if is_full:
-            self._working_set = moved[:count]
+        self._working_set = moved[:count]
         arcs.limit_price[:] = self._compute_limit_term()
         self.sweep_count += 1
 

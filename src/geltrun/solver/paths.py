@@ -13,6 +13,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
+from geltrun.solver.path_hashing import hash_paths, match_keys
 from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
 
 
@@ -130,12 +131,13 @@ def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
 
     Paths are compared by a 64-bit hash of their arcs, which also determine their endpoints.
     """
-    if reference.path_count == 0:
-        return np.full(paths.path_count, -1)
-    key, reference_key = _hash_paths(paths), _hash_paths(reference)
-    order = np.argsort(reference_key)
-    match = order[np.searchsorted(reference_key[order[:-1]], key)]
-    return np.where(reference_key[match] == key, match, -1)
+    arc_count = max(paths.arc.max(initial=0), reference.arc.max(initial=0)) + 1
+    arc_key = np.random.PCG64(0).random_raw(int(arc_count)).view(np.int64)
+    return match_keys(
+        hash_paths(paths.path_offset, paths.arc, arc_key),
+        hash_paths(reference.path_offset, reference.arc, arc_key),
+        np.full(4 << reference.path_count.bit_length(), -1, np.int32),
+    )
 
 
 def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
@@ -145,13 +147,8 @@ def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray
     return minimum
 
 
-def _hash_paths(paths: PathSet) -> IntArray:
-    arc_key = np.random.PCG64(0).random_raw(int(paths.arc.max(initial=0)) + 1)
-    path_key: IntArray = np.add.reduceat(arc_key[paths.arc], paths.path_offset[:-1])
-    return path_key
-
-
 def concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
+    """Like ``merge_paths``, for sets that have no path in common."""
     first_index = np.arange(first.path_count) + second.demand_offset[first.path_demand]
     second_index = np.arange(second.path_count) + first.demand_offset[second.path_demand + 1]
     order = np.empty(first.path_count + second.path_count, np.int32)
