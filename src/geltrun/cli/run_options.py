@@ -7,6 +7,7 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_positive_number
 from geltrun.emulator.generator.presets import generate_scenario
+from geltrun.evaluation.report import write_slices
 from geltrun.formats.scenario import read_scenario, write_scenario
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network
@@ -111,6 +112,7 @@ def prepare_run(
     if directory.scenario_directory not in input_paths:
         write_scenario(scenario, directory.scenario_directory)
     write_deployment(deployment, directory.deployment_directory)
+    write_slices(deployment.network, directory)
     settings = ClusterSettings(
         Mode(arguments.mode),
         cycle_s=interval_s,
@@ -122,7 +124,9 @@ def prepare_run(
 
 def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:
     if deployment_directory is None:
-        settings = ProvisionSettings(scenario.slice_count, scenario.paths_per_demand)
+        settings = ProvisionSettings(
+            scenario.slice_count, scenario.paths_per_demand, show_progress=True
+        )
         return provision_deployment(scenario.topology, scenario.history, settings)
     deployment = read_deployment(deployment_directory)
     if compute_digest(deployment.network.topology) != compute_digest(scenario.topology):

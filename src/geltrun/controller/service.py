@@ -19,6 +19,7 @@ from geltrun.model.events import EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import Telemetry
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.store import SqliteStore, Store
@@ -102,15 +103,22 @@ class ControllerRuntime:
                 await asyncio.sleep(MAX_SLEEP_S)
                 continue
             # The feed holds an early request until the cycle starts, which saves half a round trip.
-            first_cycle = max(first_unread_cycle, cycle - WARM_UP_CYCLES)
             try:
-                samples = await self._feed.read(first_cycle, cycle, TELEMETRY_TIMEOUT_S)
+                samples = await self._read_cycles(first_unread_cycle, cycle)
+                # After a pause the reply is outdated. Planning from it would waste a rollout.
+                if (current_cycle := self._settings.get_cycle(time.time())) > cycle:
+                    samples += await self._read_cycles(cycle + 1, current_cycle)
+                    cycle = current_cycle
             except (grpc.aio.AioRpcError, InputError) as error:
                 await _delay_retry(f"telemetry read of cycle {cycle}", error)
                 continue
             self._core.receive_telemetry(samples, time.time())
             self._has_input.set()
             first_unread_cycle = cycle + 1
+
+    async def _read_cycles(self, first_cycle: int, last_cycle: int) -> list[Telemetry]:
+        first_cycle = max(first_cycle, last_cycle - WARM_UP_CYCLES)
+        return await self._feed.read(first_cycle, last_cycle, TELEMETRY_TIMEOUT_S)
 
     async def _watch_router(self, site: int) -> None:
         while True:

@@ -1,0 +1,34 @@
+"""Running the geltrun command as a user does."""
+
+import json
+import subprocess
+import sys
+import time
+from contextlib import contextmanager
+
+
+@contextmanager
+def start_command(*arguments):
+    command = [sys.executable, "-m", "geltrun", *map(str, arguments)]
+    with subprocess.Popen(
+        command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True
+    ) as process:
+        try:
+            yield process
+        finally:
+            process.kill()
+
+
+def wait_until(condition, timeout_s=240):
+    """Return the first truthy result of ``condition``."""
+    deadline_s = time.monotonic() + timeout_s
+    while not (result := condition()):
+        assert time.monotonic() < deadline_s, f"the condition was false for {timeout_s} s"
+        time.sleep(0.05)
+    return result
+
+
+def read_process_ids(output_directory):
+    path = output_directory / "processes.json"
+    processes = json.loads(path.read_text()) if path.exists() else []
+    return {process["node"]: process["pid"] for process in processes}

@@ -1,0 +1,85 @@
+"""A cluster from an inventory, with two loopback addresses as its machines."""
+
+import json
+import shutil
+import time
+
+import pytest
+
+from geltrun.cli.main import main
+from geltrun.formats.inventory_csv import read_inventory_csv
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.supervisor.local_run import reserve_loopback_ports
+from tests.commands import start_command, wait_until
+
+NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
+HEADER = "node,host,port,data_directory\n"
+
+
+@pytest.fixture
+def configure_cluster(write_ring_scenario, tmp_path):
+    with reserve_loopback_ports(NODES) as reserved:
+
+        def configure_hosts(hosts):
+            rows = [
+                f"{node},{hosts[node.index % 2]},{reserved.get_entry(node).port},data/{node}\n"
+                for node in NODES
+            ]
+            (tmp_path / "inventory.csv").write_text(HEADER + "".join(rows))
+            arguments = ["configure", write_ring_scenario(10), "--output", tmp_path / "cluster"]
+            arguments += ["--inventory", tmp_path / "inventory.csv"]
+            arguments += ["--cycle-seconds", 1.5, "--start-delay", 6]
+            assert main(list(map(str, arguments))) == 0
+            return tmp_path / "cluster"
+
+        yield configure_hosts
+
+
+def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_path):
+    cluster = configure_cluster(["127.0.0.2", "127.0.0.3"])
+    assert main(["certify", str(cluster), str(tmp_path / "authority")]) == 0
+    assert (cluster / "certificates" / "router-0.key").stat().st_mode & 0o077 == 0
+    first, second = (shutil.copytree(cluster, tmp_path / name) for name in ("first", "second"))
+    with (
+        start_command("start", first, "--host", "127.0.0.2") as first_machine,
+        start_command("start", second, "--host", "127.0.0.3") as second_machine,
+    ):
+        settings = RunDirectory(cluster).read_manifest().settings
+        wait_until(lambda: settings.get_cycle(time.time()) >= 10)
+        for machine in (first_machine, second_machine):
+            machine.terminate()
+            assert machine.wait() == 0, machine.stdout.read()
+    for directory in (first, second):
+        shutil.copytree(directory / "logs", cluster / "logs", dirs_exist_ok=True)
+    main(["report", str(cluster)])
+    report = json.loads((cluster / "report.json").read_text())
+    assert report["promises"]["overload"]["status"] == "held"
+    assert report["throughput_vs_offered"] > 0.5
+    assert report["cycle_latency_s"]["p50"] > 0
+
+
+def test_listening_beyond_loopback_needs_certificates(configure_cluster, capsys):
+    cluster = str(configure_cluster(["127.0.0.2", "127.0.0.3"]))
+    assert main(["node", cluster, "router-0", "--listen", "0.0.0.0"]) == 2
+    assert "is beyond loopback" in capsys.readouterr().err
+    assert main(["certify", cluster, f"{cluster}/authority"]) == 2
+    assert "is copied to the machines" in capsys.readouterr().err
+
+
+@pytest.mark.parametrize(
+    ("second_row", "expected"),
+    [
+        ("", "no row for 1 of the 2 nodes, the first being controller-1"),
+        ("controller-0,a,2,y", "row 3.*controller-0"),
+        ("controller-1,A,1,y", "row 3.*controller-0 does not use on a"),
+        ("controller-1,a,2,x/", "row 3.*controller-0 does not use on a"),
+        ("controller-1,a,70000,y", "row 3.*70000"),
+    ],
+)
+def test_inventory_errors_name_the_row_and_value(tmp_path, second_row, expected):
+    path = tmp_path / "inventory.csv"
+    path.write_text(f"{HEADER}controller-0,a,1,x\n{second_row}\n")
+    with pytest.raises(InputError, match=expected):
+        read_inventory_csv(path, NODES[:2])
