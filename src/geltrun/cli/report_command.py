@@ -103,8 +103,12 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
         ("cycle latency", f"p50 {latency.p50:.3f} s, p99 {latency.p99:.3f} s"),
     ]
     if breakdown := report.loss_breakdown:
-        losses = (f"{cause} {gbps:,.1f}" for cause, gbps in breakdown.lost_gbps.items() if gbps)
-        rows.append(("lost Gbps", ", ".join(losses) or "none"))
+        losses = (
+            f"{cause} {gbps:,.1f}"
+            for cause, gbps in breakdown.lost_gbps.items()
+            if abs(gbps) >= 0.05
+        )
+        rows.append(("lost Gbps", ", ".join(losses) or "under 0.05"))
     unservable = report.unservable
     if unservable.largest_pairs:
         counts = f"{unservable.self_pair_count} self pairs, {unservable.unreachable_pair_count}"

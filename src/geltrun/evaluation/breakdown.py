@@ -36,13 +36,12 @@ class LossAnalysis:
     demands: Demands
     observed_demands: Demands  # the true rates that this cycle's telemetry describes
     estimates: CycleEstimates
-    tables: Sequence[PolicyTable]  # at the end of the cycle
+    tables: Sequence[PolicyTable]  # at the cycle's settled time
 
     def compute_breakdown(self, optimum_gbps: float) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
         environment, summary, demands = self.environment, self.summary, self.demands
-        end_s = np.nextafter(environment.settings.get_cycle_start(summary.cycle + 1), -np.inf)
-        conditions = environment.compute_conditions(end_s)
+        conditions = environment.compute_conditions(environment.compute_settled_time(summary.cycle))
         offered_gbps = build_offered_matrix(demands, len(self.tables))
         state = NetworkState(environment, conditions, offered_gbps, self.tables)
         state.advance_time(1.0, DROP_TOLERANCE)

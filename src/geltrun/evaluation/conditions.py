@@ -47,6 +47,11 @@ class Environment:
     def has_policer(self) -> bool:
         return self.settings.mode is Mode.BUDGETED
 
+    def compute_settled_time(self, cycle: int) -> float:
+        """Return a time at the end of ``cycle``, but before routers bridge to their safe plans."""
+        margin_s = min(3 * self.settings.clock_error_s + 1e-3, self.settings.cycle_s / 3)
+        return self.settings.get_cycle_start(cycle + 1) - margin_s
+
     def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:
         times_s = {fault.start_s for fault in self.faults if fault.kind is FaultKind.LINK_DOWN}
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)

@@ -106,7 +106,10 @@ class CycleRange:
                 estimate_disagreement=estimates[cycle].compute_disagreement(),
             )
             if self.has_baselines:
-                self._add_baselines(result, cycle, baselines, estimates[cycle], tables)
+                settled_at_s = environment.compute_settled_time(cycle)
+                settled = {c.site: c.policies for c in changes if c.state.time_s <= settled_at_s}
+                settled_tables = [settled.get(*entry) for entry in enumerate(previous_tables)]
+                self._add_baselines(result, cycle, baselines, estimates[cycle], settled_tables)
         if self.has_measurements:
             self._add_measurements(result, replays)
         return result
@@ -146,7 +149,8 @@ class CycleRange:
         result.pair_delivered_gbps += replay.pair_delivered_gbps
         result.peak_utilization = np.maximum(result.peak_utilization, replay.peak_utilization)
         for time_s in self.environment.list_link_failure_times(*replay.boundary_s[[0, -1]]):
-            result.recoveries[time_s] = compute_recovery(replay, time_s)
+            settled_at_s = max(self.environment.compute_settled_time(cycle), time_s)
+            result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
         result.cycles[cycle] = CycleSummary(
             cycle=cycle,
             offered_gbps=float(rate_gbps.sum()),

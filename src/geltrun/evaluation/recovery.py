@@ -20,17 +20,18 @@ class Recovery:
     recovery_s: float
 
 
-def compute_recovery(replay: CycleReplay, failed_at_s: float) -> Recovery:
+def compute_recovery(replay: CycleReplay, failed_at_s: float, settled_at_s: float) -> Recovery:
     first = int(np.searchsorted(replay.boundary_s, failed_at_s))
     elapsed_s = replay.boundary_s[first:] - failed_at_s
     admitted, delivered, dropped = np.transpose(
         [(rates.admitted, rates.delivered, rates.healthy_drop) for rates in replay.rates[first:]]
     )
+    settled = delivered[np.searchsorted(elapsed_s, settled_at_s - failed_at_s, "right") - 1]
     is_repaired = dropped <= REPAIRED_DROP_FRACTION * admitted
-    low_intervals = np.flatnonzero(delivered < RECOVERED_FRACTION * delivered[-1])
+    low_intervals = np.flatnonzero(delivered < RECOVERED_FRACTION * settled)
     return Recovery(
         float(np.maximum(dropped, 0.0) @ np.diff(elapsed_s)),
-        float(np.maximum(delivered[-1] - delivered, 0.0) @ np.diff(elapsed_s)),
+        float(np.maximum(settled - delivered, 0.0) @ np.diff(elapsed_s)),
         float(elapsed_s[is_repaired.argmax()]) if is_repaired.any() else None,
         float(elapsed_s[low_intervals.max(initial=-1) + 1]),
     )

@@ -81,6 +81,7 @@ class Report:
     latency_stretch: float
     cycle_latency_s: Percentiles
     promises: dict[str, Verdict]
+    throughput_vs_servable: float
     max_first_second_utilization: float
     max_priority_utilization: float
     offered_gbps: float

@@ -47,6 +47,9 @@ class RunSummary:
     def build_report(self) -> schema.Report:
         history, cycles = self.history, self._list_cycles()
         rollouts = list(control_plane.list_rollouts(history))
+        offered_gbps = fmean(c.offered_gbps for c in cycles)
+        delivered_gbps = fmean(c.delivered_gbps for c in cycles)
+        servable_gbps = float(self.mean_demands.rate_gbps @ self.is_servable)
         worst_cycle = find_worst_cycle(cycles)
         disagreements = [c.estimate_disagreement for c in cycles]
         slowest = sorted(rollouts, key=lambda rollout: -rollout.latency_s)
@@ -55,8 +58,8 @@ class RunSummary:
             mode=history.manifest.settings.mode,
             is_simulated=history.manifest.is_simulated,
             cycle_count=len(cycles),
-            throughput_vs_offered=_compare_throughput(cycles, [c.offered_gbps for c in cycles])
-            or 0.0,
+            throughput_vs_offered=compute_ratio(delivered_gbps, offered_gbps),
+            throughput_vs_servable=compute_ratio(delivered_gbps, servable_gbps),
             throughput_vs_central=_compare_throughput(cycles, [c.central_gbps for c in cycles]),
             worst_cycle_vs_central=worst_cycle[0] if worst_cycle else None,
             throughput_vs_optimum=_compare_throughput(cycles, [c.optimum_gbps for c in cycles]),
@@ -68,8 +71,8 @@ class RunSummary:
             promises=self._check_promises(cycles),
             max_first_second_utilization=max(c.max_first_second_utilization for c in cycles),
             max_priority_utilization=max(c.max_priority_utilization for c in cycles),
-            offered_gbps=fmean(c.offered_gbps for c in cycles),
-            delivered_gbps=fmean(c.delivered_gbps for c in cycles),
+            offered_gbps=offered_gbps,
+            delivered_gbps=delivered_gbps,
             excess_gbps=fmean(c.excess_gbps for c in cycles),
             healthy_policer_drop_gbps=fmean(c.healthy_policer_drop_gbps for c in cycles),
             rogue_policer_drop_gbps=fmean(c.rogue_policer_drop_gbps for c in cycles),
