@@ -19,7 +19,7 @@ from geltrun.solver.paths import find_shortest_paths
 
 GAP_TOLERANCE = 0.005
 MAX_ITERATIONS = 100
-TIE_BREAK_PRICE = 1e-3  # spread over the arcs, so that new trees also avoid nearly full ones
+CONSTRAINT_THRESHOLD = 0.6  # an arc enters the program once it reaches this fraction of the peak
 # The median is taken over as many evenly spaced rows as these two limits allow.
 MAX_SAMPLED_ROWS = 101
 MAX_SAMPLED_RATES = 50_000
@@ -29,20 +29,25 @@ def compute_least_peak_utilization(topology: Topology, demands: Demands) -> tupl
     """Return a lower and an upper bound. Unreachable pairs are ignored."""
     capacity_gbps = topology.compute_arc_capacity()
     columns = _compute_tree_utilization(topology, demands, np.ones(topology.arc_count))
-    initial_peak = float(columns.sum(axis=1).max(initial=0))
-    if initial_peak == 0:
-        return 0.0, 0.0
-    lower = 0.0
+    utilization = columns.sum(axis=1)
+    lower, upper = 0.0, float(utilization.max(initial=0))
+    if upper == 0:
+        return lower, upper
+    is_constrained = np.zeros(topology.arc_count, bool)
     for _ in range(MAX_ITERATIONS):
-        fraction, price = _mix_trees(columns / initial_peak, topology.site_count)
+        is_constrained |= utilization >= CONSTRAINT_THRESHOLD * upper
+        fraction, price = _mix_trees(
+            sparse.diags_array(is_constrained / upper) @ columns, topology.site_count
+        )
         utilization = columns @ fraction
         upper = float(utilization.max())
-        tie_break = np.exp(10 * utilization / upper) * (capacity_gbps > 0)
-        price = price + TIE_BREAK_PRICE * tie_break / tie_break.sum()
-        trees = _compute_tree_utilization(topology, demands, price)
-        lower = max(lower, float(np.average(trees.sum(axis=1), weights=price)))
         if upper - lower <= GAP_TOLERANCE * upper:
             break
+        # The duals price few arcs. This term keeps new trees off the nearly full ones too.
+        congestion = np.exp(10 * utilization / upper) * (capacity_gbps > 0)
+        price = price + (1 - lower / upper) * congestion / congestion.sum()
+        trees = _compute_tree_utilization(topology, demands, price)
+        lower = max(lower, float(np.average(trees.sum(axis=1), weights=price)))
         columns = sparse.hstack([columns, trees], "csc")
     return lower, upper
 
@@ -73,6 +78,7 @@ def _mix_trees(columns: sparse.csc_array, site_count: int) -> tuple[FloatArray, 
         b_ub=np.zeros(arc_count),
         A_eq=sparse.hstack([*source_rows, np.zeros((site_count, 1))]),
         b_eq=np.ones(site_count),
+        method="highs-ipm",
     )
     if not result.success:
         raise RunError(f"cannot compute the least peak utilization: {result.message}")
