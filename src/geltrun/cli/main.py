@@ -21,6 +21,7 @@ COMMAND_SUMMARIES = {
     "simulate": "run a scenario on a virtual clock",
     "generate": "write a synthetic scenario",
     "import": "convert topology and traffic files to a scenario",
+    "plan": "compute splits and link loads for one matrix, with failures or growth",
     "provision": "compute a deployment from a topology and its traffic history",
     "configure": "write the directory from which a cluster of machines starts",
     "certify": "issue a cluster's TLS certificates",

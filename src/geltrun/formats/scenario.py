@@ -33,8 +33,9 @@ def get_default_slice_count(topology: Topology) -> int:
     return min(Scenario.slice_count, topology.site_count)
 
 
-def read_scenario(directory: Path) -> Scenario:
+def read_scenario(directory: Path | str) -> Scenario:
     """Raise ``InputError``, naming the file, row and value, if the scenario is malformed."""
+    directory = Path(directory)
     if not directory.is_dir():
         raise InputError(f"scenario {directory} is not a directory")
     topology = read_topology(directory)

@@ -29,9 +29,9 @@ class TopologyOptions:
     is_directed: bool = False  # the file lists each direction of a link separately
 
 
-def import_topology(path: Path, options: TopologyOptions | None = None) -> Topology:
+def import_topology(path: Path | str, options: TopologyOptions | None = None) -> Topology:
     """Read CSV, GraphML, GML, node-link JSON, REPETITA or Abilene's link list."""
-    options = options or TopologyOptions()
+    path, options = Path(path), options or TopologyOptions()
     graph = read_graph_file(path)
     limits.check_count(path, "edges", len(graph.edges), 1, 2 * limits.MAX_LINK_COUNT)
     sites, node_index = _convert_nodes(graph.nodes, options.sites_path)

@@ -37,12 +37,16 @@ class _TrafficFile:
 
 
 def import_traffic(
-    path: Path, topology: Topology, unit: str | None = None, interval_s: float = DEFAULT_INTERVAL_S
+    path: Path | str,
+    topology: Topology,
+    unit: str | None = None,
+    interval_s: float = DEFAULT_INTERVAL_S,
 ) -> TrafficSeries:
     """Read long or matrix CSV, one flattened matrix per line, REPETITA demands or ``.npz``.
 
     ``unit`` (a key of ``GBPS_PER_UNIT``) and ``interval_s`` apply where the file states none.
     """
+    path = Path(path)
     if path.suffix.lower() == ".npz":
         resolve_unit(path, "gbps", unit, "--traffic-unit", GBPS_PER_UNIT)
         return read_traffic(path, topology)

@@ -22,3 +22,8 @@ def check_count(origin: object, noun: str, count: int, minimum: int, maximum: in
 def check_traffic_size(origin: object, row_count: int, pair_count: int) -> None:
     check_count(origin, "pairs", pair_count, 0, MAX_PAIR_COUNT)
     check_count(origin, "rows of traffic", row_count, 1, MAX_RATE_COUNT // max(pair_count, 1))
+
+
+def check_load(load: float) -> None:
+    if not 0 < load <= MAX_LOAD:
+        raise InputError(f"load is {load}; expected a factor above 0 and at most {MAX_LOAD}")

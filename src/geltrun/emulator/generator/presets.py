@@ -17,7 +17,7 @@ from geltrun.emulator.generator.traffic import (
     scale_demands,
 )
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_LOAD, check_traffic_size
+from geltrun.model.limits import check_load, check_traffic_size
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.topology import Topology
 
@@ -82,8 +82,7 @@ def generate_scenario(
     """
     if preset not in PRESETS:
         raise InputError(f"preset is {preset!r}; expected one of {', '.join(PRESETS)}")
-    if not 0 < load <= MAX_LOAD:
-        raise InputError(f"load is {load}; expected a factor above 0 and at most {MAX_LOAD}")
+    check_load(load)
     definition = PRESETS[preset]
     settings = replace(definition.traffic, load=load, drift=drift, hold_peak=hold_peak)
     if cycle_count is not None:

@@ -20,6 +20,7 @@ from geltrun.solver.paths import find_shortest_paths
 GAP_TOLERANCE = 0.005
 MAX_ITERATIONS = 100
 CONSTRAINT_THRESHOLD = 0.6  # an arc enters the program once it reaches this fraction of the peak
+TIE_BREAK_PRICE = 1e-3  # relative to the duals, which sum to 1
 # The median is taken over as many evenly spaced rows as these two limits allow.
 MAX_SAMPLED_ROWS = 101
 MAX_SAMPLED_RATES = 50_000
@@ -45,7 +46,7 @@ def compute_least_peak_utilization(topology: Topology, demands: Demands) -> tupl
             break
         # The duals price few arcs. This term keeps new trees off the nearly full ones too.
         congestion = np.exp(10 * utilization / upper) * (capacity_gbps > 0)
-        price = price + (1 - lower / upper) * congestion / congestion.sum()
+        price = price + TIE_BREAK_PRICE * congestion / congestion.sum()
         trees = _compute_tree_utilization(topology, demands, price)
         lower = max(lower, float(np.average(trees.sum(axis=1), weights=price)))
         columns = sparse.hstack([columns, trees], "csc")
@@ -78,7 +79,6 @@ def _mix_trees(columns: sparse.csc_array, site_count: int) -> tuple[FloatArray, 
         b_ub=np.zeros(arc_count),
         A_eq=sparse.hstack([*source_rows, np.zeros((site_count, 1))]),
         b_eq=np.ones(site_count),
-        method="highs-ipm",
     )
     if not result.success:
         raise RunError(f"cannot compute the least peak utilization: {result.message}")

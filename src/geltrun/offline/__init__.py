@@ -1,0 +1,1 @@
+"""Planning of one traffic matrix, with no slices and no emulator."""
