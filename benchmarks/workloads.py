@@ -122,6 +122,7 @@ class PublicWorkload:
         topology = import_topology(directory / "Abilene")
         history = import_traffic(directory / "AbileneTM", topology, "abilene")
         traffic = import_traffic(directory / "AbileneTM2", topology, "abilene")
+        traffic = replace(traffic, start_time_s=history.end_time_s)
         week = Scenario(topology, traffic, history, slice_count=4, seed=seed)
         week = scale_to_utilization(week, self.peak_utilization)
         rate_gbps = week.traffic.rate_gbps[: self.cycle_count]

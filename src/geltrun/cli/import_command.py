@@ -98,6 +98,8 @@ def _load_traffic(
         )
     if arguments.history:
         history = import_traffic(arguments.history, topology, unit, interval_s)
+        if traffic.start_time_s == 0:
+            traffic = replace(traffic, start_time_s=history.end_time_s)
     else:
         logger.warning("no --history: provisioning will see the traffic, a perfect forecast")
     return history, replace(traffic, rate_gbps=traffic.rate_gbps[: arguments.cycles])

@@ -5,6 +5,7 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
+from unicodedata import normalize
 from xml.etree.ElementTree import ParseError
 
 import msgspec
@@ -142,9 +143,17 @@ def _format_cells(attributes: Mapping[str, object]) -> dict[str, str]:
 
 
 def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
+    """Return the sites that ``edges`` name. Two spellings of a name would split a site in two."""
     nodes: dict[str, Row] = {}
+    spellings: dict[str, str] = {}
     for edge in edges:
-        for name in (edge.get_text("source"), edge.get_text("target")):
+        for column in ("source", "target"):
+            name = edge.get_text(column)
+            if not name:
+                raise edge.build_error(column, "a site name")
+            spelling = spellings.setdefault(normalize("NFKC", name).casefold().rstrip("."), name)
+            if spelling != name:
+                raise edge.build_error(column, f"{spelling!r}, as in an earlier row")
             nodes.setdefault(name, Row(edge.location, {"site": name}))
     return nodes
 

@@ -8,6 +8,7 @@ from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
+from unicodedata import normalize
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TEXT_FILE_BYTES, check_count
@@ -63,7 +64,7 @@ class Row:
 def read_text(path: Path) -> str:
     try:
         check_count(path, "bytes", path.stat().st_size, 0, MAX_TEXT_FILE_BYTES)
-        return path.read_text(encoding="utf-8-sig")
+        return normalize("NFC", path.read_text(encoding="utf-8-sig"))
     except OSError as error:
         raise InputError(f"cannot read {path}: {error.strerror}") from error
     except UnicodeDecodeError as error:

@@ -23,6 +23,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 
 DEFAULT_INTERVAL_S = 300.0
+MIN_UNIX_TIME_S = 1e8  # a smaller number is a row index or a spreadsheet's day count
 MAX_INTERVAL_DEVIATION = 0.1  # relative to the median interval between timestamps
 
 logger = logging.getLogger(__name__)
@@ -139,8 +140,8 @@ def _parse_flattened_form(path: Path, text: str, site_count: int) -> _TrafficFil
 
 def _parse_time(row: table.Row, column: str) -> float:
     text = row.get_text(column)
-    if text.replace(".", "", 1).isdecimal():
-        return row.parse_number(column, 0, MAX_TIME_S)
+    if text.replace(".", "", 1).isdecimal() and MIN_UNIX_TIME_S <= float(text) <= MAX_TIME_S:
+        return float(text)
     try:
         time = datetime.fromisoformat(text)
     except ValueError:

@@ -5,6 +5,7 @@ import zlib
 from pathlib import Path
 from tokenize import TokenError
 from typing import Any
+from unicodedata import normalize
 
 import numpy as np
 
@@ -49,7 +50,7 @@ def read_traffic(path: Path, topology: Topology) -> TrafficSeries:
         )
     if rate_gbps.dtype != np.float32:
         rate_gbps = rate_gbps.astype(np.float64, copy=False)
-    start_time_s = _parse_seconds(path, arrays, "start_time", 0)
+    start_time_s = _parse_seconds(path, arrays, "start_time", -MAX_TIME_S)
     interval_s = _parse_seconds(path, arrays, "interval_s", MIN_INTERVAL_S)
     series = TrafficSeries(source, target, rate_gbps, start_time_s, interval_s)
     return normalize_traffic(path, series, topology)
@@ -118,7 +119,9 @@ def _parse_sites(path: Path, arrays: _Arrays, key: str, site_index: dict[str, in
     limits.check_traffic_size(path, 1, len(names))
     if names.dtype.kind == "S":
         names = np.char.decode(names, "utf-8", "replace")
-    index = np.array([site_index.get(name, -1) for name in names.tolist()], np.int32)
+    index = np.array(
+        [site_index.get(normalize("NFC", name), -1) for name in names.tolist()], np.int32
+    )
     if (index < 0).any():
         pair = index.argmin()
         raise InputError(

@@ -33,6 +33,10 @@ class TrafficSeries:
     def row_count(self) -> int:
         return len(self.rate_gbps)
 
+    @property
+    def end_time_s(self) -> float:
+        return self.start_time_s + self.row_count * self.interval_s
+
     def get_demands(self, row: int) -> Demands:
         return Demands(self.source, self.target, self.rate_gbps[row].astype(np.float64))
 

@@ -31,7 +31,7 @@ LATENCY_COST = 0.01
 LINK_PENALTY = 0.005
 SPLIT_PENALTY = 0.002
 SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-4)
-BOUND_TOLERANCE = 1e-3
+BOUND_TOLERANCE = 1e-4
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
 FILL_ROUND_COUNT = 3

@@ -13,7 +13,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.paths import compute_distances
 
-MAX_GRAVITY_PAIR_COUNT = 250_000
+MAX_GRAVITY_PAIR_COUNT = 50_000
 
 
 def synthesize_traffic(

@@ -2,8 +2,8 @@
 
     rate[t, pair] = matrix[pair] * daily_factor[t, pair] * exp(noise[t, pair])
 
-The noise is a sum of AR(1) processes. Its changes from one cycle to the next follow those measured
-on Abilene: 6% at the traffic-weighted median, 25% at p90 and 90% at p99.
+The noise is a sum of AR(1) processes. Its changes from one cycle to the next are 6.5% at the
+traffic-weighted median, 21% at p90 and 62% at p99; on Abilene they are 6.3%, 25% and 91%.
 """
 
 from collections.abc import Iterator
