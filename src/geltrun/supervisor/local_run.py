@@ -50,11 +50,19 @@ async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int
         options = [NodeOptions(directory, inventory, node) for node in nodes]
         async with supervise_nodes(options, "supervisor", set_epoch) as supervisor:
             settings = directory.read_manifest().settings
-            for cycle in range(manifest.cycle_count):
-                await asyncio.sleep(settings.get_cycle_start(cycle + 1) - time.time())
-                await asyncio.to_thread(on_cycle_end, cycle)
+            reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
+            while (cycle := settings.get_cycle(time.time())) < manifest.cycle_count:
+                await asyncio.sleep(settings.get_cycle_start(max(cycle, 0) + 1) - time.time())
                 await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
+    await reporter
     write_json(usage, directory.resource_usage_path)
+
+
+async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
+    manifest = directory.read_manifest()
+    for cycle in range(manifest.cycle_count):
+        await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - time.time())
+        await asyncio.to_thread(on_cycle_end, cycle)
 
 
 @contextmanager
