@@ -146,7 +146,7 @@ def test_a_dead_bundle_forwards_nothing_until_it_returns():
     network = build_bottleneck()
     network.send_traffic([0, 2, 4, 5], 50)
     for down_links, expected_gbps in [([], 50), ([4], 0), ([], 50)]:
-        network.forwarders[2].set_down_links(down_links)
+        network.forwarders[2].set_down_links(down_links, network.now_s)
         network.run_for(5)
         assert network.get_delivered(5) == expected_gbps
         assert not network.forwarders[2].reading.policer_drop_gbps.any()
@@ -160,7 +160,7 @@ def test_a_repair_reaches_the_failed_bundle_ahead_of_the_step_interval():
     for forwarder in network.forwarders:
         forwarder.expedite_repair([7], network.now_s)
     network.send_traffic([0, 2, 4, 5, 6], 50)
-    network.run_for(0.1)
+    network.run_for(0.25)
     assert network.get_load(5, 6) == 50
 
 

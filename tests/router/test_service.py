@@ -51,12 +51,6 @@ async def send_bytes(channel, method, sender, *messages):
         call.cancel()
 
 
-@pytest.fixture(autouse=True)
-def disable_hold_timer(monkeypatch):
-    """Most tests start only some of the routers."""
-    monkeypatch.setattr(adjacency, "HOLD_TIME_S", TIMEOUT_S)
-
-
 def list_down_links(state):
     return sorted(link for each in state.status.advertisements for link in each.down_links)
 
@@ -110,6 +104,7 @@ async def test_a_router_that_starts_late_learns_the_link_state(tmp_path):
 @run_in_event_loop
 async def test_the_links_of_an_absent_neighbour_are_down_until_it_connects(tmp_path, monkeypatch):
     monkeypatch.setattr(adjacency, "HOLD_TIME_S", 0.1)
+    monkeypatch.setattr(adjacency, "INITIAL_HOLD_TIME_S", 0.1)
     async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 2])
         cluster.start_node("router-1")

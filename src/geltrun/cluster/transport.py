@@ -24,6 +24,9 @@ _CONNECTION_OPTIONS = {
     "grpc.http2.ping_timeout_ms": 10_000,
     "grpc.keepalive_permit_without_calls": 1,
     "grpc.http2.max_pings_without_data": 0,
+    # A fixed flow-control window. Probing for it costs a fifth of a router's CPU time in pings.
+    "grpc.http2.bdp_probe": 0,
+    "grpc.http2.lookahead_bytes": 8 * 2**20,
 }
 SERVER_OPTIONS = _CONNECTION_OPTIONS | {
     "grpc.http2.min_ping_interval_without_data_ms": 5_000,

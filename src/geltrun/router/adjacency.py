@@ -11,6 +11,8 @@ from geltrun.protocol.streams import ForwardingClient
 # The links to a neighbour count as down once it has had no link-state stream to this router for
 # this long. A process restart is faster, and so causes no rerouting.
 HOLD_TIME_S = 3.0
+# The same after this router's own start, when all of its neighbours connect at once.
+INITIAL_HOLD_TIME_S = 30.0
 
 
 class Adjacency:
@@ -26,7 +28,7 @@ class Adjacency:
         start_s: float,
     ) -> None:
         self.links = frozenset(links)
-        self.expires_at_s = start_s + HOLD_TIME_S
+        self.expires_at_s = start_s + INITIAL_HOLD_TIME_S
         self._inbound_stream_count = 0
         self._get_database = get_database
         self._has_signal = True

@@ -37,12 +37,9 @@ from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.router.counters import ByteCounters
 from geltrun.router.links import compute_pass_fraction, police_load, schedule_by_priority
+from geltrun.router.pacing import StepPacer
 
-# Steps are paced, which bounds the CPU time and the log volume however often the inputs change.
-STEPS_PER_CYCLE = 50
-MAX_STEP_INTERVAL_S = 0.5
-# For URGENT_DURATION_S after a link fails, changes to the flows that cross it go at a faster pace.
-URGENT_STEP_INTERVAL_S = 0.02
+# For this long after a link fails, changes to the flows that cross it are urgent.
 URGENT_DURATION_S = 1.0
 # A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
 RATE_TOLERANCE = 1e-4
@@ -74,10 +71,8 @@ class Forwarder:
         self._received = {config.site: NO_FLOWS}  # by sending site
         self._sent = [NO_FLOWS] * port_count
 
-        self._step_interval_s = min(settings.cycle_s / STEPS_PER_CYCLE, MAX_STEP_INTERVAL_S)
+        self._pacer = StepPacer(settings, config.network.max_segment_depth)
         self._urgent_until_s = np.full(topology.arc_count, -math.inf)
-        self._next_step_s = self._next_urgent_step_s = -math.inf
-        self._has_change, self._has_urgent_change = True, False
 
         self.offered = ByteCounters(topology.site_count)
         self.admitted = ByteCounters(topology.site_count)
@@ -111,11 +106,11 @@ class Forwarder:
         )
         self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
 
-    def set_down_links(self, own_down_links: Collection[int]) -> None:
+    def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]
         if not np.array_equal(capacity_gbps, self._capacity_gbps):
             self._capacity_gbps = capacity_gbps
-            self._has_change = self._has_urgent_change = True
+            self._pacer.request_step(now_s, is_urgent=True)
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Give priority to the flows that cross ``failed_links``, anywhere in the network."""
@@ -123,7 +118,7 @@ class Forwarder:
         # An advertisement can name links that only a later deployment has.
         bundles = [link_bundle[link] for link in failed_links if 0 <= link < len(link_bundle)]
         self._urgent_until_s.reshape(-1, 2)[bundles] = now_s + URGENT_DURATION_S
-        self._has_urgent_change |= self._has_change and len(bundles) > 0
+        self._pacer.request_step(now_s, any(self._is_urgent(sent, now_s) for sent in self._sent))
 
     def receive_acknowledged_generations(self, generations: Mapping[int, int]) -> None:
         """Merge a plan's vector clock. A controller speaks only for the sites of its slice."""
@@ -140,21 +135,13 @@ class Forwarder:
         self._replace_flows(neighbour, NO_FLOWS, now_s)
 
     def get_next_deadline(self) -> float:
-        if self._has_urgent_change:
-            return min(self._next_urgent_step_s, self._next_step_s)
-        return self._next_step_s if self._has_change else math.inf
+        return self._pacer.get_next_deadline()
 
     def advance(self, now_s: float) -> dict[int, FlowUpdate]:
         """Run a step if one is due, and return the updates to send, by neighbour."""
-        # A clock that steps back must not suspend forwarding.
-        self._next_step_s = min(self._next_step_s, now_s + self._step_interval_s)
         if now_s < self.get_next_deadline():
             return {}
-        is_full_step = now_s >= self._next_step_s
-        if is_full_step:
-            self._next_step_s = now_s + self._step_interval_s
-        self._next_urgent_step_s = now_s + URGENT_STEP_INTERVAL_S
-        self._has_change, self._has_urgent_change = not is_full_step, False
+        is_full_step = self._pacer.start_step(now_s)
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):
             sent = self._sent[port]
@@ -182,8 +169,8 @@ class Forwarder:
         return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
 
     def _replace_flows(self, sender: int, flows: Flows, now_s: float) -> None:
-        self._has_urgent_change |= self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
-        self._has_change = True
+        is_urgent = self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
+        self._pacer.request_step(now_s, is_urgent)
         self._received[sender] = flows
 
     def _is_urgent(self, flows: Flows, now_s: float) -> bool:

@@ -200,7 +200,7 @@ class RouterRuntime:
         down_links = frozenset(self._conditions.down_links).union(*expired)
         if down_links != self._own_down_links:
             self._own_down_links = down_links
-            self.forwarder.set_down_links(down_links)
+            self.forwarder.set_down_links(down_links, now_s)
             self._flood_advertisements(self._core.set_down_links(down_links, now_s))
 
     def _flood_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
