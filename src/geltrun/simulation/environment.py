@@ -2,10 +2,18 @@
 
 from dataclasses import dataclass
 
+from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
 
 WRITE_DURATION_S = 0.002
 SOLVE_DURATION_S = 0.5
+
+
+@dataclass(eq=False)
+class Machine:
+    node: NodeId
+    log: EventSink
+    record: bytes | None  # the content of the disk
 
 
 @dataclass(frozen=True)
@@ -22,7 +30,7 @@ class Environment:
     A subclass injects faults by overriding the draws.
     """
 
-    def draw_message_delays(self, sender: NodeId, receiver: NodeId) -> tuple[float, ...]:
+    def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
         """Return the delay, beyond propagation, of each copy of a message that arrives."""
         return (0.0,)
 
@@ -39,6 +47,10 @@ class Environment:
     def draw_crash(self, node: NodeId) -> bool:
         """Return whether the node crashes after the step that it just finished."""
         return False
+
+    def draw_surviving_record(self, node: NodeId, record: bytes | None) -> bytes | None:
+        """Return what the disk of a crashed node holds at its restart."""
+        return record
 
     def draw_restart_delay(self, node: NodeId) -> float:
         return 0.0

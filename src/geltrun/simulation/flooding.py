@@ -39,9 +39,11 @@ class LinkLayer:
             if source != target:
                 self._links[source].setdefault(target, []).append(link)
                 self._links[target].setdefault(source, []).append(link)
-        arcs = zip(topology.arc_tail.tolist(), topology.arc_head.tolist(), strict=True)
+        self._arc_ends = list(
+            zip(topology.arc_tail.tolist(), topology.arc_head.tolist(), strict=True)
+        )
         delay_s = topology.arc_latency_ms / 1000 + HOP_PROCESSING_S
-        self._delay_s = dict(zip(arcs, delay_s.tolist(), strict=True))
+        self._delay_s = dict(zip(self._arc_ends, delay_s.tolist(), strict=True))
         self._speakers: dict[int, LinkStateSpeaker] = {}
         self._adjacencies: dict[tuple[int, int], object] = {}  # a token that is new per connection
         self.failed_links: set[int] = set()
@@ -63,6 +65,10 @@ class LinkLayer:
         source, target = self._link_ends[link]
         if source != target:
             self._update_adjacency(source, target)
+
+    def find_adjacent_arcs(self) -> list[bool]:
+        """Return for each arc whether it has a live link between two running routers."""
+        return [arc in self._adjacencies for arc in self._arc_ends]
 
     def flood_advertisements(self, site: int, advertisements: Sequence[LinkAdvertisement]) -> None:
         if advertisements:

@@ -10,16 +10,15 @@ import time
 from abc import ABC, abstractmethod
 from collections import deque
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 from functools import partial
 from typing import TYPE_CHECKING
 
 from geltrun.controller.estimator import WARM_UP_CYCLES
-from geltrun.model.events import CycleTimed, Event, EventSink, RolloutFinished
+from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import LinkAdvertisement, RouterReply, RouterRequest
 from geltrun.model.node import NodeId, Role
 from geltrun.router.core import PendingWrite, Router
-from geltrun.simulation.environment import WriteOutcome
+from geltrun.simulation.environment import Machine, WriteOutcome
 from geltrun.storage.store import StoreError
 
 if TYPE_CHECKING:
@@ -34,13 +33,6 @@ _TIMER_RESOLUTION_S = 1e-6
 
 class _CrashError(BaseException):
     """Unwinds a core from the middle of a step. A core cannot catch it."""
-
-
-@dataclass(eq=False)
-class Machine:
-    node: NodeId
-    log: EventSink
-    record: bytes | None  # the content of the disk
 
 
 class Process(ABC):
@@ -129,7 +121,9 @@ class RouterProcess(Process):
         self.core.advance(now_s)
         for controller in self.world.controllers[self.slice_index]:
             step = partial(controller.core.receive_status, self.core.get_status())
-            self.world.send_message(self.node, controller.node, partial(controller.run_step, step))
+            self.world.send_message(
+                self.machine, controller.machine, partial(controller.run_step, step)
+            )
 
     def _run_flooding_step(self, step: Callable[[float], list[LinkAdvertisement]]) -> None:
         link_layer = self.world.link_layer
@@ -163,20 +157,25 @@ class RouterProcess(Process):
 
     def _send_reply(self, reply: RouterReply, controller: ControllerProcess) -> None:
         step = partial(controller.core.receive_reply, reply)
-        self.world.send_message(self.node, controller.node, partial(controller.run_step, step))
+        self.world.send_message(
+            self.machine, controller.machine, partial(controller.run_step, step)
+        )
 
 
 class ControllerProcess(Process):
     """Also its core's ``Store``. A write takes no virtual time, because the core blocks on it."""
 
-    def __init__(self, world: World, machine: Machine, build_controller: BuildController) -> None:
+    def __init__(self, world: World, machine: Machine) -> None:
         super().__init__(world, machine)
-        config = world.deployment.build_controller_config(self.node.index)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
         self._first_unread_cycle = -WARM_UP_CYCLES
-        nonce = world.create_nonce(self.node)
+
+    def start_core(self, build_controller: BuildController, now_s: float) -> None:
+        """The first step. It writes to the disk, so the process can crash in it."""
+        config = self.world.deployment.build_controller_config(self.node.index)
+        nonce = self.world.create_nonce(self.node)
         self.core = build_controller(
-            config, world.settings, self, self._log_event, self.read_clock(), nonce
+            config, self.world.settings, self, self._log_event, now_s, nonce
         )
 
     def load(self) -> bytes | None:
@@ -201,8 +200,8 @@ class ControllerProcess(Process):
         started_s = time.perf_counter()
         step(now_s)
         for request in self.core.advance(now_s):
-            router = NodeId(Role.ROUTER, request.headend)
-            self.world.send_message(self.node, router, partial(self._deliver_request, request))
+            router = self.world.machines[NodeId(Role.ROUTER, request.headend)]
+            self.world.send_message(self.machine, router, partial(self._deliver_request, request))
         if job := self.core.start_planning(now_s):
             duration_s = self.world.environment.draw_solve_duration(self.node)
             self.schedule_step(duration_s, partial(self.core.finish_planning, job.run()))

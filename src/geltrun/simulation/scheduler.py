@@ -27,4 +27,4 @@ class Scheduler:
             self.now_s, _, action = heapq.heappop(self._queue)
             action()
             after_each_action()
-        self.now_s = end_s
+        self.now_s = max(self.now_s, end_s)

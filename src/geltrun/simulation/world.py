@@ -22,9 +22,9 @@ from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router import core as router_core
-from geltrun.simulation.environment import Environment
+from geltrun.simulation.environment import Environment, Machine
 from geltrun.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
-from geltrun.simulation.processes import ControllerProcess, Machine, Process, RouterProcess
+from geltrun.simulation.processes import ControllerProcess, Process, RouterProcess
 from geltrun.simulation.scheduler import Action, Scheduler
 from geltrun.storage.store import Store
 
@@ -74,7 +74,7 @@ class World:
         for index, sites in self.slice_sites.items():
             self._control_delay_s |= compute_control_delays(network.topology, sites)
             for node in NodeId(Role.CONTROLLER, index), *(NodeId(Role.ROUTER, s) for s in sites):
-                record = _build_initial_record(deployment, node)
+                record = self.build_initial_record(node)
                 self.machines[node] = Machine(node, open_log(str(node)), record)
 
     def get_cycle(self) -> int:
@@ -99,8 +99,9 @@ class World:
     def start_controller(
         self, machine: Machine, build_controller: BuildController | None = None
     ) -> ControllerProcess:
-        process = ControllerProcess(self, machine, build_controller or self._build_controller)
+        process = ControllerProcess(self, machine)
         self.controllers[machine.node.index].append(process)
+        process.run_step(partial(process.start_core, build_controller or self._build_controller))
         self.connect_controller(process)
         return process
 
@@ -116,36 +117,44 @@ class World:
             if router := self.routers.get(site):
                 router.schedule_step(0.0, router.push_status)
 
-    def crash_process(self, process: Process, kind: FaultKind | None = None) -> None:
+    def crash_process(self, process: Process) -> None:
         """Stop ``process``, and start it again after the environment's restart delay."""
-        node = process.node
+        node, record = process.node, process.machine.record
+        process.machine.record = self.environment.draw_surviving_record(node, record)
         start_process: Action
         if isinstance(process, ControllerProcess):
             self.stop_controller(process)
             start_process = partial(self.start_controller, process.machine)
-            logged_kind = FaultKind.CONTROLLER_KILL
+            kind = FaultKind.CONTROLLER_KILL
         else:
             self.stop_router(node.index)
             start_process = partial(self.start_router, node.index)
-            logged_kind = kind or FaultKind.ROUTER_RESTART
+            is_intact = process.machine.record is record
+            kind = FaultKind.ROUTER_RESTART if is_intact else FaultKind.ROUTER_DISK_LOSS
 
         def restart_process() -> None:
-            self.log_external_fault(logged_kind, node.index, is_active=False)
+            self.log_external_fault(kind, node.index, is_active=False)
             start_process()
 
-        self.log_external_fault(logged_kind, node.index, is_active=True)
+        self.log_external_fault(kind, node.index, is_active=True)
         self.scheduler.call_later(self.environment.draw_restart_delay(node), restart_process)
 
     def log_external_fault(self, kind: FaultKind, target: int, is_active: bool) -> None:
         self.supervisor_log(FaultChanged(self.scheduler.now_s, kind, target, is_active, True))
 
-    def send_message(self, sender: NodeId, receiver: NodeId, deliver_message: Action) -> None:
+    def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None:
         """Carry one message between a controller and one of its routers."""
-        controller, router = sorted([sender, receiver])
+        controller, router = sorted([sender.node, receiver.node])
         if controller.index not in self.partitioned_slices:
             for extra_delay_s in self.environment.draw_message_delays(sender, receiver):
                 delay_s = self._control_delay_s[router.index] + extra_delay_s
                 self.scheduler.call_later(delay_s, deliver_message)
+
+    def build_initial_record(self, node: NodeId) -> bytes:
+        deployment = self.deployment
+        if node.role is Role.ROUTER:
+            return router_core.build_initial_record(deployment.build_router_config(node.index))
+        return controller_core.build_initial_record(deployment.build_controller_config(node.index))
 
     def create_nonce(self, node: NodeId) -> int:
         self._start_count[node] += 1
@@ -185,9 +194,3 @@ def compute_control_delays(topology: Topology, sites: list[int]) -> dict[int, fl
     delay_s = dijkstra(graph, indices=sites)[:, sites]
     delay_s = np.clip(delay_s, MIN_CONTROL_DELAY_S, MAX_CONTROL_DELAY_S)
     return dict(zip(sites, delay_s[delay_s.max(axis=1).argmin()].tolist(), strict=True))
-
-
-def _build_initial_record(deployment: Deployment, node: NodeId) -> bytes:
-    if node.role is Role.ROUTER:
-        return router_core.build_initial_record(deployment.build_router_config(node.index))
-    return controller_core.build_initial_record(deployment.build_controller_config(node.index))

@@ -1,0 +1,97 @@
+"""Check the protocol's invariants under random fault schedules, or exhaustively in small cases."""
+
+import argparse
+import logging
+import sys
+from collections import Counter
+from collections.abc import Iterable, Sequence
+from functools import cache
+
+import joblib
+from tabulate import tabulate
+from tqdm import tqdm
+
+from benchmarks.simulated_run import provision_scenario
+from geltrun.emulator.generator.presets import generate_scenario
+from geltrun.model.deployment import Deployment
+from geltrun.model.scenario import Scenario
+from geltrun.simulation.checking.exploration import (
+    Bounds,
+    Deviations,
+    explore_executions,
+    list_extensions,
+)
+from geltrun.simulation.checking.fuzzing import FaultSchedule
+from geltrun.simulation.checking.invariants import InvariantError
+
+# Counts by name, and a description of each violation.
+Outcome = tuple[Counter[str], list[str]]
+
+
+@cache
+def build_demo_network() -> tuple[Scenario, Deployment]:
+    scenario = generate_scenario("demo")
+    return scenario, provision_scenario(scenario, worker_count=1)
+
+
+def check_schedule(seed: int, has_real_planner: bool, is_verbose: bool) -> Outcome:
+    logging.disable()
+    schedule = FaultSchedule(seed, build_demo_network() if has_real_planner else None)
+    counts, violations = Counter(schedules=1), []
+    try:
+        counts[f"recovered in cycle {schedule.run()} after healing"] += 1
+    except InvariantError as error:
+        violations.append(f"seed {seed}: {error}")
+    except Exception as error:
+        error.add_note(f"seed {seed}")
+        raise
+    if is_verbose:
+        print(schedule.world.format_history())
+    counts["events checked"] = schedule.world.event_count
+    counts.update({f"fault: {kind}": n for kind, n in schedule.environment.fault_count.items()})
+    return counts, violations
+
+
+def check_subtree(bounds: Bounds, deviations: Deviations) -> Outcome:
+    logging.disable()
+    try:
+        executions = explore_executions(bounds, deviations)
+        return Counter(f"executions with {len(faults)} faults" for faults in executions), []
+    except InvariantError as error:
+        return Counter(), [f"{error} {error.__notes__}"]
+
+
+def print_outcomes(outcomes: Iterable[Outcome]) -> int:
+    """Return the number of violations."""
+    total = Counter(violations=0)
+    for counts, violations in outcomes:
+        total.update(counts, violations=len(violations))
+        for violation in violations:
+            print(violation, flush=True)
+    print(tabulate(sorted(total.items()), ["quantity", "count"], "github", intfmt=","))
+    return total["violations"]
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=101)
+    parser.add_argument("--schedules", type=int, default=100_000, help="1 also prints every event")
+    parser.add_argument("--real-planner", action="store_true", help="on the demo network")
+    parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
+    parser.add_argument("--workers", type=int, default=-1)
+    arguments = parser.parse_args(argv)
+    if arguments.exhaustive:
+        bounds = Bounds(*arguments.exhaustive)
+        jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
+    else:
+        jobs = [
+            joblib.delayed(check_schedule)(seed, arguments.real_planner, arguments.schedules == 1)
+            for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
+        ]
+    outcomes = joblib.Parallel(arguments.workers if jobs[1:] else 1, return_as="generator")(jobs)
+    if print_outcomes(tqdm(outcomes, total=len(jobs), delay=3, mininterval=10, leave=False)):
+        sys.exit(1)
+
+
+if __name__ == "__main__":
+    main()

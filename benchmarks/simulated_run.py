@@ -1,0 +1,49 @@
+"""Provision, simulate and evaluate a scenario in a temporary directory."""
+
+import tempfile
+from collections.abc import Callable
+from pathlib import Path
+
+from geltrun.evaluation.report import EvaluationOptions, compute_report
+from geltrun.evaluation.schema import Report
+from geltrun.formats.scenario import write_scenario
+from geltrun.model.deployment import Deployment
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.simulation.environment import Environment
+from geltrun.simulation.runner import simulate_scenario
+from geltrun.storage.deployment import write_deployment
+from geltrun.storage.run_directory import RunDirectory
+
+
+def provision_scenario(scenario: Scenario, worker_count: int | None) -> Deployment:
+    settings = ProvisionSettings(
+        scenario.slice_count, scenario.paths_per_demand, worker_count=worker_count
+    )
+    return provision_deployment(scenario.topology, scenario.history, settings)
+
+
+def simulate_and_evaluate(
+    scenario: Scenario,
+    deployment: Deployment,
+    options: EvaluationOptions,
+    with_reference: bool = False,
+    create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
+) -> Report:
+    interval_s = scenario.traffic.interval_s
+    with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
+        directory = RunDirectory(Path(root))
+        write_scenario(scenario, directory.scenario_directory)
+        write_deployment(deployment, directory.deployment_directory)
+        simulate_scenario(
+            scenario,
+            deployment,
+            ClusterSettings(cycle_s=interval_s, interval_s=interval_s),
+            scenario.traffic.row_count,
+            directory,
+            with_reference=with_reference,
+            worker_count=options.worker_count,
+            create_environment=create_environment,
+        )
+        return compute_report(directory, write_trace=False, options=options)

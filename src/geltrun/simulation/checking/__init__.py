@@ -1,0 +1,1 @@
+"""Checks of the real controller and router cores under injected faults, on small networks."""
