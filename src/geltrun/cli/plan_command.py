@@ -54,7 +54,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     is_what_if = bool(down_links) or arguments.load != 1
     baseline = plan_matrix().summary if is_what_if else None
     if arguments.json:
-        print(msgspec.json.encode({"baseline": baseline, **vars(plan)}).decode())
+        document = {"summary": plan.summary, "links": plan.links, "demands": plan.demands}
+        print(msgspec.json.encode({"baseline": baseline, **document}).decode())
     else:
         summaries = (
             {"baseline": baseline, "what-if": plan.summary} if baseline else {"plan": plan.summary}
@@ -103,11 +104,6 @@ def _format_links(plan: api.TrafficPlan, row_count: int) -> str:
 
 
 def _format_demands(plan: api.TrafficPlan, row_count: int) -> str:
-    """List the demands that lose the most traffic, and then the largest ones."""
-
-    def get_sort_key(demand: api.DemandPlan) -> tuple[float, float]:
-        return round(demand.offered_gbps - demand.carried_gbps, 6), demand.offered_gbps
-
     rows = [
         [
             f"{demand.source} > {demand.target}",
@@ -115,7 +111,7 @@ def _format_demands(plan: api.TrafficPlan, row_count: int) -> str:
             f"{demand.carried_gbps:,.2f}",
             "\n".join(f"{' > '.join(path.sites)} ({path.fraction:.1%})" for path in demand.paths),
         ]
-        for demand in heapq.nlargest(row_count, plan.demands, key=get_sort_key)
+        for demand in plan.find_limited_demands(row_count)
     ]
     columns = {"demand": "left", "offered Gbps": "right", "carried Gbps": "right", "paths": "left"}
     return _format_table(rows, columns)

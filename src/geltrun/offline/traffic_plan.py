@@ -1,11 +1,12 @@
 """The result of planning one matrix, with sites by name."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
+from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, select_rows
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.offline.routing import NetworkRouting
@@ -55,7 +56,27 @@ class TrafficPlan:
 
     summary: PlanSummary
     links: tuple[LinkLoad, ...]
-    demands: tuple[DemandPlan, ...]
+    _topology: Topology = field(repr=False)
+    _matrix: Demands = field(repr=False)
+    _routing: NetworkRouting = field(repr=False)
+
+    @cached_property
+    def demands(self) -> tuple[DemandPlan, ...]:
+        """Built on first use, which takes seconds for 250,000 demands."""
+        return _build_demand_plans(self._topology, self._matrix, self._routing)
+
+    def find_limited_demands(self, count: int) -> tuple[DemandPlan, ...]:
+        """Return ``count`` demands: those that lose the most traffic, and then the largest."""
+        matrix, routing = self._matrix, self._routing
+        lost_gbps = matrix.rate_gbps - routing.paths.sum_by_demand(routing.flow_gbps)
+        rows = np.lexsort((-matrix.rate_gbps, -lost_gbps.round(6)))[:count]
+        _, path_indexes = select_rows(routing.paths.demand_offset, rows)
+        paths, flow_gbps = routing.paths.select_demands(rows), routing.flow_gbps[path_indexes]
+        return _build_demand_plans(
+            self._topology,
+            Demands(matrix.source[rows], matrix.target[rows], matrix.rate_gbps[rows]),
+            replace(routing, paths=paths, flow_gbps=flow_gbps),
+        )
 
 
 def build_traffic_plan(
@@ -85,7 +106,7 @@ def build_traffic_plan(
         utilization,
     )
     links = tuple(map(LinkLoad, *(column.tolist() for column in columns)))
-    return TrafficPlan(summary, links, _build_demand_plans(topology, demands, routing))
+    return TrafficPlan(summary, links, topology, demands, routing)
 
 
 def _build_demand_plans(
