@@ -10,14 +10,15 @@ from tests.solver.graphs import SOURCE, TARGET, convert_to_lists, enumerate_path
 from tests.topologies import build_topology
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_bounds_enclose_highs_optimum_while_pairs_capacities_and_hop_limits_change(seed):
+@pytest.mark.parametrize("seed", range(4))
+@pytest.mark.parametrize("load", [0.1, 1, 100])
+def test_bounds_enclose_highs_optimum_while_pairs_capacities_and_hop_limits_change(seed, load):
     rng = np.random.default_rng(seed)
     topology, solution = generate_topology(rng), None
     for max_hops, tolerance in ((None, 1e-3), (2, 1e-4), (None, 1e-6), (3, 1e-3)):
         capacity = topology.compute_arc_capacity(rng.choice(topology.link_count, 3))
         pairs = np.flatnonzero(rng.random(len(SOURCE)) < 0.8)
-        rate = rng.lognormal(0, 1.5, len(pairs)) * (rng.random(len(pairs)) < 0.9)
+        rate = load * rng.lognormal(0, 1.5, len(pairs)) * (rng.random(len(pairs)) < 0.9)
         demands = Demands(SOURCE[pairs], TARGET[pairs], rate)
         solution = maximize_throughput(topology, capacity, demands, solution, tolerance, max_hops)
 

@@ -44,7 +44,7 @@ ACTIVITY_DECAY = 0.5
 MIN_ACTIVITY = 0.01
 
 
-class _Bounds(NamedTuple):
+class Bounds(NamedTuple):
     flow_gbps: FloatArray  # feasible
     price: FloatArray
     lower: float
@@ -59,7 +59,7 @@ def solve_flows(
 ) -> FlowSolution:
     """``warm_start`` is any solution on the same arcs; its demands and paths may differ."""
     problem.check_arrays()
-    iterate = _Iterate(problem, warm_start)
+    iterate = Iterate(problem, warm_start)
     while True:
         sweep_count = max(MIN_EPOCH_SWEEPS, int(EPOCH_GROWTH * iterate.sweep_count))
         iterate.run_epoch(min(sweep_count, settings.max_iterations - iterate.sweep_count))
@@ -79,7 +79,7 @@ def solve_flows(
         iterate.adapt_penalty(bounds)
 
 
-class _Iterate:
+class Iterate:
     """The arrays that the kernels update in place."""
 
     def __init__(self, problem: FlowProblem, warm_start: FlowSolution | None) -> None:
@@ -125,7 +125,7 @@ class _Iterate:
         arcs.limit_price[:] = self._compute_limit_term()
         self.sweep_count += 1
 
-    def compute_bounds(self) -> _Bounds:
+    def compute_bounds(self) -> Bounds:
         limit, idle_price, curvature, limit_price, _, load, _, _ = self.arcs
 
         def compute_arc_cost(arc_load: FloatArray) -> float:
@@ -142,7 +142,7 @@ class _Iterate:
         best_load = np.minimum(
             load + limit_price / np.maximum(curvature, sweeps.MIN_DIVISOR), limit
         )
-        return _Bounds(
+        return Bounds(
             flow,
             price,
             lower - compute_arc_cost(feasible_load),
@@ -150,7 +150,7 @@ class _Iterate:
             upper - compute_arc_cost(best_load) + float(np.sum(price * best_load)),
         )
 
-    def adapt_penalty(self, bounds: _Bounds) -> None:
+    def adapt_penalty(self, bounds: Bounds) -> None:
         """A higher penalty removes overload sooner; a lower one lets flows move faster."""
         overload_gap = max(bounds.lagrangian - bounds.lower, sweeps.MIN_DIVISOR)
         routing_gap = max(bounds.upper - bounds.lagrangian, sweeps.MIN_DIVISOR)

@@ -111,8 +111,7 @@ def _search_guided(
     sites are expanded, so the queue is a plain array: ``queue[:closed_count]`` is closed.
     """
     queue, parent, parent_edge, hop_count = scratch[0], scratch[1], scratch[2], scratch[3]
-    priority = np.empty(len(distance))
-    queue[0], priority[0], distance[source], hop_count[source] = source, 0.0, 0.0, 0
+    queue[0], distance[source], hop_count[source] = source, 0.0, 0
     closed_count, queue_length = 0, 1
     while True:
         best_index, best_priority = closed_count, np.inf

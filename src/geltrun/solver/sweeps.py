@@ -66,7 +66,7 @@ def load_flows(paths: PathArrays, limit: FloatArray, load: FloatArray) -> None:
 
 
 @compile_kernel
-def _find_level(
+def find_level(
     demands: DemandArrays, demand: int, path_count: int, threshold: FloatArray, slope: FloatArray
 ) -> float:
     """Return the level that is a marginal utility of ``sum(slope * max(level - threshold, 0))``.
@@ -141,7 +141,7 @@ def sweep_demands(
             path_price[index] = price
             slope[index] = (max_flow[path] > 0) / (price_slope + split_curvature)
             threshold[index] = price + cost[path] - price_slope * flow[path]
-        level = _find_level(demands, demand, path_count, threshold, slope)
+        level = find_level(demands, demand, path_count, threshold, slope)
         has_moved = False
         for index in range(path_count):
             change[index] = slope[index] * max(level - threshold[index], 0.0) - flow[first + index]
@@ -201,7 +201,7 @@ def compute_demand_bounds(
             feasible_total, total = feasible_total + scaled, total + flow[path]
             feasible_value -= scaled * (cost[path] + curvature / 2 * scaled)
             iterate_value -= flow[path] * (cost[path] + curvature / 2 * flow[path])
-        level = _find_level(demands, demand, path_count, threshold, slope)
+        level = find_level(demands, demand, path_count, threshold, slope)
         for tier in range(demands.tier_gbps.shape[1]):
             width, value = demands.tier_gbps[demand, tier], demands.tier_value[demand, tier]
             feasible_value += value * min(max(feasible_total, 0.0), width)

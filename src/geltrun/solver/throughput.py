@@ -11,6 +11,7 @@ the linear program starts from there.
 """
 
 from dataclasses import dataclass, replace
+from typing import NamedTuple
 
 import numpy as np
 
@@ -22,13 +23,12 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import (
     compute_demand_minimum,
     concatenate_paths,
-    find_shortest_paths,
     search_paths,
 )
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, compute_relative_gap
 
 # In the first phase an arc's price is this times its utilization.
-SPREAD_PRICE = 0.03
+SPREAD_PRICE = 0.05
 SPREAD_GAP_TOLERANCE = 3e-3
 MAX_SPREAD_ROUNDS = 10
 MAX_ROUNDS = 200
@@ -37,8 +37,6 @@ ROUND_ITERATIONS = 20
 HOP_WEIGHT = 1e-9
 # A path without flow is removed when its price exceeds its demand's least by this much.
 REMOVAL_MARGIN = 0.02
-# A path is added if it is cheaper than its demand's paths by more than a rounding error.
-MIN_GAIN = 1e-9
 
 
 @dataclass(frozen=True, eq=False)
@@ -100,91 +98,89 @@ def maximize_throughput(
     gap_tolerance: float = 1e-3,
     max_hops: int | None = None,
 ) -> ThroughputSolution:
-    """``warm_start`` is any solution on the same topology."""
-    generator = _ColumnGenerator(topology, capacity_gbps, demands, max_hops, warm_start)
+    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ."""
+    generator = _ColumnGenerator(topology, capacity_gbps, demands, max_hops)
+    paths = generator.find_initial_paths(warm_start)
+    flows = None if warm_start is None else warm_start.flows
+    upper_bound_gbps = total_gbps = float(demands.rate_gbps[np.diff(paths.demand_offset) > 0].sum())
+    # The solves and the paths not generated may each use a part of the tolerance.
+    settings = SolverSettings(gap_tolerance / 4, ROUND_ITERATIONS)
+    curvature = SPREAD_PRICE / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
     for _ in range(MAX_SPREAD_ROUNDS):
-        if generator.run_round(SPREAD_PRICE, gap_tolerance / 4)[1] <= SPREAD_GAP_TOLERANCE:
+        problem = build_throughput_problem(paths, capacity_gbps, demands.rate_gbps)
+        flows = solve_flows(replace(problem, curvature=curvature), flows, settings)
+        paths, bound_gbps, gain_gbps = generator.exchange_paths(flows, SPREAD_GAP_TOLERANCE)
+        if gain_gbps <= SPREAD_GAP_TOLERANCE * bound_gbps:
             break
     for _ in range(MAX_ROUNDS):
-        solution = generator.run_round(0.0, gap_tolerance / 4)[0]
-        if solution.gap <= gap_tolerance:
+        problem = build_throughput_problem(paths, capacity_gbps, demands.rate_gbps)
+        flows = solve_flows(problem, flows, settings)
+        if compute_relative_gap(flows.objective, upper_bound_gbps) > settings.gap_tolerance:
+            min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
+            paths, bound_gbps, _ = generator.exchange_paths(flows, min_gain)
+            upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
+        if compute_relative_gap(flows.objective, upper_bound_gbps) <= gap_tolerance:
             break
-    return solution
+    return ThroughputSolution(demands, flows, upper_bound_gbps)
 
 
+class _Exchange(NamedTuple):
+    paths: PathSet
+    bound_gbps: float  # the weak duality bound at the solution's prices
+    gain_gbps: float  # by how much it exceeds the same bound on the solution's paths
+
+
+@dataclass(frozen=True)
 class _ColumnGenerator:
-    def __init__(
-        self,
-        topology: Topology,
-        capacity_gbps: FloatArray,
-        demands: Demands,
-        max_hops: int | None,
-        warm_start: ThroughputSolution | None,
-    ) -> None:
-        self._topology, self._capacity_gbps = topology, capacity_gbps
-        self._demands, self._max_hops = demands, max_hops
-        self._barrier = np.where(capacity_gbps > 0, 0.0, np.inf)
-        self._flows = None if warm_start is None else warm_start.flows
-        self._upper_bound_gbps = np.inf
+    topology: Topology
+    capacity_gbps: FloatArray
+    demands: Demands
+    max_hops: int | None
+
+    def find_initial_paths(self, warm_start: ThroughputSolution | None) -> PathSet:
+        """Return the warm start's usable paths with flow, and one for every other demand."""
         if warm_start is None:
-            self._paths = find_shortest_paths(
-                topology, self._barrier, demands.source, demands.target, max_hops
-            )
-        else:
-            paths = _select_pairs(warm_start, demands)
-            is_usable = paths.compute_path_minimum(capacity_gbps) > 0
-            if max_hops is not None:
-                is_usable &= np.diff(paths.path_offset) <= max_hops
-            self._paths = paths.select_paths(is_usable)
-            self._update_paths(warm_start.price, np.ones(self._paths.path_count))
-        has_path = np.diff(self._paths.demand_offset) > 0
-        self._upper_bound_gbps = float(demands.rate_gbps[has_path].sum())
+            return self._search_paths(np.zeros(self.topology.arc_count), np.inf)[0]
+        paths = warm_start.paths
+        is_kept = (warm_start.flow_gbps > 0) & (paths.compute_path_minimum(self.capacity_gbps) > 0)
+        if self.max_hops is not None:
+            is_kept &= np.diff(paths.path_offset) <= self.max_hops
+        paths = _select_pairs(paths.select_paths(is_kept), warm_start.demands, self.demands)
+        max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
+        return concatenate_paths(paths, self._search_paths(warm_start.price, max_price)[0]).paths
 
-    def run_round(
-        self, spread_price: float, gap_tolerance: float
-    ) -> tuple[ThroughputSolution, float]:
-        """Return the solution on the current paths, and the mean gain per Gbps of the new paths."""
-        problem = build_throughput_problem(
-            self._paths, self._capacity_gbps, self._demands.rate_gbps
-        )
-        problem = replace(problem, curvature=spread_price / (self._capacity_gbps + self._barrier))
-        settings = SolverSettings(gap_tolerance, ROUND_ITERATIONS)
-        self._flows = solve_flows(problem, self._flows, settings)
-        mean_gain = self._update_paths(self._flows.price, self._flows.flow_gbps)
-        return ThroughputSolution(self._demands, self._flows, self._upper_bound_gbps), mean_gain
-
-    def _update_paths(self, price: FloatArray, flow_gbps: FloatArray) -> float:
-        """Add cheaper paths, remove expensive ones, and lower the bound. Return the mean gain."""
-        paths, demands = self._paths, self._demands
-        path_price = paths.sum_along_paths(price)
+    def exchange_paths(self, flows: FlowSolution, min_gain: float) -> _Exchange:
+        """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones."""
+        paths, demands = flows.problem.paths, self.demands
+        path_price = paths.sum_along_paths(flows.price)
         least_price = compute_demand_minimum(paths, path_price)
-        added, distance = search_paths(
-            self._topology,
-            price + self._barrier,
-            demands.source,
-            demands.target,
-            self._max_hops,
-            least_price - MIN_GAIN,
-        )
-        is_kept = (flow_gbps > 0) | (path_price < least_price[paths.path_demand] + REMOVAL_MARGIN)
-        self._paths = concatenate_paths(paths.select_paths(is_kept), added).paths
+        added, distance = self._search_paths(flows.price, least_price - min_gain)
+        is_cheap = path_price < least_price[paths.path_demand] + REMOVAL_MARGIN
+        kept = paths.select_paths(is_cheap | (flows.flow_gbps > 0))
         rate_gbps = demands.rate_gbps * (demands.source != demands.target)
-        profit = float(np.sum(rate_gbps * np.maximum(1 - distance, 0)))
-        bound_gbps = profit + float(np.sum(price * self._capacity_gbps))
-        self._upper_bound_gbps = min(self._upper_bound_gbps, bound_gbps)
-        gain = profit - float(np.sum(rate_gbps * np.maximum(1 - least_price, 0)))
-        return gain / bound_gbps if gain > 0 else 0.0
+        profit_gbps = float(np.sum(rate_gbps * np.maximum(1 - distance, 0)))
+        return _Exchange(
+            concatenate_paths(kept, added).paths,
+            profit_gbps + float(np.sum(flows.price * self.capacity_gbps)),
+            profit_gbps - float(np.sum(rate_gbps * np.maximum(1 - least_price, 0))),
+        )
+
+    def _search_paths(
+        self, price: FloatArray, max_price: FloatArray | float
+    ) -> tuple[PathSet, FloatArray]:
+        weight = np.where(self.capacity_gbps > 0, price, np.inf)
+        pairs = self.demands.source, self.demands.target
+        return search_paths(self.topology, weight, *pairs, self.max_hops, max_price)
 
 
-def _select_pairs(solution: ThroughputSolution, demands: Demands) -> PathSet:
-    """Return the solution's paths for the pairs of ``demands``; a new pair has none."""
+def _select_pairs(paths: PathSet, old_demands: Demands, demands: Demands) -> PathSet:
+    """Return the paths of ``old_demands`` for the pairs of ``demands``; a new pair has none."""
     _, old_index, new_index = np.intersect1d(
-        compute_pair_keys(solution.demands.source, solution.demands.target),
+        compute_pair_keys(old_demands.source, old_demands.target),
         compute_pair_keys(demands.source, demands.target),
         assume_unique=True,
         return_indices=True,
     )
-    paths = solution.paths
     selected = np.full(len(demands.source), paths.demand_count)
     selected[new_index] = old_index
     padded_offset = np.pad(paths.demand_offset, (0, 1), mode="edge")
