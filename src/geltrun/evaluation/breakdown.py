@@ -37,6 +37,7 @@ class LossAnalysis:
     observed_demands: Demands  # the true rates that this cycle's telemetry describes
     estimates: CycleEstimates
     tables: Sequence[PolicyTable]  # at the cycle's settled time
+    planned_sites: Sequence[int]  # that installed a plan during the cycle
 
     def compute_breakdown(self, optimum_gbps: float) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
@@ -105,7 +106,7 @@ class LossAnalysis:
         true_gbps = self.demands.rate_gbps[pairs]
         observed_gbps = self.observed_demands.rate_gbps[pairs]
         pair_slice = self.environment.network.site_slice[self.demands.source[pairs]]
-        is_planned = np.isin(pair_slice, list(self.estimates.by_slice)) & ~is_rogue[pair_slice]
+        is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
         estimate_gbps = np.zeros(len(pairs))
         for slice_index, rate_gbps in self.estimates.by_slice.items():
             is_own = pair_slice == slice_index

@@ -21,7 +21,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.traffic import Demands, TrafficSeries, compute_pair_keys
 from geltrun.solver.paths import match_paths
 from geltrun.storage.event_log import read_events
@@ -106,10 +106,11 @@ class CycleRange:
                 estimate_disagreement=estimates[cycle].compute_disagreement(),
             )
             if self.has_baselines:
-                settled_at_s = environment.compute_settled_time(cycle)
-                settled = {c.site: c.policies for c in changes if c.state.time_s <= settled_at_s}
-                settled_tables = [settled.get(*entry) for entry in enumerate(previous_tables)]
-                self._add_baselines(result, cycle, baselines, estimates[cycle], settled_tables)
+                self._add_baselines(result, cycle, baselines, estimates[cycle])
+            if self.has_baselines and cycle in self.breakdown_cycles:
+                result.loss_gbps[cycle] = self._compute_breakdown(
+                    result.cycles[cycle], estimates[cycle], previous_tables, changes
+                )
         if self.has_measurements:
             self._add_measurements(result, replays)
         return result
@@ -173,22 +174,33 @@ class CycleRange:
         )
 
     def _add_baselines(
-        self,
-        result: RangeResult,
-        cycle: int,
-        baselines: Baselines,
-        estimates: CycleEstimates,
-        tables: Sequence[PolicyTable],
+        self, result: RangeResult, cycle: int, baselines: Baselines, estimates: CycleEstimates
     ) -> None:
-        demands, previous_demands = self._get_demands(cycle), self._get_demands(cycle - 1)
-        rates = baselines.compute_rates(cycle, demands, estimates.compute_mean(previous_demands))
-        summary = result.cycles[cycle] = dataclasses.replace(
+        estimate = estimates.compute_mean(self._get_demands(cycle - 1))
+        rates = baselines.compute_rates(cycle, self._get_demands(cycle), estimate)
+        result.cycles[cycle] = dataclasses.replace(
             result.cycles[cycle], central_gbps=rates.central_gbps, optimum_gbps=rates.optimum_gbps
         )
-        if cycle in self.breakdown_cycles:
-            observed = previous_demands if self.has_telemetry_lag else demands
-            analysis = LossAnalysis(self.environment, summary, demands, observed, estimates, tables)
-            result.loss_gbps[cycle] = analysis.compute_breakdown(rates.optimum_gbps)
+
+    def _compute_breakdown(
+        self,
+        summary: CycleSummary,
+        estimates: CycleEstimates,
+        previous_tables: Sequence[PolicyTable],
+        changes: Sequence[Change],
+    ) -> dict[str, float]:
+        cycle = summary.cycle
+        settled_at_s = self.environment.compute_settled_time(cycle)
+        settled = {c.site: c.policies for c in changes if c.state.time_s <= settled_at_s}
+        return LossAnalysis(
+            self.environment,
+            summary,
+            self._get_demands(cycle),
+            observed_demands=self._get_demands(cycle - 1 if self.has_telemetry_lag else cycle),
+            estimates=estimates,
+            tables=[settled.get(site, table) for site, table in enumerate(previous_tables)],
+            planned_sites=[c.site for c in changes if c.state.kind is ForwardingKind.PLAN],
+        ).compute_breakdown(summary.optimum_gbps or 0.0)
 
     def _add_measurements(self, result: RangeResult, replays: dict[int, CycleReplay]) -> None:
         """A link's peak is the higher of the router's measurement and the replay."""

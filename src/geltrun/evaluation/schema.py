@@ -83,6 +83,7 @@ class Report:
     promises: dict[str, Verdict]
     throughput_vs_servable: float
     max_first_second_utilization: float
+    max_share_excess: float
     max_priority_utilization: float
     offered_gbps: float
     delivered_gbps: float

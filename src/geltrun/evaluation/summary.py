@@ -70,6 +70,7 @@ class RunSummary:
             cycle_latency_s=control_plane.compute_cycle_latency(history, rollouts),
             promises=self._check_promises(cycles),
             max_first_second_utilization=max(c.max_first_second_utilization for c in cycles),
+            max_share_excess=max(c.max_share_excess for c in cycles),
             max_priority_utilization=max(c.max_priority_utilization for c in cycles),
             offered_gbps=offered_gbps,
             delivered_gbps=delivered_gbps,

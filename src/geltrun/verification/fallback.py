@@ -70,7 +70,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             continue
         if state is not None and state.version in expires_at_s:
             start_s = max(state.time_s, expires_at_s[state.version])
-            end_s = event.since_s if isinstance(event, LogGap) else event.time_s
+            end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
             down_s = sum(max(outage.compute_overlap(start_s, end_s), 0) for outage in outages)
             if (overdue_s := end_s - start_s - down_s) > TIMER_TOLERANCE_S:
                 yield start_s, f"kept version {state.version} for {overdue_s:.1f} s past its lease"

@@ -78,14 +78,15 @@ def check_overload(cycles: Sequence[CycleSummary]) -> Verdict:
         peak.max_utilization > MAX_UTILIZATION
         or overloaded_count > MAX_OVERLOADED_FRACTION * len(cycles)
     )
-    # The promise covers the worst pattern of demand, which fills every rate limit.
-    share_violations = [
-        f"a slice's rate limits exceeded its share by {cycle.max_share_excess:.3%} of a link "
-        f"in cycle {cycle.cycle}"
-        for cycle in cycles
-        if cycle.max_share_excess > UTILIZATION_TOLERANCE
-    ]
-    return build_verdict([evidence] if is_violated else share_violations, evidence, True)
+    # The worst pattern of demand fills every rate limit, so those must also keep links under 105%.
+    excess, excess_cycle = max((cycle.max_share_excess, cycle.cycle) for cycle in cycles)
+    if excess > UTILIZATION_TOLERANCE:
+        is_violated |= 1 + excess > MAX_UTILIZATION
+        evidence += (
+            f"; a slice's rate limits exceeded its share by {excess:.3%} of a link "
+            f"in cycle {excess_cycle}"
+        )
+    return build_verdict([evidence] if is_violated else [], evidence, True)
 
 
 def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
