@@ -68,6 +68,8 @@ def test_an_event_can_be_appended_to_a_written_scenario(tmp_path):
 def test_user_files_are_not_overwritten(directory):
     with pytest.raises(InputError, match="did not write"):
         write_scenario(generate_scenario("demo"), directory)
+    with pytest.raises(InputError, match="is a file"):
+        write_scenario(generate_scenario("demo"), directory / "sites.csv")
     assert read_scenario(directory).topology.site_names == ("a", "b", "c")
 
 

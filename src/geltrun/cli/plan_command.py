@@ -29,15 +29,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("network", type=Path, metavar="NETWORK", help="a topology file or a scenario directory")
     add("--cycle", type=parse_index, metavar="N", help="the matrix to plan (default: the busiest)")
-    add("--max-utilization", type=float, default=1.0, metavar="FRACTION", help="of any link")
+    add(
+        "--max-utilization",
+        type=float,
+        default=1.0,
+        metavar="FRACTION",
+        help="keep every link at or below this (default: 1)",
+    )
     add("--top", type=parse_count, default=10, metavar="N", help="links and demands to list")
     add("--json", action="store_true", help="print every link, demand and path as JSON")
     add = parser.add_argument_group(
         "what-if options; each --fail option may be repeated"
     ).add_argument
-    add("--fail-link", action="append", default=[], type=parse_index, metavar="ID")
-    add("--fail-bundle", action="append", default=[], nargs=2, metavar="SITE")
-    add("--fail-site", action="append", default=[], nargs=1, metavar="SITE")
+    add("--fail-link", action="append", default=[], type=parse_index, metavar="ID", help="one link")
+    add("--fail-bundle", action="append", default=[], nargs=2, metavar="SITE", help="shared links")
+    add("--fail-site", action="append", default=[], nargs=1, metavar="SITE", help="all its links")
     add("--load", type=parse_positive_number, default=1.0, metavar="FACTOR", help="1.2 adds 20%%")
     add_file_options(parser)
 

@@ -47,6 +47,8 @@ def read_scenario(directory: Path | str) -> Scenario:
 
 def write_scenario(scenario: Scenario, directory: Path) -> None:
     """Create ``directory``, or replace a scenario that this function wrote there."""
+    if directory.is_file():
+        raise InputError(f"{directory} is a file; expected a directory for the scenario")
     settings_path = directory / "scenario.toml"
     if not (settings_path.exists() and read_text(settings_path).startswith(OWNERSHIP_COMMENT)):
         for name in FILE_NAMES:
