@@ -12,6 +12,7 @@ import grpc
 from geltrun.cluster.context import NodeContext
 from geltrun.controller.core import Controller
 from geltrun.controller.estimator import WARM_UP_CYCLES
+from geltrun.controller.planner import Planner, PlanningError
 from geltrun.controller.planning_job import PlanningJob
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
@@ -19,7 +20,7 @@ from geltrun.model.events import EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.traffic import Telemetry
+from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.store import SqliteStore, Store
@@ -42,6 +43,8 @@ async def serve_controller(
 ) -> None:
     """Run the controller of ``context.node`` until the task is cancelled."""
     config = read_controller_config(context.deployment_directory, context.node.index)
+    if time.time() < context.settings.epoch_s:
+        await asyncio.to_thread(_load_kernels, config, context.settings)
     async with AsyncExitStack() as stack:
 
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
@@ -144,6 +147,18 @@ class ControllerRuntime:
         result = await asyncio.to_thread(job.run)
         self._core.finish_planning(result, time.time())
         self._has_input.set()
+
+
+def _load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
+    """Plan the forecast and discard the result, so that cycle 0 does not wait for numba."""
+    model, network = config.planning_model, config.network
+    with suppress(PlanningError):
+        Planner(config, settings.mode).compute_routings(
+            DemandEstimate(0, model.forecast, model.log_deviation),
+            network.topology.compute_arc_capacity(),
+            config.share,
+            network.find_slice_sites(config.slice_index),
+        )
 
 
 def _check_sender(site: int, reported_site: int) -> None:

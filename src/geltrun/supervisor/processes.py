@@ -23,7 +23,7 @@ NODE_LOG_NAME = "node.log"
 class ProcessGroup:
     def __init__(self) -> None:
         self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload([__name__, "geltrun.router.service"])
+        self._context.set_forkserver_preload(["geltrun.supervisor.preload"])
         self._watchdog_pipe, child_pipe = self._context.Pipe()
         self._context.Process(target=_run_watchdog, args=(child_pipe,)).start()
         child_pipe.close()
