@@ -11,6 +11,7 @@ from functools import partial
 
 from tabulate import tabulate
 
+from benchmarks.faults import summarize_safety
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import build_workload
 from geltrun.evaluation.report import EvaluationOptions
@@ -18,7 +19,6 @@ from geltrun.evaluation.schema import Report
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario, TelemetryModel, TelemetrySettings
 from geltrun.simulation.environment import Environment, Machine, WriteOutcome
-from geltrun.verification.verdict import PromiseStatus
 
 SLOW_ROUTER_STRIDE = 10  # every tenth site
 SLOW_WRITE_RANGE_S = (0.1, 30.0)  # log-uniform
@@ -52,17 +52,9 @@ def summarize_reports(telemetry: TelemetrySettings, reports: Sequence[Report]) -
         "telemetry": telemetry.model,
         "disagreement": f"{telemetry.max_divergence:.0%}",
         "cycles": sum(report.cycle_count for report in reports),
-        "worst link": f"{max(report.max_utilization for report in reports):.2%}",
         "cycles above 100%": sum(report.overloaded_cycle_count for report in reports),
         "of offered": f"{delivered_gbps / sum(report.offered_gbps for report in reports):.2%}",
-        "violated promises": "; ".join(
-            f"{name}: {verdict.detail}"
-            for report in reports
-            for name, verdict in report.promises.items()
-            if verdict.status is PromiseStatus.VIOLATED
-        )
-        or "none",
-    }
+    } | summarize_safety(*reports)
 
 
 def main(argv: Sequence[str] | None = None) -> None:
@@ -84,7 +76,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         for telemetry in variants:
             scenario = replace(peak_scenario, telemetry=telemetry)
             environment = partial(UnsynchronizedEnvironment, scenario)
-            report = simulate_and_evaluate(scenario, deployment, options, False, environment)
+            report = simulate_and_evaluate(
+                scenario, deployment, options, create_environment=environment
+            )
             reports[telemetry].append(report)
             print(f"seed {seed}: {summarize_reports(telemetry, [report])}", file=sys.stderr)
     print(tabulate([summarize_reports(*item) for item in reports.items()], "keys", "github"))

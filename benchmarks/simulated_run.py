@@ -28,6 +28,7 @@ def simulate_and_evaluate(
     scenario: Scenario,
     deployment: Deployment,
     options: EvaluationOptions,
+    cycle_count: int | None = None,
     with_reference: bool = False,
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
 ) -> Report:
@@ -40,7 +41,7 @@ def simulate_and_evaluate(
             scenario,
             deployment,
             ClusterSettings(cycle_s=interval_s, interval_s=interval_s),
-            scenario.traffic.row_count,
+            cycle_count or scenario.traffic.row_count,
             directory,
             with_reference=with_reference,
             worker_count=options.worker_count,

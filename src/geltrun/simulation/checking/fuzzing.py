@@ -9,6 +9,7 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
+from itertools import product
 
 from geltrun.controller.core import Controller
 from geltrun.model.deployment import Deployment
@@ -27,8 +28,8 @@ from geltrun.simulation.scheduler import Action
 
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
-FAULT_CYCLES = 8  # faults start in these cycles
-MAX_OUTAGE_CYCLES = 6
+FAULT_CYCLE_COUNTS = (2, 4, 4, 8, 12)  # faults start in the first cycles; a schedule draws one
+MAX_OUTAGE_CYCLES = 8
 MAX_RECOVERY_CYCLES = 2
 # A deposed instance may be on standby for this long when the other one stops.
 MAX_STANDBY_CYCLES = 6
@@ -126,6 +127,7 @@ class FaultSchedule:
     def __init__(self, seed: int, network: tuple[Scenario, Deployment] | None = None) -> None:
         """On ``network`` the real planner runs; by default, the adversarial one on a small one."""
         generator = self._generator = random.Random(seed)
+        self._fault_cycle_count = generator.choice(FAULT_CYCLE_COUNTS)
         self.environment = RandomEnvironment(generator, lambda: self.world.scheduler.now_s)
         scenario, deployment = network or build_contended_network(
             edge_count=generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
@@ -156,12 +158,13 @@ class FaultSchedule:
             "partition": self._start_partition,
             "full_disk": self._fill_disk,
             "link_failure": self._fail_link,
-            "second_instance": self._start_second_instance,
+            "second_instance": lambda: self._start_second_instance(self._choose_slice()),
+            "split_brain": self._split_slice,
         }.items():
             for _ in range(generator.choice([0, 0, 1, 3])):
                 self._schedule_fault(kind, start_fault)
         world.start_nodes()
-        world.run_until(SETTINGS.get_cycle_start(FAULT_CYCLES) - 0.001)
+        world.run_until(SETTINGS.get_cycle_start(self._fault_cycle_count) - 0.001)
         self.environment.is_healed = True
         world.run_until(self.environment.last_fault_end_s)
         has_standby = bool(self._started_spares)
@@ -177,8 +180,17 @@ class FaultSchedule:
 
         # Half of the faults strike during a rollout, which follows the solve.
         offset_s = self._generator.uniform(0, self._generator.choice([0.8, SETTINGS.cycle_s]))
-        cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(FAULT_CYCLES))
+        cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(self._fault_cycle_count))
         self.world.scheduler.call_at(cycle_start_s + offset_s, inject_fault)
+
+    def _choose_slice(self) -> int:
+        return self._generator.choice(list(self.world.controllers))
+
+    def _list_controller_machines(self, index: int) -> list[Machine]:
+        return [self.world.machines[NodeId(Role.CONTROLLER, index)], self._spares[index]]
+
+    def _list_router_machines(self, index: int) -> list[Machine]:
+        return [self.world.machines[NodeId(Role.ROUTER, s)] for s in self.world.slice_sites[index]]
 
     def _list_controllers(self) -> list[ControllerProcess]:
         return [process for processes in self.world.controllers.values() for process in processes]
@@ -200,16 +212,24 @@ class FaultSchedule:
 
     def _start_partition(self) -> Action:
         """Block random directions of one slice's channels, separately for each instance."""
-        world, index = self.world, self._generator.choice(list(self.world.controllers))
-        routers = [world.machines[NodeId(Role.ROUTER, site)] for site in world.slice_sites[index]]
-        channels = [
-            channel
-            for controller in (world.machines[NodeId(Role.CONTROLLER, index)], self._spares[index])
-            for router in routers
-            for channel in [(controller, router), (router, controller)]
-            if self._generator.random() < 0.3
-        ]
+        index = self._choose_slice()
+        pairs = list(
+            product(self._list_controller_machines(index), self._list_router_machines(index))
+        )
+        channels = pairs + [(router, controller) for controller, router in pairs]
+        return self._block_channels(index, [c for c in channels if self._generator.random() < 0.3])
 
+    def _split_slice(self) -> Action:
+        """Let each router reach only one of two instances."""
+        index = self._choose_slice()
+        self._start_second_instance(index)
+        controllers = self._list_controller_machines(index)
+        pairs = [
+            (self._generator.choice(controllers), r) for r in self._list_router_machines(index)
+        ]
+        return self._block_channels(index, pairs + [(r, controller) for controller, r in pairs])
+
+    def _block_channels(self, index: int, channels: list[tuple[Machine, Machine]]) -> Action:
         def set_blocked(is_blocked: bool) -> None:
             blocked_channels = self.environment.blocked_channels
             for channel in channels:
@@ -230,9 +250,8 @@ class FaultSchedule:
         set_failed = partial(link_layer.set_link_failure, link)
         return self._toggle_fault(FaultKind.LINK_DOWN, link, set_failed)
 
-    def _start_second_instance(self) -> None:
+    def _start_second_instance(self, index: int) -> None:
         """Start a controller on another machine, with an empty disk or a copy of the first's."""
-        index = self._generator.choice(list(self.world.controllers))
         spare = self._spares[index]
         if index not in self._started_spares:
             self._started_spares.add(index)

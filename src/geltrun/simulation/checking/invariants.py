@@ -9,12 +9,14 @@ integrity   A router only accepts or recovers a plan that a controller of its sl
 durability  A router that kept its disk recovers no version below the last acknowledged one.
 fencing     While it keeps its disk, a router accepts no lower election ID and no repeated version.
 lease       A plan of cycle t holds until cycle t + 4, and the safe plan from then on.
+quiescence  A router is sent a bounded number of plans per cycle.
+liveness    Once the faults have ended, every router soon holds a full lease of the current cycle.
 
 A router that starts from a backup cannot tell that its record is old, and forwards by it. The share
 invariant leaves that router out until it accepts a plan; liveness requires that it does.
 """
 
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
 from functools import partial
@@ -35,6 +37,7 @@ from geltrun.simulation.world import BuildController, World
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
+MAX_PLANS_PER_CYCLE = 60
 
 
 class InvariantError(Exception):
@@ -68,6 +71,7 @@ class CheckedWorld(World):
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
         self._checked_states: dict[int, tuple[PolicyTable, Allowance]] = {}
+        self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
         self._restored_sites: set[int] = set()
         self._topology_changed_at_s = -np.inf
         self._topology = deployment.network.topology
@@ -122,6 +126,9 @@ class CheckedWorld(World):
         match event:
             case events.PlanSent():
                 self._sent_digests.add((event.headend, event.digest))
+                self._plan_count[event.headend, self.get_cycle()] += 1
+                plan_count = self._plan_count[event.headend, self.get_cycle()]
+                self._require(plan_count <= MAX_PLANS_PER_CYCLE, "quiescence", plan_count, event)
             case events.PlanAcknowledged():
                 key = event.headend, event.election_id, event.version
                 self._require(key in self._plan_facts, "durability", event, "was never accepted")

@@ -1,0 +1,171 @@
+"""Isolation, fallback and link failures at the backbone's peak, on the virtual clock."""
+
+import argparse
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+from tabulate import tabulate
+
+from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
+from benchmarks.workloads import WORKLOADS, build_workload
+from geltrun.evaluation.report import EvaluationOptions
+from geltrun.evaluation.schema import Report
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import LEASE_CYCLES
+from geltrun.verification.verdict import PromiseStatus
+
+CYCLE_COUNT = 12
+Row = dict[str, object]
+
+
+class FaultBenchmark:
+    def __init__(self, workload: str, seed: int, worker_count: int | None) -> None:
+        self._scenario = build_workload(workload, seed, CYCLE_COUNT)
+        self._deployment = provision_scenario(self._scenario, worker_count)
+        self._network = self._deployment.network
+        self._options = EvaluationOptions(
+            has_baselines=False, breakdown_cycle_count=0, worker_count=worker_count
+        )
+
+    def measure_isolation(self) -> Iterator[Row]:
+        """One controller is faulty for longer than a lease, and then returns."""
+        faults = {
+            "killed": Fault(FaultKind.CONTROLLER_KILL, 0, 1, 7),
+            "paused": Fault(FaultKind.CONTROLLER_PAUSE, 1, 1, 7),
+            "cut off": Fault(FaultKind.CONTROLLER_PARTITION, 2, 1, 7),
+            "rogue, gross": Fault(FaultKind.CONTROLLER_ROGUE, 0, 1, 7),
+            "rogue, creeping": Fault(FaultKind.CONTROLLER_ROGUE, 1, 1, 7, is_creeping=True),
+        }
+        for name, fault in faults.items():
+            report = self._simulate_faults([fault], cycle_count=8, with_reference=True)
+            yield {
+                "controller": name,
+                "isolation": report.promises["isolation"].detail,
+                "rogue Gbps policed": round(max(c.rogue_policer_drop_gbps for c in report.cycles)),
+                "others' Gbps dropped": max(
+                    c.rogue_damage_gbps + c.healthy_policer_drop_gbps for c in report.cycles
+                ),
+            } | summarize_safety(report)
+
+    def measure_fallback(self) -> Iterator[Row]:
+        """During each outage, a router restarts and a member of the busiest bundle fails."""
+        all_slices = range(self._network.slice_count)
+        for length, slices in [*((n, [n % len(all_slices)]) for n in range(1, 7)), (6, all_slices)]:
+            return_cycle = 1 + length
+            site = self._network.find_slice_sites(slices[0])[0]
+            faults = [
+                *(Fault(FaultKind.CONTROLLER_KILL, index, 1, return_cycle) for index in slices),
+                Fault(FaultKind.ROUTER_RESTART, site, min(length, 3)),
+                Fault(FaultKind.LINK_DOWN, self._list_busy_bundles()[0][0], length, return_cycle),
+            ]
+            report = self._simulate_faults(faults, return_cycle + 1)
+            ratio = self._compare_throughput(report)
+            yield {
+                "controllers down": len(slices),
+                "cycles": length,
+                "worst cycle / no fault": f"{min(ratio):.2%}",
+                "first cycle back / no fault": f"{ratio[return_cycle]:.2%}",
+                "fallback": report.promises["fallback"].detail,
+            } | summarize_safety(report)
+
+    def measure_safe_plans(self) -> Iterator[Row]:
+        report = self._simulate_faults(self._list_controller_kills(0), CYCLE_COUNT)
+        worst = min(cycle.delivered_gbps / cycle.offered_gbps for cycle in report.cycles)
+        yield {
+            "safe plans, of offered": f"{report.throughput_vs_offered:.2%}",
+            "worst cycle": f"{worst:.2%}",
+            "with controllers": f"{self._fault_free_report.throughput_vs_offered:.2%}",
+        } | summarize_safety(report)
+
+    def measure_link_failures(self) -> Iterator[Row]:
+        """Three busy bundles fail in turn, each for one cycle, within the last plans' lease."""
+        bundles = self._list_busy_bundles()[: LEASE_CYCLES - 1]
+        capacity_gbps = self._network.topology.link_capacity_gbps
+        for name, member_count in ("one member", 1), ("whole bundle", None):
+            faults = [
+                Fault(FaultKind.LINK_DOWN, link, cycle, cycle + 1)
+                for cycle, links in enumerate(bundles, start=1)
+                for link in links[:member_count]
+            ]
+            for kills in [], self._list_controller_kills(1):
+                report = self._simulate_faults([*kills, *faults], LEASE_CYCLES)
+                intact_cycles = self._simulate_faults(kills, LEASE_CYCLES).cycles
+                for failure in report.link_failures:
+                    intact, failed = intact_cycles[failure.cycle], report.cycles[failure.cycle]
+                    lost_gbps = intact.delivered_gbps - failed.delivered_gbps
+                    yield {
+                        "failure": f"{name}, {capacity_gbps[failure.links].sum():,.0f} Gbps",
+                        "controllers": "down" if kills else "up",
+                        "repair s": failure.repair_s,
+                        "last acknowledgment s": failure.last_acknowledgment_s,
+                        "Gb dropped": round(failure.dropped_gigabits),
+                        "Gb lost in the cycle": round(
+                            lost_gbps * self._scenario.traffic.interval_s
+                        ),
+                        "of the cycle": f"{lost_gbps / intact.delivered_gbps:.3%}",
+                    } | summarize_safety(report)
+
+    @cached_property
+    def _fault_free_report(self) -> Report:
+        return self._simulate_faults([], CYCLE_COUNT)
+
+    def _simulate_faults(
+        self, faults: Iterable[Fault], cycle_count: int, with_reference: bool = False
+    ) -> Report:
+        scenario = replace(self._scenario, faults=tuple(faults))
+        return simulate_and_evaluate(
+            scenario, self._deployment, self._options, cycle_count, with_reference
+        )
+
+    def _compare_throughput(self, report: Report) -> list[float]:
+        expected = self._fault_free_report.cycles
+        return [c.delivered_gbps / expected[c.cycle].delivered_gbps for c in report.cycles]
+
+    def _list_controller_kills(self, start_cycle: int) -> list[Fault]:
+        slices = range(self._network.slice_count)
+        return [Fault(FaultKind.CONTROLLER_KILL, index, start_cycle) for index in slices]
+
+    def _list_busy_bundles(self) -> list[list[int]]:
+        """Return each bundle's links, in descending order of the bundle's peak load."""
+        topology = self._network.topology
+        load_gbps = self._fault_free_report.link_peak_utilization * topology.link_capacity_gbps
+        bundles = np.argsort(-np.bincount(topology.link_bundle, load_gbps))
+        return [np.flatnonzero(topology.link_bundle == bundle).tolist() for bundle in bundles]
+
+
+def summarize_safety(*reports: Report) -> Row:
+    violations = [
+        f"{name}: {verdict.detail}"
+        for report in reports
+        for name, verdict in report.promises.items()
+        if verdict.status is PromiseStatus.VIOLATED
+    ]
+    return {
+        "worst link": f"{max(report.max_utilization for report in reports):.2%}",
+        "violations": "; ".join(violations) or "none",
+    }
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    tables = {
+        "isolation": FaultBenchmark.measure_isolation,
+        "fallback": FaultBenchmark.measure_fallback,
+        "safe-plans": FaultBenchmark.measure_safe_plans,
+        "link-failures": FaultBenchmark.measure_link_failures,
+    }
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--tables", choices=tables, nargs="+", default=list(tables))
+    parser.add_argument("--workload", choices=WORKLOADS, default="peak")
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--workers", type=int)
+    arguments = parser.parse_args(argv)
+    benchmark = FaultBenchmark(arguments.workload, arguments.seed, arguments.workers)
+    for name in arguments.tables:
+        rows = list(tables[name](benchmark))
+        print(tabulate(rows, "keys", "github", ".3f", ",", missingval="-"), "\n", flush=True)
+
+
+if __name__ == "__main__":
+    main()
