@@ -9,8 +9,8 @@ import math
 from geltrun.model.settings import ClusterSettings
 
 # A change crosses the longest segment list within this fraction of a cycle.
-PROPAGATION_CYCLES = 0.25
-MAX_STEP_INTERVAL_S = 0.5
+PROPAGATION_CYCLES = 0.5
+MAX_STEP_INTERVAL_S = 1.0
 # A step that starts late shows a starved CPU. The next one waits this many times as long.
 BACKOFF_FACTOR = 3
 MAX_BACKOFF_S = 2.0

@@ -15,9 +15,12 @@ from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import Role
 from geltrun.supervisor.node import NodeOptions, run_node
 
 NODE_LOG_NAME = "node.log"
+# At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
+ROUTER_NICENESS = 12
 
 
 class ProcessGroup:
@@ -70,6 +73,8 @@ def _run_watchdog(supervisor_pipe: Connection) -> None:
 
 def _run_child(options: NodeOptions, group_id: int, barrier: Connection | None) -> None:
     os.setpgid(0, group_id)
+    if options.node.role is Role.ROUTER:
+        os.nice(ROUTER_NICENESS)
     options.data_directory.mkdir(parents=True, exist_ok=True)
     with (options.data_directory / NODE_LOG_NAME).open("ab") as log_file:
         for stream in (sys.stdout, sys.stderr):
