@@ -31,6 +31,7 @@ def simulate_and_evaluate(
     cycle_count: int | None = None,
     with_reference: bool = False,
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
+    has_scavenger_class: bool = False,
 ) -> Report:
     interval_s = scenario.traffic.interval_s
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
@@ -40,7 +41,9 @@ def simulate_and_evaluate(
         simulate_scenario(
             scenario,
             deployment,
-            ClusterSettings(cycle_s=interval_s, interval_s=interval_s),
+            ClusterSettings(
+                cycle_s=interval_s, interval_s=interval_s, has_scavenger_class=has_scavenger_class
+            ),
             cycle_count or scenario.traffic.row_count,
             directory,
             with_reference=with_reference,
