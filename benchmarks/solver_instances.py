@@ -11,6 +11,7 @@ import numpy as np
 from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
 from geltrun.controller.planner import Planner, SliceRouting
+from geltrun.controller.slice_routing import route_slice
 from geltrun.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray
 from geltrun.model.settings import Mode
@@ -73,6 +74,15 @@ class PlanningCycle:
         problem = self.build_planner(False).solve_network(demands, self.capacity_gbps).problem
         central = build_throughput_problem(problem.paths, self.capacity_gbps, demands.rate_gbps)
         return {"central LP": central, "regularized": problem}
+
+    def build_problems(self) -> dict[str, FlowProblem]:
+        """Add the last own-slice problem of a cold start, without the link penalty."""
+        config, candidates = self.config, self.config.planning_model.paths
+        budget = self.capacity_gbps, config.share
+        routing = route_slice(
+            config.network, self.previous_estimate, candidates, *budget, self.sites
+        )
+        return self.build_network_problems() | {"own slice": routing.solution.problem}
 
 
 def build_parser(description: str | None) -> argparse.ArgumentParser:

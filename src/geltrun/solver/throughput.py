@@ -119,9 +119,10 @@ def maximize_throughput(
             min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
             paths, bound_gbps, _ = generator.exchange_paths(flows, min_gain)
             upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
-        if compute_relative_gap(flows.objective, upper_bound_gbps) <= gap_tolerance:
+        solution = ThroughputSolution(demands, flows, upper_bound_gbps)
+        if solution.gap <= gap_tolerance:
             break
-    return ThroughputSolution(demands, flows, upper_bound_gbps)
+    return solution
 
 
 class _Exchange(NamedTuple):
