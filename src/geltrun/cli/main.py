@@ -38,6 +38,7 @@ class ExitStatus(IntEnum):
     BAD_INPUT = 2
     RUN_FAILED = 3
     INTERRUPTED = 130
+    BROKEN_PIPE = 141
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
@@ -66,6 +67,10 @@ def main(argv: Sequence[str] | None = None) -> int:
     except InputError as error:
         print(f"geltrun: error: {error}", file=sys.stderr)
         return ExitStatus.BAD_INPUT
+    except BrokenPipeError:
+        # The reader has exited, as `head` does. The flush at exit must not fail again.
+        os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
+        return ExitStatus.BROKEN_PIPE
     except (RunError, OSError) as error:
         print(f"geltrun: failed: {error}", file=sys.stderr)
         return ExitStatus.RUN_FAILED

@@ -67,7 +67,7 @@ PRESETS = {
 
 
 def generate_scenario(
-    preset: str,
+    preset: str | Preset,
     seed: int = 1,
     cycle_count: int | None = None,
     load: float = 1.0,
@@ -80,13 +80,13 @@ def generate_scenario(
     The topology and the history depend only on ``preset`` and ``seed``: ``load`` and ``drift``
     are unforecast. With ``hold_peak`` every cycle is at the peak.
     """
-    if preset not in PRESETS:
+    if isinstance(preset, str) and preset not in PRESETS:
         raise InputError(f"preset is {preset!r}; expected one of {', '.join(PRESETS)}")
     check_load(load)
-    definition = PRESETS[preset]
+    definition = PRESETS[preset] if isinstance(preset, str) else preset
     settings = replace(definition.traffic, load=load, drift=drift, hold_peak=hold_peak)
     if cycle_count is not None:
-        check_traffic_size(preset, cycle_count, definition.max_pair_count)
+        check_traffic_size(str(preset), cycle_count, definition.max_pair_count)
         settings = replace(settings, cycle_count=cycle_count)
 
     network_rng, traffic_rng = np.random.default_rng(seed).spawn(2)
