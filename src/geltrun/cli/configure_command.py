@@ -10,6 +10,7 @@ from geltrun.cli.run_options import add_run_arguments, parse_cycle_seconds, prep
 from geltrun.cluster.inventory import Inventory, list_nodes
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.deployment import Network
+from geltrun.monitoring.targets import write_targets
 from geltrun.storage.run_directory import write_json
 
 
@@ -43,6 +44,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     run = prepare_run(arguments, check_network=read_inventory)
     write_json(read_inventory(run.deployment.network), run.run_directory.inventory_path)
+    write_targets(run.run_directory)
     epoch_s = time.time() + arguments.start_delay
     run.write_cluster_files(arguments.cycle_seconds or run.settings.interval_s, epoch_s)
     start_time = datetime.fromtimestamp(epoch_s, UTC).isoformat(timespec="seconds")

@@ -17,6 +17,8 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 from geltrun.model.errors import InputError
 
 AUTHORITY_VALIDITY_DAYS = 3650
+# A second DNS name of every node, because Prometheus expects one name of all targets of a job.
+METRICS_SERVER_NAME = "geltrun-node"
 _PEM = serialization.Encoding.PEM
 
 
@@ -71,16 +73,18 @@ def _issue_key_pair(
 ) -> _KeyPair:
     key = ec.generate_private_key(ec.SECP256R1())
     attributes = [x509.NameAttribute(NameOID.COMMON_NAME, name)]
+    dns_names = [x509.DNSName(name)]
     usages = [ExtendedKeyUsageOID.CLIENT_AUTH]
     if slice_index is not None:
         unit = x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, f"slice-{slice_index}")
         attributes.append(unit)
         usages.append(ExtendedKeyUsageOID.SERVER_AUTH)
+        dns_names.append(x509.DNSName(METRICS_SERVER_NAME))
     builder = (
         _start_certificate(x509.Name(attributes), key, validity_days)
         .issuer_name(authority.certificate.subject)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-        .add_extension(x509.SubjectAlternativeName([x509.DNSName(name)]), critical=False)
+        .add_extension(x509.SubjectAlternativeName(dns_names), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
     return _KeyPair(builder.sign(authority.key, hashes.SHA256()), key)

@@ -2,7 +2,7 @@
 
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any
 
@@ -12,6 +12,7 @@ from geltrun.cluster.transport import SERVER_OPTIONS, Connector
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
+from geltrun.monitoring.metrics import SampleSource
 from geltrun.storage.event_log import EventLogWriter
 
 STORE_FILE_NAME = "store.sqlite"
@@ -27,6 +28,7 @@ class NodeContext:
     event_log: EventLogWriter
     connector: Connector
     listen_address: str
+    sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
 
     @property
     def store_path(self) -> Path:

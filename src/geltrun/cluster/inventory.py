@@ -15,6 +15,7 @@ class InventoryEntry:
     host: str
     port: int
     data_directory: str  # absolute, or relative to the cluster directory
+    metrics_port: int | None = None
 
     @property
     def address(self) -> str:

@@ -3,7 +3,7 @@
 from pathlib import Path, PurePosixPath
 
 from geltrun.cluster.inventory import Inventory, InventoryEntry
-from geltrun.formats.table import read_table
+from geltrun.formats.table import Row, read_table
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 
@@ -14,21 +14,22 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
     """Each of ``nodes`` must have one row, with an address and a data directory of its own."""
     missing_names = dict.fromkeys(map(str, nodes))
     entries: dict[str, InventoryEntry] = {}
-    owners: dict[tuple[str, str, object], str] = {}
+    owners: dict[tuple[str, object], tuple[str, str]] = {}
     for row in read_table(path, ["node", "host", "port", "data_directory"]):
         name = row.get_text("node").lower()
         if name not in missing_names:
             raise row.build_error("node", "a node of the deployment that has no earlier row")
         del missing_names[name]
-        port = row.parse_number("port", 1, MAX_PORT)
-        if not port.is_integer():
-            raise row.build_error("port", "an integer")
+        port = _parse_port(row, "port")
+        metrics_port = _parse_port(row, "metrics_port") if row.get_text("metrics_port") else None
         data_directory = str(PurePosixPath(row.get_text("data_directory")))
-        entry = InventoryEntry(row.get_text("host").lower(), int(port), data_directory)
-        for column, value in (("port", entry.port), ("data_directory", data_directory)):
-            owner = owners.setdefault((entry.host, column, value), name)
-            if owner != name:
-                raise row.build_error(column, f"a value that {owner} does not use on {entry.host}")
+        entry = InventoryEntry(row.get_text("host").lower(), port, data_directory, metrics_port)
+        for column in ("port", "metrics_port", "data_directory"):
+            value = getattr(entry, column)
+            owner = owners.setdefault((entry.host, value), (name, column))
+            if value is not None and owner != (name, column):
+                expected = f"a value that {owner[0]} does not use on {entry.host}"
+                raise row.build_error(column, expected)
         entries[name] = entry
     if missing_names:
         raise InputError(
@@ -36,3 +37,10 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
             f" the first being {next(iter(missing_names))}"
         )
     return Inventory(entries)
+
+
+def _parse_port(row: Row, column: str) -> int:
+    port = row.parse_number(column, 1, MAX_PORT)
+    if not port.is_integer():
+        raise row.build_error(column, "an integer")
+    return int(port)

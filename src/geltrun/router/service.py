@@ -13,6 +13,7 @@ from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
+from geltrun.monitoring.router_metrics import collect_router_samples
 from geltrun.protocol.control_messages import (
     decode_request,
     encode_reply,
@@ -45,6 +46,7 @@ async def serve_router(context: NodeContext) -> None:
     config = read_router_config(context.deployment_directory, context.node.index)
     store = SqliteStore(context.store_path)
     runtime = RouterRuntime(config, context.settings, store, context.event_log)
+    context.sample_sources.append(lambda: collect_router_samples(config, runtime.get_state()))
 
     def add_services(server: grpc.aio.Server) -> None:
         control_pb2_grpc.add_RouterServicer_to_server(

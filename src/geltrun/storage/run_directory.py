@@ -71,6 +71,10 @@ class RunDirectory:
         return self.root / "inventory.json"
 
     @property
+    def metrics_targets_path(self) -> Path:
+        return self.root / "prometheus-targets.json"
+
+    @property
     def certificate_directory(self) -> Path:
         return self.root / "certificates"
 
@@ -132,6 +136,7 @@ class RunDirectory:
         return [
             self.manifest_path,
             self.inventory_path,
+            self.metrics_targets_path,
             self.fault_list_path,
             self.process_list_path,
             self.resource_usage_path,

@@ -12,6 +12,7 @@ import psutil
 
 from geltrun.cluster.inventory import Inventory, InventoryEntry, list_nodes
 from geltrun.model.node import NodeId, Role
+from geltrun.monitoring.targets import write_targets
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.supervisor.machine import supervise_nodes
@@ -47,6 +48,7 @@ async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int
     nodes = list_nodes(read_network(directory.deployment_directory))
     with reserve_loopback_ports(nodes) as inventory:
         write_json(inventory, directory.inventory_path)
+        write_targets(directory)
         options = [NodeOptions(directory, inventory, node) for node in nodes]
         async with supervise_nodes(options, "supervisor", set_epoch) as supervisor:
             settings = directory.read_manifest().settings
@@ -67,18 +69,22 @@ async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], 
 
 @contextmanager
 def reserve_loopback_ports(nodes: Sequence[NodeId]) -> Iterator[Inventory]:
-    """Hold a port per node, so that no other socket takes it while the node is down.
+    """Hold each node's ports, so that no other socket takes them while the node is down.
 
     With ``SO_REUSEADDR`` on both sockets, the node can listen on a port that is only bound here.
     """
     with ExitStack() as stack:
-        entries = {}
-        for node in nodes:
+
+        def reserve_port() -> int:
             reservation = stack.enter_context(socket.socket())
             reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
             reservation.bind(("127.0.0.1", 0))
-            host, port = reservation.getsockname()
-            entries[str(node)] = InventoryEntry(host, port, f"nodes/{node}")
+            return int(reservation.getsockname()[1])
+
+        entries = {
+            str(node): InventoryEntry("127.0.0.1", reserve_port(), f"nodes/{node}", reserve_port())
+            for node in nodes
+        }
         yield Inventory(entries)
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import logging
 import signal
 import time
 from collections.abc import Callable, Coroutine
@@ -17,8 +16,10 @@ from geltrun.cluster.transport import Connector, read_credentials
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault
+from geltrun.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
+from geltrun.monitoring.event_metrics import MonitoredEventLog
+from geltrun.monitoring.logs import configure_logging
 from geltrun.storage.deployment import read_controller_config, read_router_config
-from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import SqliteStore
 
@@ -54,7 +55,7 @@ class NodeOptions:
 
 def run_node(options: NodeOptions, wait_for_start: Callable[[], None] = lambda: None) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(levelname)s %(message)s")
+    message_counts = configure_logging(options.node)
     directory, listen_address = options.directory, options.get_listen_address()
     credentials = read_credentials(directory.certificate_directory, str(options.node))
     serve, initial_record = _load_role(options)
@@ -70,7 +71,7 @@ def run_node(options: NodeOptions, wait_for_start: Callable[[], None] = lambda: 
         with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
             if store.load() is None:
                 store.save(initial_record)
-    with closing(EventLogWriter(directory.get_event_log_path(options.node))) as event_log:
+    with closing(MonitoredEventLog(directory.get_event_log_path(options.node))) as event_log:
         context = NodeContext(
             options.node,
             settings,
@@ -80,7 +81,18 @@ def run_node(options: NodeOptions, wait_for_start: Callable[[], None] = lambda: 
             Connector(options.inventory, credentials),
             listen_address,
         )
-        asyncio.run(run_until_terminated(serve(context)))
+        context.sample_sources.append(partial(collect_node_samples, settings, message_counts))
+        context.sample_sources.append(event_log.collect_samples)
+        asyncio.run(run_until_terminated(_serve_with_metrics(serve, context, options)))
+
+
+async def _serve_with_metrics(serve: Serve, context: NodeContext, options: NodeOptions) -> None:
+    entry, tls = options.inventory.get_entry(options.node), None
+    if context.connector.credentials:
+        tls = build_tls_context(options.directory.certificate_directory, options.node)
+    host = options.listen_host or entry.host
+    with serve_metrics(host, entry.metrics_port, context.sample_sources, tls):
+        await serve(context)
 
 
 async def run_until_terminated(service: Coroutine[None, None, None]) -> None:

@@ -6,6 +6,7 @@ also covers a supervisor ended by SIGKILL, and a node that is paused.
 """
 
 import asyncio
+import logging
 import multiprocessing
 import os
 import resource
@@ -21,6 +22,8 @@ from geltrun.supervisor.node import NodeOptions, run_node
 NODE_LOG_NAME = "node.log"
 # At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
 ROUTER_NICENESS = 12
+
+logger = logging.getLogger(__name__)
 
 
 class ProcessGroup:
@@ -46,7 +49,7 @@ class ProcessGroup:
 
 
 def raise_descriptor_limit() -> None:
-    """A supervisor holds four file descriptors per node, and the usual soft limit is 1,024."""
+    """A supervisor holds five file descriptors per node, and the usual soft limit is 1,024."""
     hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
 
@@ -89,4 +92,8 @@ def _run_child(options: NodeOptions, group_id: int, barrier: Connection | None) 
     try:
         run_node(options, wait_for_start)
     except (InputError, RunError) as error:
-        sys.exit(str(error))
+        logger.error("%s", error)
+        sys.exit(1)
+    except Exception:
+        logger.exception("the node failed")
+        sys.exit(1)
