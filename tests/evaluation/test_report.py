@@ -174,6 +174,23 @@ def test_a_load_that_only_a_router_measured_counts(tmp_path):
     assert report.measured.max_load_difference == approx(0.02)
 
 
+def test_a_link_that_both_ends_lost_has_failed(tmp_path):
+    run = RecordedRun(tmp_path, [[10, 0]], is_simulated=False)
+    for site, link, lost_at_s, restored_at_s in (0, 0, 10, 52), (2, 0, 12, 60), (1, 1, 0, 90):
+        run.log_router(site, events.LinkStatusChanged(lost_at_s, link, is_up=False))
+        run.log_router(site, events.LinkStatusChanged(restored_at_s, link, is_up=True))
+    failures = run.compute_report().link_failures
+    assert [(item.links, item.dropped_gigabits) for item in failures] == [([0], approx(400))]
+
+
+def test_a_log_that_ends_before_its_last_acknowledgment_is_reported(tmp_path):
+    run = RecordedRun(tmp_path, [[1, 1]])
+    run.install_plan(0, 10, 50)
+    assert run.compute_report().log_gap_counts == {}
+    del run.events["router-0"][-2:]
+    assert run.compute_report().log_gap_counts == {"router-0": 1}
+
+
 def test_cycle_latency_ends_at_the_last_acknowledgment(tmp_path):
     run = RecordedRun(tmp_path, [[1, 1]], is_simulated=False)
     run.install_plan(1, 3, 50)

@@ -1,6 +1,7 @@
 """``geltrun report``: evaluate a run from its logs, and print the result."""
 
 import argparse
+import textwrap
 from pathlib import Path
 
 from tabulate import tabulate
@@ -79,16 +80,18 @@ def _format_cycles(report: Report) -> str:
             compute_ratio(cycle.delivered_gbps, cycle.offered_gbps),
             cycle.throughput_vs_central,
             cycle.max_utilization,
-            ", ".join(
-                f"{fault.kind} {fault.target}"
-                for fault in report.faults
-                if round(fault.start_cycle, 1) // 1 == cycle.cycle
-            ),
+            _describe_new_faults(report, cycle.cycle),
         )
         for cycle in report.cycles
     ]
     headers = "cycle", "offered Gbps", "delivered", "of central", "worst link", "new faults"
     return tabulate(rows, headers, floatfmt=("", ",.1f", ".2%", ".2%", ".1%"), missingval="-")
+
+
+def _describe_new_faults(report: Report, cycle: int) -> str:
+    # A supervisor injects a fault slightly before its cycle starts, hence the rounding.
+    faults = [fault for fault in report.faults if round(fault.start_cycle, 1) // 1 == cycle]
+    return textwrap.shorten(", ".join(f"{fault.kind} {fault.target}" for fault in faults), 60)
 
 
 def _list_totals(report: Report) -> list[tuple[str, str]]:

@@ -58,9 +58,10 @@ class Environment:
 
     def list_change_times(self, start_s: float, end_s: float) -> list[float]:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
-        times_s = {start_s}
+        failure_times_s = self.list_link_failure_times(start_s - FIRST_SECOND_S, end_s)
+        times_s = {start_s, *(time_s + FIRST_SECOND_S for time_s in failure_times_s)}
         for fault in self.faults:
-            times_s.update((fault.start_s, fault.start_s + FIRST_SECOND_S, fault.end_s))
+            times_s.update((fault.start_s, fault.end_s))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
     def compute_conditions(self, time_s: float) -> Conditions:

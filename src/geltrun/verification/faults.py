@@ -3,9 +3,12 @@
 import dataclasses
 import itertools
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal
+
+import numpy as np
 
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
@@ -23,6 +26,7 @@ from geltrun.verification.node_logs import NodeLog, NodeLogs
 
 ROUTER_FAULTS = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
 CONTROLLER_FAULTS = frozenset(FaultKind) - ROUTER_FAULTS - {FaultKind.LINK_DOWN}
+INFERRED_STEPS_PER_CYCLE = 50
 
 
 @dataclass(frozen=True)
@@ -52,6 +56,8 @@ def find_faults(
         if fault.kind is FaultKind.LINK_DOWN
     ]
     faults += [_end_at_restart(fault, logs) for fault in _pair_fault_changes(logs)]
+    if not manifest.is_simulated:
+        faults += list(_infer_link_failures(network, settings, logs, faults))
     for site in range(network.topology.site_count):
         known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
         faults += _infer_restarts(logs.get_router_log(site), site, known)
@@ -82,6 +88,44 @@ def _build_link_interval(
             if event.link == fault.target and event.is_up and event.time_s > earliest_end_s:
                 end_s = min(end_s, event.time_s)
     return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
+
+
+def _infer_link_failures(
+    network: Network, settings: ClusterSettings, logs: NodeLogs, known_faults: list[FaultInterval]
+) -> Iterator[FaultInterval]:
+    """Yield the unscheduled times when both ends had lost a link, as across a network partition."""
+    topology = network.topology
+    outages = [_list_signal_losses(logs.get_router_log(s)) for s in range(topology.site_count)]
+    # A partition takes hundreds of links. Rounding inward makes them fail at a few instants.
+    step_s = settings.cycle_s / INFERRED_STEPS_PER_CYCLE
+    for link, (source, target) in enumerate(
+        zip(topology.link_source, topology.link_target, strict=True)
+    ):
+        for first, second in itertools.product(outages[source][link], outages[target][link]):
+            start_s = float(np.ceil(max(first[0], second[0]) / step_s) * step_s)
+            end_s = float(np.floor(min(first[1], second[1]) / step_s) * step_s)
+            is_known = any(
+                (fault.kind, fault.target) == (FaultKind.LINK_DOWN, link)
+                and fault.compute_overlap(start_s, end_s) > 0
+                for fault in known_faults
+            )
+            if start_s < end_s and not is_known:
+                yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+
+
+def _list_signal_losses(log: NodeLog) -> dict[int, list[tuple[float, float]]]:
+    """Return the start and end of each time that a router had no signal, by link."""
+    losses = defaultdict(list)
+    lost_at_s: dict[int, float] = {}
+    for event in [*log.events, RouterStarted(math.inf, True, 0, "")]:
+        if isinstance(event, RouterStarted):
+            for link in list(lost_at_s):
+                losses[link].append((lost_at_s.pop(link), event.time_s))
+        elif isinstance(event, LinkStatusChanged) and not event.is_up:
+            lost_at_s.setdefault(event.link, event.time_s)
+        elif isinstance(event, LinkStatusChanged) and event.link in lost_at_s:
+            losses[event.link].append((lost_at_s.pop(event.link), event.time_s))
+    return losses
 
 
 def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:

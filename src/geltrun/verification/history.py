@@ -1,10 +1,11 @@
 """The merged logs of one run, which is the input of every check."""
 
+import math
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass
 
 from geltrun.model.deployment import Deployment, Network
-from geltrun.model.events import Event
+from geltrun.model.events import Event, LogGap, PlanAcknowledged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault
 from geltrun.storage.run_directory import RunManifest
@@ -29,6 +30,7 @@ class History:
         logs: NodeLogs,
         scheduled_faults: Iterable[Fault] = (),
     ) -> "History":
+        logs = _mark_truncated_logs(network, manifest, logs)
         states: dict[int, list[ForwardingState]] = {}
         for index in range(network.slice_count):
             routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
@@ -62,3 +64,21 @@ class History:
     def describe_router(self, site: int, time_s: float) -> str:
         site_name = self.network.topology.site_names[site]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
+
+
+def _mark_truncated_logs(network: Network, manifest: RunManifest, logs: NodeLogs) -> NodeLogs:
+    """Append a gap to each router's log that ends before the last plan that it acknowledged."""
+    end_s = manifest.settings.get_cycle_start(manifest.cycle_count)
+    acknowledged_versions = {
+        event.headend: event.version
+        for index in range(network.slice_count)
+        for event in logs.get_controller_log(index).select_events(PlanAcknowledged)
+        if event.time_s < end_s
+    }
+    by_writer = dict(logs.by_writer)
+    for site, version in acknowledged_versions.items():
+        log = logs.get_router_log(site)
+        if all(state.version < version for state in log.select_events(ForwardingState)):
+            gap = LogGap(end_s, log.events[-1].time_s if log.events else -math.inf)
+            by_writer[str(NodeId(Role.ROUTER, site))] = NodeLog([*log.events, gap])
+    return NodeLogs(by_writer)
