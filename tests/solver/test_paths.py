@@ -88,3 +88,8 @@ def test_invalid_weight_is_refused(weight):
         compute_distances(
             build_topology([(0, 1, 1, 1)]), np.full(2, weight), SOURCE[:2], TARGET[:2]
         )
+
+
+def test_site_index_out_of_range_is_refused():
+    with pytest.raises(ValueError, match="site outside 0 to 1"):
+        compute_distances(build_topology([(0, 1, 1, 1)]), np.ones(2), SOURCE[:3], TARGET[:3])

@@ -10,4 +10,5 @@ Kernel = TypeVar("Kernel", bound=Callable[..., object])
 
 def compile_kernel(function: Kernel) -> Kernel:
     """Compile on first call, cache on disk, release the GIL, and divide by zero as numpy does."""
-    return cast(Kernel, numba.njit(function, cache=True, nogil=True, error_model="numpy"))
+    decorate = numba.njit(cache=True, nogil=True, error_model="numpy", forceinline=True)
+    return cast(Kernel, decorate(function))

@@ -6,7 +6,7 @@ An arc with load ``y`` has the price
 
 where ``penalty = overload_price / limit_gbps``, so that arcs of any size behave alike. A sweep
 gives each demand in turn one proximal step at the current prices, and reprices its arcs at once.
-After each sweep, ``limit_price`` becomes the second term above. Most demands rest on one path, so
+After each sweep, ``limit_price`` becomes the second term above. Many demands stay on one path, so
 most sweeps visit only the demands that moved in the sweep before.
 
 Scaling the flows to fit the limits gives a lower bound, and weak duality an upper bound.
@@ -39,7 +39,8 @@ INITIAL_OVERLOAD_PRICE = 1.0
 OVERLOAD_PRICE_RANGE = (1e-3, 1e3)
 MAX_ADAPTATION = 2.0
 GAP_RATIO = 2.0
-# A step assumes that a slack arc's price rises at this fraction of its penalty, per slack sweep.
+# An arc's activity is the fraction of its penalty that a step assumes. It is 1 at the limit and
+# decays with each sweep below it, so that steps over slack arcs lengthen.
 ACTIVITY_DECAY = 0.5
 MIN_ACTIVITY = 0.01
 

@@ -1,7 +1,7 @@
 """Shortest paths, diverse candidates and column generation.
 
 ``arc_weight[arc]`` is non-negative, and ``inf`` on an arc that must not be used. ``source`` and
-``target`` are site indexes by demand; searches are fastest when equal sources are adjacent.
+``target`` are unique pairs of sites; searches are fastest when equal sources are adjacent.
 ``max_hops=None`` is no hop limit. A self pair or an unreachable pair gets no path. No path visits
 a site twice.
 """
@@ -57,6 +57,9 @@ def search_paths(
     max_weight: FloatArray | float,
 ) -> tuple[PathSet, FloatArray]:
     """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
+    sites = np.stack([source, target])
+    if np.any((sites < 0) | (sites >= topology.site_count)):
+        raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
     distance, hop_count, arc = search_shortest_paths(
         _build_graph(topology, arc_weight),
         source.astype(np.int32),

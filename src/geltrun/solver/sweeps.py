@@ -71,26 +71,30 @@ def find_level(
 ) -> float:
     """Return the level that is a marginal utility of ``sum(slope * max(level - threshold, 0))``.
 
-    The sum is convex in the level, so Newton's method descends to each tier's end in finitely
-    many steps. Without an active path the root is inf or NaN, which ends the search.
+    A scan finds the tier in which the sum ends. The sum is convex in the level, so Newton's method
+    descends from that tier's value in finitely many steps. Without an active path the root is inf
+    or NaN, which ends the search.
     """
-    tier_count = demands.tier_gbps.shape[1]
-    level: float = demands.tier_value[demand, 0]
-    tier_end = 0.0
-    for tier in range(tier_count):
+    tier, tier_end = 0, demands.tier_gbps[demand, 0]
+    while tier + 1 < demands.tier_gbps.shape[1]:
+        total, next_value = 0.0, demands.tier_value[demand, tier + 1]
+        for index in range(path_count):
+            total += slope[index] * max(next_value - threshold[index], 0.0)
+        if total < tier_end:
+            break
+        tier += 1
         tier_end += demands.tier_gbps[demand, tier]
-        next_value = demands.tier_value[demand, tier + 1] if tier + 1 < tier_count else -np.inf
-        while level > next_value:
-            numerator, denominator = tier_end, 0.0
-            for index in range(path_count):
-                active_slope = slope[index] * (level > threshold[index])
-                numerator += active_slope * threshold[index]
-                denominator += active_slope
-            root = numerator / denominator
-            if not root < level:
-                return level
-            level = max(root, next_value)
-    return level
+    level: float = demands.tier_value[demand, tier]
+    while True:
+        numerator, denominator = tier_end, 0.0
+        for index in range(path_count):
+            active_slope = slope[index] * (level > threshold[index])
+            numerator += active_slope * threshold[index]
+            denominator += active_slope
+        root = numerator / denominator
+        if not root < level:
+            return level
+        level = root
 
 
 @compile_kernel
