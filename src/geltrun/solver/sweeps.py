@@ -5,8 +5,6 @@ Indexes are unsigned, because numba tests every signed index for a negative valu
 
 from typing import NamedTuple
 
-import numpy as np
-
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.solver.compilation import compile_kernel
 
