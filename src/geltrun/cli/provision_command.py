@@ -6,7 +6,7 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.cli.argument_types import parse_count
+from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.main import ExitStatus
 from geltrun.formats.scenario import read_scenario
 from geltrun.model.deployment import Deployment
@@ -24,6 +24,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="hops in the longest segment list; default: twice the diameter, and at least 12",
     )
+    add(
+        "--training-samples",
+        type=parse_index,
+        default=ProvisionSettings.training_sample_count,
+        metavar="N",
+        help="sampled shifts and failures to train the shares on; default: %(default)s",
+    )
     add("--workers", type=parse_count, metavar="N", help="default: one per core")
 
 
@@ -34,6 +41,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         scenario.slice_count,
         scenario.paths_per_demand,
         max_segment_depth=arguments.max_segment_depth,
+        training_sample_count=arguments.training_samples,
         worker_count=arguments.workers,
         show_progress=True,
     )

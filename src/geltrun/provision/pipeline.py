@@ -1,27 +1,37 @@
 """Compute a deployment from a topology and its traffic history. Equal inputs give equal output."""
 
-from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
+import joblib
 import numpy as np
 
-from geltrun.controller.slice_routing import route_slice
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
-from geltrun.model.plan import Routing
+from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import DemandEstimate, TrafficSeries
+from geltrun.model.traffic import TrafficSeries
 from geltrun.provision.forecast import compute_forecast, compute_log_deviation, remove_self_pairs
-from geltrun.provision.reference import select_candidates, solve_reference_routing
-from geltrun.provision.slicing import partition_sites
+from geltrun.provision.reference import (
+    compute_group_load,
+    select_candidates,
+    solve_reference_routing,
+)
+from geltrun.provision.safe_plans import compute_safe_routings
+from geltrun.provision.slicing import compute_affinity, partition_sites
+from geltrun.provision.stress import DEFAULT_MIX
+from geltrun.provision.training import normalize_shares, schedule_stresses, train_shares
+from geltrun.provision.workers import start_workers
 from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution
 
 MIN_SEGMENT_DEPTH = 12
 MIN_POLICY_COUNT = 1024
-# The error of the forecast on an ordinary day, against which safe plans are hedged.
-FORECAST_LOG_DEVIATION = 0.35
+# An arc is regularized if the reference routing loads it this much, and no slice dominates it.
+MIN_REGULARIZED_UTILIZATION = 0.3
+MAX_DOMINANT_SHARE = 0.95
+# Below this size, starting worker processes takes longer than the work.
+MIN_PARALLEL_PATH_COUNT = 10_000
 
 
 @dataclass(frozen=True)
@@ -29,6 +39,8 @@ class ProvisionSettings:
     slice_count: int = 8
     paths_per_demand: int = 4
     max_segment_depth: int | None = None  # None: twice the diameter in hops, and at least 12
+    site_slice: tuple[int, ...] | None = None  # None: partition the sites
+    training_sample_count: int = 216  # 0: keep the shares of the reference routing
     worker_count: int | None = None  # None: one per core. It does not affect the result
     show_progress: bool = False  # on standard error
 
@@ -36,59 +48,79 @@ class ProvisionSettings:
 def provision_deployment(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:
+    _check_slices(topology, settings)
     history = remove_self_pairs(history)
     forecast = compute_forecast(history)
-    capacity_gbps = topology.compute_arc_capacity()
-    site_count = topology.site_count
-    affinity = np.zeros((site_count, site_count))
-    affinity[topology.arc_tail, topology.arc_head] = capacity_gbps
-    mean_gbps = history.rate_gbps.mean(axis=0, dtype=np.float64)
-    sourced_gbps = sum_by_index(history.source, mean_gbps, site_count)
-    network = Network(
-        topology,
-        settings.slice_count,
-        partition_sites(topology, sourced_gbps, affinity, settings.slice_count),
-        settings.max_segment_depth or max(2 * _compute_diameter(topology), MIN_SEGMENT_DEPTH),
-        max(2 * site_count, MIN_POLICY_COUNT),
-    )
-    reference = solve_reference_routing(
-        topology, forecast, settings.paths_per_demand, network.max_segment_depth
-    )
-    load_gbps = _sum_load(reference, network.site_slice[forecast.source], settings.slice_count)
-    claim_gbps = load_gbps + 0.02 * capacity_gbps / settings.slice_count + 1e-12
-    share = (1 - 1e-12) * claim_gbps / claim_gbps.sum(axis=0)
+    depth = _select_segment_depth(topology, settings.max_segment_depth)
+    reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
+    site_slice = _assign_slices(topology, history, reference, settings)
+    max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
+    network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count)
+    load_gbps = compute_group_load(reference, site_slice[forecast.source], settings.slice_count)
     model = PlanningModel(
         forecast,
         compute_log_deviation(history),
         select_candidates(reference, settings.paths_per_demand),
-        load_gbps.sum(axis=0) > 0.3 * capacity_gbps,
+        _select_regularized_arcs(topology, load_gbps),
     )
-    estimate = DemandEstimate(0, forecast, np.hypot(model.log_deviation, FORECAST_LOG_DEVIATION))
 
-    def compute_safe_routings(index: int) -> dict[int, Routing]:
-        sites = network.find_slice_sites(index)
-        return route_slice(
-            network, estimate, model.paths, capacity_gbps, share[index], sites
-        ).routings
-
-    with ThreadPoolExecutor(settings.worker_count) as executor:
-        routings = list(executor.map(compute_safe_routings, range(settings.slice_count)))
-    safe_routings = tuple(routings[index][site] for site, index in enumerate(network.site_slice))
+    is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
+    worker_count = min(settings.worker_count or joblib.cpu_count(), settings.slice_count)
+    # A tiny network has few shares to learn.
+    sample_count = min(settings.training_sample_count, len(forecast.source))
+    stresses = schedule_stresses(DEFAULT_MIX, sample_count, history.row_count)
+    with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
+        share = normalize_shares(load_gbps)
+        share = train_shares(network, model, history, share, stresses, workers)
+        safe_routings = compute_safe_routings(network, model, share, workers)
     parts = network, share, model, safe_routings
     return Deployment(compute_digest(parts), *parts)
 
 
-def _compute_diameter(topology: Topology) -> int:
-    """Return the most hops that any reachable pair needs."""
+def _check_slices(topology: Topology, settings: ProvisionSettings) -> None:
+    slice_count, site_slice = settings.slice_count, settings.site_slice
+    if not 1 <= slice_count <= topology.site_count:
+        raise InputError(
+            f"slice_count is {slice_count}; expected 1 to {topology.site_count}, the site count"
+        )
+    if site_slice is not None and (
+        len(site_slice) != topology.site_count or set(site_slice) != set(range(slice_count))
+    ):
+        raise InputError(
+            f"site_slice puts {len(site_slice)} sites in slices {sorted(set(site_slice))}; "
+            f"expected {topology.site_count} sites in slices 0 to {slice_count - 1}, none empty"
+        )
+
+
+def _select_segment_depth(topology: Topology, max_segment_depth: int | None) -> int:
     source, target = np.indices((topology.site_count, topology.site_count)).reshape(2, -1)
     arc_weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
     hop_count = compute_distances(topology, arc_weight, source, target)
-    return int(hop_count[np.isfinite(hop_count)].max())
+    pair = np.where(np.isfinite(hop_count), hop_count, 0).argmax()
+    diameter = int(hop_count[pair])
+    if max_segment_depth is None:
+        return max(2 * diameter, MIN_SEGMENT_DEPTH)  # the detour around a cut ring fits
+    if max_segment_depth < diameter:
+        raise InputError(
+            f"max_segment_depth is {max_segment_depth}; expected at least {diameter}, the hops "
+            f"from {topology.site_names[source[pair]]!r} to {topology.site_names[target[pair]]!r}"
+        )
+    return max_segment_depth
 
 
-def _sum_load(solution: FlowSolution, demand_group: IntArray, group_count: int) -> FloatArray:
-    """Return ``load_gbps[group, arc]``."""
-    paths, arc_count = solution.problem.paths, len(solution.price)
-    index = demand_group[paths.path_demand][paths.hop_path] * arc_count + paths.arc
-    load_gbps = sum_by_index(index, solution.flow_gbps[paths.hop_path], group_count * arc_count)
-    return load_gbps.reshape(group_count, arc_count)
+def _assign_slices(
+    topology: Topology, history: TrafficSeries, reference: FlowSolution, settings: ProvisionSettings
+) -> IntArray:
+    if settings.site_slice is not None:
+        return np.array(settings.site_slice, np.int32)
+    mean_gbps = history.rate_gbps.mean(axis=0, dtype=np.float64)
+    sourced_gbps = sum_by_index(history.source, mean_gbps, topology.site_count)
+    affinity = compute_affinity(compute_group_load(reference, history.source, topology.site_count))
+    return partition_sites(topology, sourced_gbps, affinity, settings.slice_count)
+
+
+def _select_regularized_arcs(topology: Topology, slice_load_gbps: FloatArray) -> BoolArray:
+    load_gbps = slice_load_gbps.sum(axis=0)
+    is_shared: BoolArray = slice_load_gbps.max(axis=0) < MAX_DOMINANT_SHARE * load_gbps
+    is_busy: BoolArray = load_gbps > MIN_REGULARIZED_UTILIZATION * topology.compute_arc_capacity()
+    return is_shared & is_busy

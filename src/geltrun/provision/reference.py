@@ -6,6 +6,7 @@ import numpy as np
 
 from geltrun.controller.objective import compute_relative_latency
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
@@ -13,7 +14,7 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
-LINK_PENALTY = 0.1
+LINK_PENALTY = 0.5
 SPLIT_PENALTY = 0.05
 PATH_ROUND_COUNT = 6
 MIN_PATH_GAIN = 0.01
@@ -60,3 +61,13 @@ def select_candidates(reference: FlowSolution, paths_per_demand: int) -> PathSet
     order = np.lexsort((-reference.flow_gbps, paths.path_demand))
     rank = np.argsort(order) - paths.demand_offset[paths.path_demand]
     return paths.select_paths(rank < paths_per_demand)
+
+
+def compute_group_load(
+    reference: FlowSolution, demand_group: IntArray, group_count: int
+) -> FloatArray:
+    """Return ``load_gbps[group, arc]``, given the group of each demand."""
+    paths, arc_count = reference.problem.paths, len(reference.price)
+    index = demand_group.astype(np.int64)[paths.path_demand][paths.hop_path] * arc_count + paths.arc
+    load_gbps = sum_by_index(index, reference.flow_gbps[paths.hop_path], group_count * arc_count)
+    return load_gbps.reshape(group_count, arc_count)

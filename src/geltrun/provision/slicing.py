@@ -1,7 +1,7 @@
-"""Partition the sites into slices.
+"""Partition the sites into slices by simulated annealing.
 
-Slice ``k`` is grown from the ``k``-th heaviest site, which never leaves it. Single sites then move
-between slices while that lowers
+Slice ``k`` is grown from the ``k``-th heaviest site, which never leaves it. Sites then move to
+neighbouring slices, to minimize
 
     BALANCE_PENALTY * mean(max(slice weight / ideal weight - 1, 0)^2) - affinity inside slices,
 
@@ -9,115 +9,157 @@ where a weight is sourced traffic and all affinities sum to 1. Slices stay conne
 leaves one above ``MAX_IMBALANCE`` times the ideal weight, as on a star.
 """
 
-import networkx as nx
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.errors import InputError
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology
 
-BALANCE_PENALTY = 50.0
+BALANCE_PENALTY = 30.0
 MAX_IMBALANCE = 1.25
-ATTEMPT_COUNT = 16
-GROWTH_LOG_NOISE = 0.5
+ATTEMPT_COUNT = 8
+SWEEP_COUNT = 400
+# Over the sweeps, the temperature falls and the balance penalty rises, both geometrically.
+TEMPERATURE_RANGE = (0.3, 0.02)  # in units of the mean affinity of a site
+INITIAL_BALANCE_PENALTY = 1.0
 UNASSIGNED = -1
+
+
+def compute_affinity(site_load_gbps: FloatArray) -> FloatArray:
+    """Return, from ``site_load_gbps[site, arc]``, how much each two sites contend for arcs.
+
+    Sites of one slice lend each other unused capacity, and sites of different slices cannot.
+    """
+    scaled_load = site_load_gbps / np.sqrt(site_load_gbps.sum(axis=0) + EPSILON_GBPS)
+    affinity: FloatArray = scaled_load @ scaled_load.T
+    return affinity
 
 
 def partition_sites(
     topology: Topology, sourced_gbps: FloatArray, affinity: FloatArray, slice_count: int
 ) -> IntArray:
     """Return each site's slice. ``affinity[site, site]`` is the gain of sharing a slice."""
-    if not 1 <= slice_count <= topology.site_count:
-        raise InputError(
-            f"slice_count is {slice_count}, expected 1 to {topology.site_count} (the site count)"
-        )
-    is_live = (topology.compute_arc_capacity() > 0) & (topology.arc_tail != topology.arc_head)
-    adjacency = np.zeros((topology.site_count, topology.site_count), np.bool_)
-    adjacency[topology.arc_tail[is_live], topology.arc_head[is_live]] = True
-    # Without traffic, the constant terms balance the site counts and keep neighbours together.
-    site_weight = sourced_gbps + 1e-9
-    affinity = affinity + 1e-9 * adjacency + 1e-12
-    np.fill_diagonal(affinity, 1e-15)
-    affinity /= affinity.sum()
+    is_live = topology.compute_arc_capacity() > 0
+    outgoing_arcs = map(topology.find_outgoing_arcs, range(topology.site_count))
+    neighbours = [topology.arc_head[arcs[is_live[arcs]]].tolist() for arcs in outgoing_arcs]
+    site_weight = sourced_gbps + 1e-9  # without traffic, balance the site counts
+    site_weight /= max(site_weight.sum() / slice_count, site_weight.max())
+    affinity = affinity - np.diag(affinity.diagonal())
+    affinity /= affinity.sum() / 2 or 1.0
 
     def build_partition(seed: int) -> _Partition:
-        partition = _Partition(adjacency, site_weight, affinity, slice_count)
-        partition.grow_slices(np.random.default_rng(seed))
-        while partition.move_best_site(keep_connected=True):
-            pass
+        rng = np.random.default_rng(seed)
+        partition = _Partition(neighbours, site_weight, affinity, slice_count)
+        partition.grow_slices(rng)
+        partition.anneal_boundaries(rng)
         return partition
 
     best = min(map(build_partition, range(ATTEMPT_COUNT)), key=_Partition.compute_cost)
-    while best.slice_weight.max() > MAX_IMBALANCE and best.move_best_site(keep_connected=False):
-        pass
-    return best.site_slice
+    best.enforce_balance()
+    return np.array(best.site_slice, np.int32)
 
 
 class _Partition:
-    """An assignment under construction. Weights are in units of the ideal slice weight."""
+    """Weights are in units of the ideal slice weight. Lists index faster than arrays."""
 
     def __init__(
-        self, adjacency: BoolArray, site_weight: FloatArray, affinity: FloatArray, slice_count: int
+        self,
+        neighbours: list[list[int]],
+        site_weight: FloatArray,
+        affinity: FloatArray,
+        slice_count: int,
     ) -> None:
-        site_count = len(site_weight)
-        self.adjacency = adjacency
+        self.neighbours = neighbours
         self.affinity = affinity
-        self.site_weight = site_weight / max(site_weight.sum() / slice_count, site_weight.max())
-        self.site_slice = np.full(site_count, UNASSIGNED, np.int32)
-        self.slice_weight = np.zeros(slice_count)
-        self.slice_affinity = np.zeros((site_count, slice_count))
-        self.neighbour_count = np.zeros((site_count, slice_count), np.int32)
-        self.root_sites = np.argsort(-site_weight, kind="stable")[:slice_count]
+        self.site_weight: list[float] = site_weight.tolist()
+        self.site_slice = [UNASSIGNED] * len(neighbours)
+        self.slice_weight = [0.0] * slice_count
+        self.slice_affinity = np.zeros((slice_count, len(neighbours)))
+        self.root_sites: list[int] = np.argsort(-site_weight, kind="stable")[:slice_count].tolist()
         for slice_index, site in enumerate(self.root_sites):
             self._assign_site(site, slice_index)
 
     def grow_slices(self, rng: np.random.Generator) -> None:
-        """Repeatedly give the lightest slice that has an unassigned neighbour its closest one."""
-        noise = rng.lognormal(0.0, GROWTH_LOG_NOISE, self.slice_affinity.shape)
-        scale = noise / self.affinity.sum(axis=1, keepdims=True)
-        while len(sites := np.flatnonzero(self.site_slice == UNASSIGNED)):
-            is_candidate = self.neighbour_count[sites] > 0
-            is_candidate |= not is_candidate.any()  # only other components remain
-            index = int(np.where(is_candidate.any(axis=0), self.slice_weight, np.inf).argmin())
-            sites = sites[is_candidate[:, index]]
-            score = self.slice_affinity[sites, index] * scale[sites, index]
-            self._assign_site(sites[score.argmax()], index)
+        """Grow breadth first, always extending the lightest slice that can still grow."""
+        queues = [list(self.neighbours[site]) for site in self.root_sites]
+        while UNASSIGNED in self.site_slice:
+            growing = [index for index, queue in enumerate(queues) if queue]
+            index = min(growing or range(len(queues)), key=self.slice_weight.__getitem__)
+            # If no slice can grow, the lightest one starts on another component.
+            site = queues[index].pop(0) if growing else self.site_slice.index(UNASSIGNED)
+            if self.site_slice[site] == UNASSIGNED:
+                self._assign_site(site, index)
+                queues[index] += rng.permutation(self.neighbours[site]).tolist()
 
-    def move_best_site(self, keep_connected: bool) -> bool:
-        """Apply the move that lowers the cost most. Return whether there was one."""
-        own_weight = self.slice_weight[self.site_slice]
-        own_affinity = np.take_along_axis(self.slice_affinity, self.site_slice[:, None], axis=1)
-        penalty = self._compute_penalty
-        gain = self.slice_affinity - own_affinity
-        gain += (penalty(own_weight) - penalty(own_weight - self.site_weight))[:, None]
-        gain -= penalty(self.slice_weight + self.site_weight[:, None]) - penalty(self.slice_weight)
-        gain[self.root_sites] = 0.0
-        if keep_connected:
-            gain[self.neighbour_count == 0] = 0.0
-        site_gain = gain.max(axis=1)
-        for site in np.argsort(-site_gain, kind="stable")[: np.sum(site_gain > 1e-9)]:
-            if not (keep_connected and self._is_cut_vertex(site)):
-                self._assign_site(site, int(gain[site].argmax()))
-                return True
-        return False
+    def anneal_boundaries(self, rng: np.random.Generator) -> None:
+        """Offer each site the slice of a random neighbour, and apply the Metropolis rule."""
+        site_count = len(self.site_slice)
+        sites = [s for s in range(site_count) if self.neighbours[s] and s not in self.root_sites]
+        temperatures = np.geomspace(*TEMPERATURE_RANGE, SWEEP_COUNT) / site_count
+        penalties = np.geomspace(INITIAL_BALANCE_PENALTY, BALANCE_PENALTY, SWEEP_COUNT).tolist()
+        for temperature, penalty in zip(temperatures, penalties, strict=True):
+            draws = rng.random(site_count).tolist()
+            max_increase = rng.exponential(temperature, site_count).tolist()
+            for site in sites:
+                neighbours = self.neighbours[site]
+                index = self.site_slice[neighbours[int(draws[site] * len(neighbours))]]
+                if (
+                    index != self.site_slice[site]
+                    and self._compute_cost_change(site, index, penalty) < max_increase[site]
+                    and not self._is_cut_vertex(site)
+                ):
+                    self._assign_site(site, index)
+
+    def enforce_balance(self) -> None:
+        """Move sites out of an oversized slice, even if that disconnects slices."""
+        while max(self.slice_weight) > MAX_IMBALANCE:
+            moves = (
+                (self._compute_cost_change(site, index, BALANCE_PENALTY), site, index)
+                for site, own_index in enumerate(self.site_slice)
+                if self.slice_weight[own_index] > MAX_IMBALANCE and site not in self.root_sites
+                for index in range(len(self.slice_weight))
+            )
+            cost_change, site, index = min(moves, default=(0.0, 0, 0))
+            if cost_change > -1e-9:
+                return
+            self._assign_site(site, index)
 
     def compute_cost(self) -> float:
-        own_affinity = np.take_along_axis(self.slice_affinity, self.site_slice[:, None], axis=1)
-        return float(self._compute_penalty(self.slice_weight).sum() - own_affinity.sum() / 2)
+        inner_affinity = self.slice_affinity[self.site_slice, range(len(self.site_slice))].sum() / 2
+        imbalance = sum(map(_compute_imbalance, self.slice_weight)) / len(self.slice_weight)
+        return BALANCE_PENALTY * imbalance - float(inner_affinity)
 
-    def _compute_penalty(self, weight: FloatArray) -> FloatArray:
-        excess: FloatArray = np.maximum(weight - 1.0, 0.0)
-        return BALANCE_PENALTY / len(self.slice_weight) * excess**2
+    def _compute_cost_change(self, site: int, index: int, balance_penalty: float) -> float:
+        own_index, weight = self.site_slice[site], self.site_weight[site]
+        own_weight, other_weight = self.slice_weight[own_index], self.slice_weight[index]
+        imbalance = _compute_imbalance(own_weight - weight) - _compute_imbalance(own_weight)
+        imbalance += _compute_imbalance(other_weight + weight) - _compute_imbalance(other_weight)
+        affinity = self.slice_affinity.item(index, site) - self.slice_affinity.item(own_index, site)
+        return balance_penalty * imbalance / len(self.slice_weight) - affinity
 
     def _is_cut_vertex(self, site: int) -> bool:
-        members = np.flatnonzero(self.site_slice == self.site_slice[site])
-        edges = members[np.argwhere(np.triu(self.adjacency[np.ix_(members, members)]))]
-        return site in nx.articulation_points(nx.Graph(edges.tolist()))
+        """Return whether the site's neighbours in its slice reach each other only through it."""
+        index = self.site_slice[site]
+        unreached = {other for other in self.neighbours[site] if self.site_slice[other] == index}
+        queue = sorted(unreached)[:1]
+        visited = {site, *queue}
+        for current in queue:
+            unreached.discard(current)
+            if not unreached:
+                break
+            for other in self.neighbours[current]:
+                if self.site_slice[other] == index and other not in visited:
+                    visited.add(other)
+                    queue.append(other)
+        return bool(unreached)
 
     def _assign_site(self, site: int, slice_index: int) -> None:
         for index, sign in ((self.site_slice[site], -1), (slice_index, 1)):
             if index != UNASSIGNED:
                 self.slice_weight[index] += sign * self.site_weight[site]
-                self.slice_affinity[:, index] += sign * self.affinity[site]
-                self.neighbour_count[:, index] += sign * self.adjacency[site]
+                self.slice_affinity[index] += sign * self.affinity[site]
         self.site_slice[site] = slice_index
+
+
+def _compute_imbalance(slice_weight: float) -> float:
+    return (slice_weight - 1.0) ** 2 if slice_weight > 1.0 else 0.0

@@ -1,0 +1,47 @@
+"""The processes that solve slices in parallel, and the progress bars of the long stages."""
+
+import os
+import signal
+import threading
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
+from dataclasses import dataclass
+from typing import Any, TypeVar
+
+import psutil
+from joblib.externals.loky import ProcessPoolExecutor
+from tqdm import tqdm
+
+Item = TypeVar("Item")
+
+
+@dataclass(frozen=True)
+class Workers:
+    map_tasks: Callable[..., Iterator[Any]] = map  # with the signature of map
+    show_progress: bool = False
+
+    def track_progress(self, items: Iterable[Item], label: str, item_count: int) -> Iterable[Item]:
+        if not self.show_progress:
+            return items
+        return tqdm(items, label, item_count, leave=False, delay=2, mininterval=1)
+
+
+@contextmanager
+def start_workers(worker_count: int, show_progress: bool) -> Iterator[Workers]:
+    """Unlike the pool of ``joblib.Parallel``, this one leaves no idle process beside a cluster."""
+    if worker_count == 1:
+        yield Workers(map, show_progress)
+        return
+    with ProcessPoolExecutor(
+        worker_count, initializer=_exit_with_parent, initargs=(os.getpid(),)
+    ) as executor:
+        yield Workers(executor.map, show_progress)
+
+
+def _exit_with_parent(parent_pid: int) -> None:
+    def wait_and_exit() -> None:
+        psutil.Process(parent_pid).wait()
+        os._exit(1)
+
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent shuts the pool down
+    threading.Thread(target=wait_and_exit, daemon=True).start()
