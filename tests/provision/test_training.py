@@ -36,27 +36,25 @@ def test_failure_samples_give_a_slice_the_share_of_its_detour():
     assert share[:, 4].min() >= 0.3
 
 
-def test_training_reduces_the_loss_under_heavy_drift():
-    scenario = generate_scenario("demo", load=1.3, drift=HEAVY_DRIFT)
-    topology = scenario.topology
+def compute_loss_to_shares(scenario, settings):
+    """Return the optimum for the first cycle, less the slices' optima inside their budgets."""
+    topology, demands = scenario.topology, scenario.traffic.get_demands(0)
+    deployment = provision_deployment(topology, scenario.history, settings)
     capacity_gbps = topology.compute_arc_capacity()
+    loss_gbps = maximize_throughput(topology, capacity_gbps, demands).throughput_gbps
+    for index, share in enumerate(deployment.share):
+        is_own = deployment.network.site_slice[demands.source] == index
+        own_demands = replace(demands, rate_gbps=demands.rate_gbps * is_own)
+        loss_gbps -= maximize_throughput(
+            topology, share * capacity_gbps, own_demands
+        ).throughput_gbps
+    return loss_gbps
 
-    def compute_throughput(share, is_selected):
-        total_gbps = 0.0
-        for row in (0, 5, 10):
-            demands = scenario.traffic.get_demands(row)
-            demands = replace(demands, rate_gbps=demands.rate_gbps * is_selected)
-            solution = maximize_throughput(topology, share * capacity_gbps, demands)
-            total_gbps += solution.throughput_gbps
-        return total_gbps
 
-    def compute_loss(settings):
-        deployment = provision_deployment(topology, scenario.history, settings)
-        pair_slice = deployment.network.site_slice[scenario.traffic.source]
-        return compute_throughput(1.0, True) - sum(
-            compute_throughput(share, pair_slice == index)
-            for index, share in enumerate(deployment.share)
-        )
-
-    untrained_loss_gbps = compute_loss(ProvisionSettings(3, training_sample_count=0))
-    assert compute_loss(ProvisionSettings(3)) < 0.9 * untrained_loss_gbps
+def test_training_reduces_the_mean_loss_under_heavy_drift():
+    scenarios = [generate_scenario("demo", seed, 1, 1.3, drift=HEAVY_DRIFT) for seed in range(1, 7)]
+    untrained_gbps, trained_gbps = (
+        sum(compute_loss_to_shares(scenario, settings) for scenario in scenarios)
+        for settings in (ProvisionSettings(3, training_sample_count=0), ProvisionSettings(3))
+    )
+    assert trained_gbps < 0.9 * untrained_gbps
