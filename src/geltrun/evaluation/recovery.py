@@ -22,11 +22,12 @@ class Recovery:
 
 def compute_recovery(replay: CycleReplay, failed_at_s: float, settled_at_s: float) -> Recovery:
     first = int(np.searchsorted(replay.boundary_s, failed_at_s))
-    elapsed_s = replay.boundary_s[first:] - failed_at_s
+    stop = int(np.searchsorted(replay.boundary_s, settled_at_s, "right"))
+    elapsed_s = replay.boundary_s[first : stop + 1] - failed_at_s
     admitted, delivered, dropped = np.transpose(
-        [(rates.admitted, rates.delivered, rates.healthy_drop) for rates in replay.rates[first:]]
+        [(item.admitted, item.delivered, item.healthy_drop) for item in replay.rates[first:stop]]
     )
-    settled = delivered[np.searchsorted(elapsed_s, settled_at_s - failed_at_s, "right") - 1]
+    settled = delivered[-1]
     is_repaired = dropped <= REPAIRED_DROP_FRACTION * admitted
     low_intervals = np.flatnonzero(delivered < RECOVERED_FRACTION * settled)
     return Recovery(
