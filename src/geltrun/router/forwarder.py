@@ -40,7 +40,7 @@ from geltrun.router.links import compute_pass_fraction, police_load, schedule_by
 from geltrun.router.pacing import StepPacer
 
 # For this long after a link fails, changes to the flows that cross it are urgent.
-URGENT_DURATION_S = 1.0
+URGENT_DURATION_S = 2.0
 # A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
 RATE_TOLERANCE = 1e-4
 

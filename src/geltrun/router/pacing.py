@@ -15,7 +15,7 @@ MAX_STEP_INTERVAL_S = 1.0
 BACKOFF_FACTOR = 3
 MAX_BACKOFF_S = 2.0
 # An urgent step, between two full ones, sends only the flows that cross a newly failed link.
-URGENT_STEP_INTERVAL_S = 0.05
+URGENT_STEP_INTERVAL_S = 0.02
 
 
 class StepPacer:
