@@ -1,4 +1,4 @@
-"""Compare the estimator's learned gain with fixed gains, by the error of the next-cycle forecast."""
+"""Compare the estimator's learned gain with fixed gains, by the next cycle's forecast error."""
 
 import time
 from unittest import mock
