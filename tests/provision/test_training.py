@@ -7,7 +7,7 @@ from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.emulator.generator.traffic import HEAVY_DRIFT
 from geltrun.model.traffic import TrafficSeries
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.provision.stress import Stress
+from geltrun.provision.stress import FAILURES, REPLAY
 from geltrun.provision.training import train_shares
 from geltrun.provision.workers import Workers
 from geltrun.solver.throughput import maximize_throughput
@@ -26,13 +26,13 @@ def train_two_slices(topology, pairs, rate_gbps, initial_share, stress):
 
 def test_bottleneck_shares_converge_to_the_demands():
     topology = build_topology([(0, 2, 1000, 1), (1, 2, 1000, 1), (2, 3, 100, 1)])
-    share = train_two_slices(topology, [(0, 3), (1, 3)], [70.0, 30.0], [0.1, 0.9], Stress.NONE)
+    share = train_two_slices(topology, [(0, 3), (1, 3)], [70.0, 30.0], [0.1, 0.9], REPLAY)
     assert share[:, 4] == pytest.approx([0.7, 0.3], abs=0.04)
 
 
 def test_failure_samples_give_a_slice_the_share_of_its_detour():
     topology = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
-    share = train_two_slices(topology, [(0, 1), (2, 1)], [30.0, 30.0], [0.01, 0.99], Stress.FAILURE)
+    share = train_two_slices(topology, [(0, 1), (2, 1)], [30.0, 30.0], [0.01, 0.99], FAILURES)
     assert share[:, 4].min() >= 0.3
 
 

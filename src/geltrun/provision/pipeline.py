@@ -19,8 +19,8 @@ from geltrun.provision.reference import (
 )
 from geltrun.provision.safe_plans import compute_safe_routings
 from geltrun.provision.slicing import compute_affinity, partition_sites
-from geltrun.provision.stress import DEFAULT_MIX
-from geltrun.provision.training import normalize_shares, schedule_stresses, train_shares
+from geltrun.provision.stress import DEFAULT_MIX, schedule_stresses
+from geltrun.provision.training import normalize_shares, train_shares
 from geltrun.provision.workers import start_workers
 from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution

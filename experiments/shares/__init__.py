@@ -1,0 +1,1 @@
+"""Settled-cycle experiments on shares. The journal has the results."""
