@@ -9,7 +9,7 @@ rules keep the invariant:
 
 1. A granted allowance plus the other routers' reservations fits the share.
 2. Each plan carries the slice's current bridge time, which never decreases.
-3. Each plan's lease ends at least twice the clock error after that bridge time.
+3. Each plan's lease ends more than twice the clock error after that bridge time.
 
 Proof. For one arc and instant, take the most recently sent plan in force that uses the arc. If its
 bridge time plus the clock error has passed, then by rule 2 each router holds at most its safe
@@ -31,6 +31,8 @@ from geltrun.model.settings import ClusterSettings, Mode
 
 # Left out of the planner's share, so that rounding errors never withhold part of its allowances.
 ROUNDING_MARGIN = 1e-12
+# How late a router's bridge timer may fire, as a fraction of the tolerated clock error.
+TIMER_LATENESS = 0.25
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,7 +73,8 @@ class Ledger:
         self, config: ControllerConfig, settings: ClusterSettings, record: LedgerRecord
     ) -> None:
         self._config = config
-        self._margin_s = 2 * settings.clock_error_s if settings.mode is Mode.BUDGETED else 0.0
+        margin_s = (2 + TIMER_LATENESS) * settings.clock_error_s
+        self._margin_s = margin_s if settings.mode is Mode.BUDGETED else 0.0
         self.record = record
 
     def mark_lost(self) -> None:

@@ -11,12 +11,16 @@ Invariant: the last plan of a completed rollout holds the planner's routing, unc
 import numpy as np
 
 from geltrun.controller.election import Election
-from geltrun.controller.ledger import Ledger
+from geltrun.controller.ledger import ROUNDING_MARGIN, Ledger
 from geltrun.controller.planning_job import PlanningResult
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import RolloutFinished
 from geltrun.model.plan import Allowance, Plan, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
+
+# A further partial grant must halve a router's shortfall and add this fraction of its target.
+# Otherwise each late acknowledgment would cost every router a plan.
+MIN_PARTIAL_GAIN = 0.02
 
 
 class Rollout:
@@ -63,7 +67,7 @@ class Rollout:
             return []
         grants = self._ledger.grant_allowances(targets, now_s)
         plans = (self._build_plan(site, allowance) for site, allowance in grants)
-        return [plan for plan in plans if not self._is_installed(plan)]
+        return [plan for plan in plans if self._is_needed(plan)]
 
     def build_event(self, now_s: float) -> RolloutFinished:
         result = self.result
@@ -112,22 +116,19 @@ class Rollout:
             return plan if is_current else None
         return None
 
-    def _is_installed(self, plan: Plan) -> bool:
+    def _is_needed(self, plan: Plan) -> bool:
         installed = self._get_installed(plan.headend)
-        return installed is not None and _has_terms(
-            installed, plan.bridge_at_s, plan.routing.allowance
-        )
+        if installed is None or installed.bridge_at_s != plan.bridge_at_s or self._is_final(plan):
+            return True
+        target = self.result.routings[plan.headend].allowance.fraction
+        held, granted = installed.routing.allowance.fraction, plan.routing.allowance.fraction
+        min_gain = max((target - held).sum() / 2, MIN_PARTIAL_GAIN * target.sum())
+        return bool((granted - held).sum() > min_gain or np.any(held - granted > ROUNDING_MARGIN))
+
+    def _is_final(self, plan: Plan) -> bool:
+        target = self.result.routings[plan.headend].allowance
+        return plan.bridge_at_s == self._bridge_at_s and plan.routing.allowance is target
 
     def _is_finished(self, site: int) -> bool:
         installed = self._get_installed(site)
-        return installed is not None and _has_terms(
-            installed, self._bridge_at_s, self.result.routings[site].allowance
-        )
-
-
-def _has_terms(plan: Plan, bridge_at_s: float, allowance: Allowance) -> bool:
-    return (
-        plan.bridge_at_s == bridge_at_s
-        and np.array_equal(plan.routing.allowance.fraction, allowance.fraction)
-        and np.array_equal(plan.routing.allowance.arc, allowance.arc)
-    )
+        return installed is not None and self._is_final(installed)

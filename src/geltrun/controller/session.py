@@ -14,7 +14,7 @@ from geltrun.model.settings import ClusterSettings
 # Each timer is also capped at a fraction of the cycle, which can be short in an emulation.
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
-SILENCE_TIMEOUT_S = 10.0
+SILENCE_TIMEOUT_S = 40.0
 REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as silent
 
 

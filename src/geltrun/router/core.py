@@ -201,10 +201,10 @@ class Router:
                 Refusal.BOOT_NONCE,
                 f"boot nonce is {request.boot_nonce}; expected {self._boot_nonce}",
             )
-        validate_plan(request, self.config, self._settings)
         is_retry = request.version == record.version
         if is_retry and compute_digest(request) == compute_digest(record.plan):
             return record
+        validate_plan(request, self.config, self._settings)
         return record.apply_plan(request, self._settings, self._now_s)
 
     def _check_recipient(self, request: RouterRequest) -> None:
