@@ -48,9 +48,9 @@ class Environment:
         """Return whether the node crashes after the step that it just finished."""
         return False
 
-    def draw_surviving_record(self, node: NodeId, record: bytes | None) -> bytes | None:
+    def draw_surviving_record(self, machine: Machine) -> bytes | None:
         """Return what the disk of a crashed node holds at its restart."""
-        return record
+        return machine.record
 
     def draw_restart_delay(self, node: NodeId) -> float:
         return 0.0

@@ -120,7 +120,7 @@ class World:
     def crash_process(self, process: Process) -> None:
         """Stop ``process``, and start it again after the environment's restart delay."""
         node, record = process.node, process.machine.record
-        process.machine.record = self.environment.draw_surviving_record(node, record)
+        process.machine.record = self.environment.draw_surviving_record(process.machine)
         start_process: Action
         if isinstance(process, ControllerProcess):
             self.stop_controller(process)

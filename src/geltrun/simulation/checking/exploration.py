@@ -34,7 +34,7 @@ class Deviation(StrEnum):
     OUTAGE = auto()  # likewise, but it stays down for OUTAGE_S
     EMPTY_DISK = auto()  # a restart with an empty disk
     RESTORED_DISK = auto()  # a restart with the disk as provisioned
-    SECOND_INSTANCE = auto()  # of the controller, with a copy of its disk
+    SECOND_INSTANCE = auto()  # of the controller, with a newly provisioned disk
     FAIL_UNSTORED = auto()
     FAIL_STORED = auto()
     CRASH_UNSTORED = auto()
@@ -101,7 +101,8 @@ class Execution(Environment):
             self._blocked_until_s[sender, receiver] = scheduler.now_s + OUTAGE_S
         elif deviation is Deviation.SECOND_INSTANCE:
             self._has_second_instance = True
-            scheduler.call_later(0.0, partial(self.world.start_controller, replace(sender)))
+            spare = replace(sender, record=self.world.build_initial_record(sender.node))
+            scheduler.call_later(0.0, partial(self.world.start_controller, spare))
         return _MESSAGE_DELAYS.get(deviation, (0.0,)) if deviation else (0.0,)
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
@@ -111,7 +112,8 @@ class Execution(Environment):
     def draw_crash(self, node: NodeId) -> bool:
         return node in self._crashes
 
-    def draw_surviving_record(self, node: NodeId, record: bytes | None) -> bytes | None:
+    def draw_surviving_record(self, machine: Machine) -> bytes | None:
+        node, record = machine.node, machine.record
         if self._crashes.get(node) is Deviation.RESTORED_DISK:
             return self.world.build_initial_record(node)
         return None if self._crashes.get(node) is Deviation.EMPTY_DISK else record

@@ -61,7 +61,7 @@ class RandomEnvironment(Environment):
         self.fault_count: Counter[str] = Counter()
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
         self.full_disks: list[NodeId] = []
-        self.backups: dict[NodeId, bytes | None] = {}
+        self.backups: dict[Machine, bytes | None] = {}
 
     def draw_duration(self) -> float:
         """Return a time on the scale of a round trip, a retry, a cycle or a lease."""
@@ -97,12 +97,12 @@ class RandomEnvironment(Environment):
     def draw_crash(self, node: NodeId) -> bool:
         return self._draw_fault("crash_between_steps")
 
-    def draw_surviving_record(self, node: NodeId, record: bytes | None) -> bytes | None:
+    def draw_surviving_record(self, machine: Machine) -> bytes | None:
         if self._draw_fault("empty_disk"):
             return None
-        if node in self.backups and self._draw_fault("restored_disk"):
-            return self.backups[node]
-        return record
+        if machine in self.backups and self._draw_fault("restored_disk"):
+            return self.backups[machine]
+        return machine.record
 
     def draw_restart_delay(self, node: NodeId) -> float:
         return 0.0 if self.is_healed else self.draw_duration()
@@ -200,7 +200,8 @@ class FaultSchedule:
             self.world.crash_process(self._generator.choice(processes))
 
     def _take_backups(self) -> None:
-        self.environment.backups = {node: m.record for node, m in self.world.machines.items()}
+        machines = [*self.world.machines.values(), *self._spares.values()]
+        self.environment.backups = {machine: machine.record for machine in machines}
 
     def _pause_controller(self) -> Action | None:
         if not (processes := self._list_controllers()):
@@ -251,11 +252,11 @@ class FaultSchedule:
         return self._toggle_fault(FaultKind.LINK_DOWN, link, set_failed)
 
     def _start_second_instance(self, index: int) -> None:
-        """Start a controller on another machine, with an empty disk or a copy of the first's."""
+        """Start a controller on another machine, with an empty or a newly provisioned disk."""
         spare = self._spares[index]
         if index not in self._started_spares:
             self._started_spares.add(index)
-            spare.record = self._generator.choice([None, self.world.machines[spare.node].record])
+            spare.record = self._generator.choice([None, spare.record])
             self.world.start_controller(spare)
 
     def _toggle_fault(
