@@ -5,7 +5,6 @@ import logging
 import sys
 from collections import Counter
 from collections.abc import Iterable, Sequence
-from functools import cache
 
 import joblib
 from tabulate import tabulate
@@ -28,15 +27,16 @@ from geltrun.simulation.checking.invariants import InvariantError
 Outcome = tuple[Counter[str], list[str]]
 
 
-@cache
 def build_demo_network() -> tuple[Scenario, Deployment]:
     scenario = generate_scenario("demo")
     return scenario, provision_scenario(scenario, worker_count=1)
 
 
-def check_schedule(seed: int, has_real_planner: bool, is_verbose: bool) -> Outcome:
+def check_schedule(
+    seed: int, network: tuple[Scenario, Deployment] | None, is_verbose: bool
+) -> Outcome:
     logging.disable()
-    schedule = FaultSchedule(seed, build_demo_network() if has_real_planner else None)
+    schedule = FaultSchedule(seed, network)
     counts, violations = Counter(schedules=1), []
     try:
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
@@ -84,8 +84,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         bounds = Bounds(*arguments.exhaustive)
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
     else:
+        network = build_demo_network() if arguments.real_planner else None
         jobs = [
-            joblib.delayed(check_schedule)(seed, arguments.real_planner, arguments.schedules == 1)
+            joblib.delayed(check_schedule)(seed, network, arguments.schedules == 1)
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
         ]
     outcomes = joblib.Parallel(arguments.workers if jobs[1:] else 1, return_as="generator")(jobs)
