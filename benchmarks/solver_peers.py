@@ -29,7 +29,7 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import FlowProblem, SolverSettings
 
 RUNNER = Path(__file__).with_name("peer_runner.py")
-TOLERANCES = (1e-1, 3e-2, 1e-2, 3e-3, 1e-3, 3e-4, 1e-4, 3e-5, 1e-5, 1e-6)
+TOLERANCES = [digit / 10**power for power in range(2, 7) for digit in (10, 5, 3, 2)]
 # By method, the scaling exponents to try. The first three methods equilibrate well by themselves.
 LP_METHODS = {
     "highs-simplex": (0.0,),
@@ -91,17 +91,18 @@ class Comparison:
         objective = compute_objective(problem, shrink_flows(paths, flow_gbps, problem.limit_gbps))
         return PeerRun(float(result["time_s"]), 1 - objective / self.optimum, exponent, tolerance)
 
-    def measure_peer(self, method: str, repeat_count: int, cycle_s: float) -> list[str]:
-        """Return a table row, from alternating runs of the tuned peer and of our solver."""
+    def measure_peer(self, method: str, repeat_count: int, cycle: PlanningCycle) -> list[str]:
+        """Return a table row, from alternating runs of the tuned peer, our solver and a cycle."""
         best = self.tune_peer(method)
         if best is None:
             return [method, f"no accurate answer in {self.timeout_s:.0f} s"]
         solve = partial(solve_flows, self.problem, None, SolverSettings(self.accuracy))
-        peer_s, own_s = [], []
+        peer_s, own_s, cycle_s = [], [], []
         for _ in range(repeat_count):
             run = self.run_peer(method, best.exponent, best.tolerance, 10 * self.timeout_s)
             peer_s.append(run.time_s)
             own_s.append(measure_time(solve))
+            cycle_s.append(measure_time(cycle.prepare_cycle(is_warm=True)))
         return [
             method,
             f"{best.exponent:g}, {best.tolerance:.0e}",
@@ -109,7 +110,7 @@ class Comparison:
             format_times(peer_s),
             format_times(own_s),
             f"{median(peer_s) / median(own_s):.0f}",
-            f"{median(peer_s) / cycle_s:.1f}",
+            f"{median(peer_s) / median(cycle_s):.1f}",
         ]
 
 
@@ -144,9 +145,6 @@ def main(argv: Sequence[str] | None = None) -> None:
     arguments = parser.parse_args(argv)
     find_peer_interpreter()
     cycle = PlanningCycle(arguments.workload, arguments.seed, arguments.workers)
-    cycle_times = cycle.measure_cycles(arguments.repeats)
-    rows = [[name, format_times(times_s)] for name, times_s in cycle_times.items()]
-    print(tabulate(rows, ["cycle", "CPU s: median (worst)"], "github"), flush=True)
     headers = ["peer", "scaling, tolerance", "error", "peer s", "our s", "/ ours", "/ warm cycle"]
     for name, problem in cycle.build_network_problems().items():
         optimum = solve_flows(problem, None, SolverSettings(arguments.accuracy / 100)).objective
@@ -154,7 +152,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         measure_peer = partial(
             Comparison(problem, optimum, arguments.accuracy, arguments.timeout).measure_peer,
             repeat_count=arguments.repeats,
-            cycle_s=median(cycle_times["warm"]),
+            cycle=cycle,
         )
         methods = [
             name for name in arguments.methods if name in QP_METHODS or not problem.split_penalty

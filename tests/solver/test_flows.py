@@ -106,6 +106,10 @@ HAND_SOLVED = {
         build_problem([[[0], [1]], [[1]], []], [5, 0, 3], [0, 4]),
         [0, 4, 0],
     ),
+    "tiny limits and a tiny demand": (
+        build_problem([[[0], [1], [2]], [[2]]], [5, 1e-200], [1e-30, 1e-300, 4]),
+        [0, 0, 4, 0],
+    ),
     "unprofitable path": (build_problem([[[0]]], [5], [9], path_cost=[2]), [0]),
     "no demands": (build_problem([], [], [1]), []),
 }
