@@ -4,8 +4,7 @@ For one sample of demand and live capacity, let ``loss[k]`` be the traffic that 
 carry inside ``share[k] * capacity``. It is convex in ``share[k]``, and falls by the slice's arc
 price for each further Gbps. The objective is the sum of the squared losses, which favours the slice
 that a sample affects most. So each step solves every slice on fresh samples, weights its prices by
-its loss, and moves each arc's share toward the slices with a weighted price above the mean. The
-result is the mean of the later iterates.
+its loss, and moves each arc's share toward the slices with a weighted price above the mean.
 """
 
 from collections.abc import Sequence
@@ -26,7 +25,8 @@ from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
 MIN_SHARE = 0.01  # of an even share
 BATCH_SIZE = 3  # samples per step
-STEP_SIZE_RANGE = (2.0, 0.5)  # from the first step to the last
+STEP_SIZE = 0.35  # roughly the largest relative change of an even share
+PRICE_NOISE = 0.05  # smaller price differences do not get a full step
 # A step is proportional to this power of the share. 1 is exponentiated gradient, under which a
 # small share grows too slowly to provide a detour; 0 is projected gradient, which is noisy.
 MIRROR_EXPONENT = 0.4
@@ -36,7 +36,7 @@ BASE_LOSS = 0.01
 TIER_FRACTION, TIER_VALUE = np.array([(0.95, 1.0), (0.1, 0.5), (0.4, 0.05)]).T
 LATENCY_COST = 0.03
 # Prices need little accuracy, because the steps average their errors out.
-SOLVER_SETTINGS = SolverSettings(max_iterations=20)
+SOLVER_SETTINGS = SolverSettings(max_iterations=10)
 MIN_PATH_GAIN = 0.03
 # A path's usage is the decayed maximum of the fraction of its demand that it has carried.
 USAGE_DECAY = 0.9
@@ -56,29 +56,41 @@ def train_shares(
     samples = draw_samples(network.topology, history, stresses)
     pricers = [_SlicePricer(network, model, index) for index in range(network.slice_count)]
     step_count = len(stresses) // BATCH_SIZE
-    step_sizes = np.linspace(*STEP_SIZE_RANGE, step_count)
-    share_sum = share.copy()
-    for step in workers.track_progress(range(step_count), "Training shares", step_count):
+    ascent = MirrorAscent(share)
+    for _ in workers.track_progress(range(step_count), "Training shares", step_count):
         batch = zip(*islice(samples, BATCH_SIZE), strict=True)
         rate_gbps, capacity_gbps, sample_weight = map(np.array, batch)
         slice_rates = [rate_gbps[:, pricer.pairs] for pricer in pricers]
         results = workers.map_tasks(
-            _price_batch, pricers, slice_rates, share[:, None] * capacity_gbps
+            _price_batch, pricers, slice_rates, ascent.share[:, None] * capacity_gbps
         )
         pricers, prices, losses_gbps = map(list, zip(*results, strict=True))
         weight = sample_weight * losses_gbps / np.mean(losses_gbps, axis=0)  # [slice, sample]
-        price = np.einsum("ks,ksa->ka", weight, prices) / sample_weight.sum()
-        share = update_shares(share, price, step_sizes[step])
-        if step >= step_count // 2:
-            share_sum += share
-    return normalize_shares(share_sum)
+        ascent.take_step(np.einsum("ks,ksa->ka", weight, prices) / sample_weight.sum())
+    return ascent.compute_mean_share()
 
 
-def update_shares(share: FloatArray, price: FloatArray, step_size: float) -> FloatArray:
-    """Take one step along ``price[slice, arc]``. No share falls by more than half."""
-    metric = (share * len(share)) ** MIRROR_EXPONENT / len(share)
-    advantage = price - np.average(price, axis=0, weights=metric)
-    return normalize_shares(np.maximum(share + step_size * metric * advantage, share / 2))
+class MirrorAscent:
+    """Maximizes over ``share[slice, arc]``, with an AdaGrad step size for each arc."""
+
+    def __init__(self, share: FloatArray) -> None:
+        self.share = share
+        self._step_count = 0
+        self._weighted_sum = share.copy()
+        self._squared_advantage = np.full(share.shape[1], PRICE_NOISE**2)
+
+    def take_step(self, price: FloatArray) -> None:
+        metric = (self.share * len(price)) ** MIRROR_EXPONENT / len(price)
+        advantage = price - np.average(price, axis=0, weights=metric)
+        self._squared_advantage += np.average(advantage**2, axis=0, weights=metric)
+        change = STEP_SIZE * metric * advantage / np.sqrt(self._squared_advantage)
+        self.share = normalize_shares(np.maximum(self.share + change, self.share / 2))
+        self._step_count += 1
+        self._weighted_sum += self._step_count**2 * self.share
+
+    def compute_mean_share(self) -> FloatArray:
+        """Return a mean of the iterates that favours the later ones."""
+        return normalize_shares(self._weighted_sum)
 
 
 def normalize_shares(claim: FloatArray) -> FloatArray:
