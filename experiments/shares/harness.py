@@ -18,6 +18,7 @@ from benchmarks.workloads import REGION_BOUNDARY_LONGITUDES, build_workload
 from geltrun.evaluation.baselines import replay_central
 from geltrun.model.traffic import Demands
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.provision.reference import solve_reference_routing
 from geltrun.solver.throughput import maximize_throughput
 
 GAP_TOLERANCE = 2e-3
@@ -120,6 +121,11 @@ def measure_shares(workload, seed, network, compute_share):
 def provision_scenario(scenario, **settings):
     settings = ProvisionSettings(scenario.slice_count, worker_count=1, **settings)
     return provision_deployment(scenario.topology, scenario.history, settings)
+
+
+def solve_reference(deployment):
+    network, forecast = deployment.network, deployment.planning_model.forecast
+    return solve_reference_routing(network.topology, forecast, 4, network.max_segment_depth)
 
 
 def run_variants(description, measure_variant, variants):

@@ -14,6 +14,7 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
+# Far above the planner's: evenly loaded arcs leave each slice the same headroom everywhere.
 LINK_PENALTY = 0.5
 SPLIT_PENALTY = 0.05
 PATH_ROUND_COUNT = 6
@@ -22,13 +23,9 @@ SOLVER_SETTINGS = SolverSettings(gap_tolerance=2e-3, max_iterations=80)
 
 
 def solve_reference_routing(
-    topology: Topology,
-    forecast: Demands,
-    paths_per_demand: int,
-    max_segment_depth: int,
-    link_penalty: float = LINK_PENALTY,
+    topology: Topology, forecast: Demands, paths_per_demand: int, max_segment_depth: int
 ) -> FlowSolution:
-    """An arc below capacity has the price ``link_penalty`` times its utilization."""
+    """An arc below capacity has the price ``LINK_PENALTY`` times its utilization."""
     capacity_gbps = topology.compute_arc_capacity()
     arc_cost = DEFAULT_PLANNER_SETTINGS.latency_cost * compute_relative_latency(topology)
     arc_cost[capacity_gbps == 0] = np.inf
@@ -39,9 +36,9 @@ def solve_reference_routing(
         paths.sum_along_paths(arc_cost),
         tier_gbps=forecast.rate_gbps[:, None],
         # The penalty alone must not make the longest path unprofitable.
-        tier_value=np.array([1 + link_penalty * max_segment_depth / 2]),
+        tier_value=np.array([1 + LINK_PENALTY * max_segment_depth / 2]),
         limit_gbps=capacity_gbps,
-        curvature=link_penalty / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
+        curvature=LINK_PENALTY / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
         background_gbps=np.zeros(topology.arc_count),
         split_penalty=SPLIT_PENALTY,
     )
