@@ -27,6 +27,9 @@ COMMAND_SUMMARIES = {
     "certify": "issue a cluster's TLS certificates",
     "start": "start and supervise this machine's nodes",
     "node": "run one controller, router or replayer in the foreground",
+    "status": "summarize a running cluster or a finished run",
+    "show": "describe one router, link or demand",
+    "web": "serve the read-only web page, or write it as one file",
     "report": "compute the report and trace from the nodes' logs",
     "verify": "check the five promises from the nodes' logs",
 }

@@ -1,0 +1,115 @@
+"""``geltrun web``: serve the page, or write it as one file."""
+
+import argparse
+import asyncio
+import ipaddress
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from pathlib import Path
+
+from geltrun.cli import inspection_options
+from geltrun.cli.argument_types import parse_index
+from geltrun.cluster.http_server import serve_http
+from geltrun.formats.inventory_csv import MAX_PORT
+from geltrun.inspection.snapshot import Cluster
+from geltrun.model.errors import InputError
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.web.content import NamedReport, read_recorded_state, read_report
+from geltrun.web.layout import build_layout
+from geltrun.web.page import Page, write_page
+from geltrun.web.server import PageServer, poll_states
+
+REPORT_POLL_INTERVAL_S = 0.5
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    inspection_options.add_directory_argument(parser)
+    inspection_options.add_source_arguments(parser)
+    parser.add_argument(
+        "--output", type=Path, metavar="FILE", help="write a finished run's page, and exit"
+    )
+    parser.add_argument(
+        "--compare",
+        type=Path,
+        nargs="+",
+        default=[],
+        metavar="DIRECTORY",
+        help="finished runs on the same topology, such as the other modes",
+    )
+    parser.add_argument(
+        "--listen",
+        type=ipaddress.ip_address,
+        default="127.0.0.1",
+        metavar="ADDRESS",
+        help="IP address to bind (default: %(default)s)",
+    )
+    parser.add_argument(
+        "--port", type=parse_index, default=8470, help="0 for any free one (default: %(default)s)"
+    )
+    parser.add_argument(
+        "--insecure", action="store_true", help="allow --listen beyond loopback, with no login"
+    )
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    if not arguments.listen.is_loopback and not arguments.insecure:
+        raise InputError(
+            f"{arguments.listen} is beyond loopback and the page has no login;"
+            " use an SSH tunnel, or pass --insecure"
+        )
+    if arguments.port > MAX_PORT:
+        raise InputError(f"--port is {arguments.port}; expected 0 to {MAX_PORT}")
+    cluster = inspection_options.read_cluster(arguments)
+    reports = [read_report(RunDirectory(path), cluster) for path in arguments.compare]
+    cycle = inspection_options.choose_cycle(cluster, arguments)
+    if cycle is None:
+        if arguments.output:
+            raise InputError(f"--output needs a finished run, and {arguments.directory} is live")
+        asyncio.run(_serve_live_page(cluster, reports, arguments))
+    elif arguments.output:
+        write_page(_build_recorded_page(cluster, reports, cycle), arguments.output)
+        print(f"Wrote {arguments.output}.")
+    else:
+        server = PageServer(_build_recorded_page(cluster, reports, cycle))
+        asyncio.run(_serve_page(server, arguments))
+    return 0
+
+
+def _build_recorded_page(cluster: Cluster, compared_reports: list[NamedReport], cycle: int) -> Page:
+    own = read_report(cluster.directory, cluster)
+    state = read_recorded_state(cluster, own.report, cycle)
+    return Page(own.name, build_layout(cluster.network), [own, *compared_reports], state)
+
+
+async def _serve_page(
+    server: PageServer,
+    arguments: argparse.Namespace,
+    update_page: Callable[[], Awaitable[None]] = asyncio.Future,
+) -> None:
+    address = arguments.listen
+    with serve_http(str(address), arguments.port, server.build_response) as port:
+        host = f"[{address}]" if address.version == 6 else address
+        print(f"Serving http://{host}:{port}/", flush=True)
+        await update_page()
+        await asyncio.Future()
+
+
+async def _serve_live_page(
+    cluster: Cluster, reports: list[NamedReport], arguments: argparse.Namespace
+) -> None:
+    """Poll until the run has finished, then display its report."""
+
+    async def update_page() -> None:
+        async for state in states:
+            server.page = replace(server.page, state=state)
+        while not cluster.directory.report_path.exists():
+            await asyncio.sleep(REPORT_POLL_INTERVAL_S)
+        server.page = _build_recorded_page(cluster, reports, cluster.manifest.cycle_count - 1)
+
+    def has_finished() -> bool:
+        return inspection_options.choose_cycle(cluster, arguments) is not None
+
+    name, layout = cluster.directory.root.resolve().name, build_layout(cluster.network)
+    states = poll_states(cluster, arguments.timeout, has_finished)
+    server = PageServer(Page(name, layout, reports, await anext(states)))
+    await _serve_page(server, arguments, update_page)

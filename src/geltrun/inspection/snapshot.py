@@ -1,0 +1,93 @@
+"""The state of a whole cluster at one instant, polled from its nodes or rebuilt from its logs."""
+
+from dataclasses import dataclass, field
+from functools import cached_property
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.link_state import LinkState
+from geltrun.model.node import NodeId
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.storage.deployment import read_manifest, read_network, read_router_config
+from geltrun.storage.run_directory import RunDirectory, RunManifest
+
+
+@dataclass(frozen=True, eq=False)
+class Cluster:
+    """What does not change between snapshots."""
+
+    directory: RunDirectory
+    manifest: RunManifest
+    deployment_id: str
+    network: Network
+
+    @classmethod
+    def from_directory(cls, directory: RunDirectory) -> "Cluster":
+        return cls(
+            directory,
+            directory.read_manifest(),
+            read_manifest(directory.deployment_directory).deployment_id,
+            read_network(directory.deployment_directory),
+        )
+
+    @cached_property
+    def share(self) -> FloatArray:
+        """[slice, arc], from the configuration of each slice's first router."""
+        directory = self.directory.deployment_directory
+        sites = np.unique(self.network.site_slice, return_index=True)[1]
+        return np.stack([read_router_config(directory, site).share for site in sites])
+
+
+@dataclass(frozen=True, eq=False)
+class RouterSnapshot:
+    deployment_id: str
+    lease_state: ForwardingKind
+    version: int
+    safe_at_s: float
+    policies: PolicyTable
+    allowance: Allowance | None  # the logs do not record it
+    offered_gbps: FloatArray  # [site]
+
+    @property
+    def has_lease(self) -> bool:
+        return self.lease_state in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
+
+    @cached_property
+    def admitted_gbps(self) -> FloatArray:
+        """[site], after the rate limits."""
+        limit_gbps = np.zeros_like(self.offered_gbps)
+        has_paths = np.diff(self.policies.paths.demand_offset) > 0
+        limit_gbps[self.policies.endpoint[has_paths]] = self.policies.rate_limit_gbps[has_paths]
+        return np.minimum(self.offered_gbps, limit_gbps, out=limit_gbps)
+
+
+@dataclass(frozen=True, eq=False)
+class Snapshot:
+    """Loads are NaN on the outgoing arcs of a router that did not answer."""
+
+    cluster: Cluster
+    time_s: float
+    is_live: bool
+    routers: dict[int, RouterSnapshot]  # by site; without those in node_errors
+    link_state: LinkState
+    capacity_gbps: FloatArray  # [arc], of the live members
+    slice_load_gbps: FloatArray  # [slice, arc], before the policer
+    policer_drop_gbps: FloatArray  # [slice, arc]
+    node_errors: dict[NodeId, str] = field(default_factory=dict)
+    delivered_gbps: float | None = None  # only routers that are polled measure it
+
+    @property
+    def cycle(self) -> int:
+        return self.cluster.manifest.settings.get_cycle(self.time_s)
+
+    @cached_property
+    def load_gbps(self) -> FloatArray:
+        """[arc], after the policer."""
+        return np.asarray((self.slice_load_gbps - self.policer_drop_gbps).sum(axis=0))
+
+    @cached_property
+    def utilization(self) -> FloatArray:
+        """[arc]; 0 without capacity."""
+        return self.load_gbps / np.where(self.capacity_gbps > 0, self.capacity_gbps, np.inf)

@@ -1,0 +1,54 @@
+"""A view as text: its scalar fields first, then a table for each list of rows."""
+
+import dataclasses
+import math
+from typing import Any
+
+from tabulate import tabulate
+
+FRACTION_SUFFIXES = ("utilization", "share", "share_use", "split")
+
+
+def format_view(view: object) -> str:
+    scalars, sections = [], []
+    for name, value in vars(view).items():
+        if isinstance(value, list) and value and dataclasses.is_dataclass(value[0]):
+            sections.append(f"{_format_name(name).capitalize()}\n{_format_rows(value)}")
+        elif value is not None:
+            scalars.append((_format_name(name), _format_value(name, value)))
+    if scalars:
+        sections.insert(0, tabulate(scalars, tablefmt="plain", disable_numparse=True))
+    return "\n\n".join(sections)
+
+
+def _format_rows(rows: list[Any]) -> str:
+    first_row = vars(rows[0])
+    return tabulate(
+        [[_format_value(*field) for field in vars(row).items()] for row in rows],
+        [_format_name(name) for name in first_row],
+        disable_numparse=True,
+        colalign=[
+            "right" if any(isinstance(getattr(row, name), int | float) for row in rows) else "left"
+            for name in first_row
+        ],
+    )
+
+
+def _format_name(name: str) -> str:
+    return name.replace("_gbps", " Gbps").replace("_", " ")
+
+
+def _format_value(name: str, value: object) -> str:
+    match value:
+        case float() if math.isfinite(value):
+            return format(value, "z.1%" if name.endswith(FRACTION_SUFFIXES) else "z,.2f")
+        case float() | None:
+            return "-"
+        case tuple():
+            return " > ".join(_format_value(name, site) for site in value)
+        case list():
+            return ", ".join(_format_value(name, item) for item in value) or "none"
+        case dict():
+            return _format_value(name, [f"{key}: {count}" for key, count in value.items()])
+    # A control character in a name must not reach the terminal.
+    return str(value) if str(value).isprintable() else repr(value)

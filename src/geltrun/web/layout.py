@@ -1,0 +1,51 @@
+"""Positions of the sites on the map."""
+
+from dataclasses import dataclass
+
+import networkx as nx
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
+
+# Links between slices pull less than links inside one, which keeps each slice together.
+CROSS_SLICE_WEIGHT = 0.3
+
+
+@dataclass(frozen=True)
+class MapLayout:
+    site_names: tuple[str, ...]
+    site_slice: list[int]
+    positions: list[list[float]]  # [site, (x, y)]; degrees east and north if is_geographic
+    is_geographic: bool
+    arc_tail: list[int]
+    link_bundle: list[int]
+
+
+def build_layout(network: Network) -> MapLayout:
+    topology = network.topology
+    positions = np.column_stack([topology.longitude, topology.latitude])
+    located_sites = np.flatnonzero(~np.isnan(positions).any(axis=1)).tolist()
+    if len(located_sites) < topology.site_count:
+        positions = _place_sites(network, {site: positions[site] for site in located_sites})
+    return MapLayout(
+        topology.site_names,
+        network.site_slice.tolist(),
+        positions.round(4).tolist(),
+        bool(located_sites),
+        topology.arc_tail.tolist(),
+        topology.link_bundle.tolist(),
+    )
+
+
+def _place_sites(network: Network, fixed_positions: dict[int, FloatArray]) -> FloatArray:
+    """Return a force-directed layout in which the sites that have coordinates keep them."""
+    topology, site_slice = network.topology, network.site_slice
+    graph = nx.empty_graph(topology.site_count)
+    for tail, head in topology.arc_tail.reshape(-1, 2).tolist():
+        weight = 1.0 if site_slice[tail] == site_slice[head] else CROSS_SLICE_WEIGHT
+        graph.add_edge(tail, head, weight=weight)
+    positions = nx.spring_layout(
+        graph, pos=fixed_positions or None, fixed=list(fixed_positions) or None, seed=1
+    )
+    return np.array([positions[site] for site in graph])
