@@ -2,6 +2,7 @@
 
 import argparse
 import asyncio
+from collections.abc import Collection
 from pathlib import Path
 
 import msgspec
@@ -63,9 +64,13 @@ def choose_cycle(cluster: Cluster, arguments: argparse.Namespace) -> int | None:
     return find_last_cycle(cluster) if cycle is None and not arguments.live else cycle
 
 
-def take_snapshot(cluster: Cluster, arguments: argparse.Namespace) -> Snapshot:
+def take_snapshot(
+    cluster: Cluster, arguments: argparse.Namespace, sites: Collection[int] = ()
+) -> Snapshot:
+    """Return a snapshot that covers at least ``sites``, or every node if it is empty."""
+
     async def poll_once() -> Snapshot:
-        async with open_poller(cluster, arguments.timeout) as poller:
+        async with open_poller(cluster, arguments.timeout, sites) as poller:
             return await poller.poll_snapshot()
 
     cycle = choose_cycle(cluster, arguments)

@@ -1,28 +1,25 @@
 """``geltrun show``: one router, link or demand."""
 
 import argparse
-from collections.abc import Callable
-from functools import partial
 
 from geltrun.cli import inspection_options
-from geltrun.inspection.demand import describe_demand
-from geltrun.inspection.equipment import describe_link, describe_router
-from geltrun.inspection.snapshot import Snapshot
+from geltrun.cli.inspection_options import take_snapshot
+from geltrun.inspection.demand import DemandDetail, describe_demand
+from geltrun.inspection.equipment import LinkDetail, RouterDetail, describe_link, describe_router
+from geltrun.inspection.snapshot import Cluster
 from geltrun.model.errors import InputError
-from geltrun.model.topology import Topology
-
-SUBJECTS = {
-    "router": (["site"], "its plan, lease, links and limited demands"),
-    "link": (["source", "target"], "a bundle's members, and its load by slice and by demand"),
-    "demand": (["source", "target"], "its paths, and the link that limits it"),
-}
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     inspection_options.add_directory_argument(parser)
     subparsers = parser.add_subparsers(dest="subject", required=True)
-    for subject, (site_arguments, summary) in SUBJECTS.items():
+    for subject, read_view, site_arguments, summary in (
+        ("router", _read_router, ["site"], "its plan, lease, links and limited demands"),
+        ("link", _read_link, ["source", "target"], "its members, and its load by slice and demand"),
+        ("demand", _read_demand, ["source", "target"], "its paths, and the link that limits it"),
+    ):
         subparser = subparsers.add_parser(subject, help=summary)
+        subparser.set_defaults(read_view=read_view)
         for name in site_arguments:
             subparser.add_argument(name, help="a site's name")
         inspection_options.add_view_arguments(subparser)
@@ -30,20 +27,32 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     cluster = inspection_options.read_cluster(arguments)
-    describe_subject = _select_view(cluster.network.topology, arguments)
-    snapshot = inspection_options.take_snapshot(cluster, arguments)
-    inspection_options.print_view(describe_subject(snapshot), arguments)
+    inspection_options.print_view(arguments.read_view(cluster, arguments), arguments)
     return 0
 
 
-def _select_view(topology: Topology, arguments: argparse.Namespace) -> Callable[[Snapshot], object]:
-    if arguments.subject == "router":
-        site = topology.get_site_index(arguments.site)
-        return partial(describe_router, site=site, row_count=arguments.top)
+def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetail:
+    site = cluster.network.topology.get_site_index(arguments.site)
+    return describe_router(take_snapshot(cluster, arguments, [site]), site, arguments.top)
+
+
+def _read_link(cluster: Cluster, arguments: argparse.Namespace) -> LinkDetail:
+    topology = cluster.network.topology
     source, target = map(topology.get_site_index, (arguments.source, arguments.target))
-    if arguments.subject == "demand":
-        return partial(describe_demand, source=source, target=target)
     is_selected = (topology.arc_tail == source) & (topology.arc_head == target)
     if not is_selected.any():
         raise InputError(f"no link joins {arguments.source!r} and {arguments.target!r}")
-    return partial(describe_link, arc=int(is_selected.argmax()), row_count=arguments.top)
+    snapshot = take_snapshot(cluster, arguments, range(topology.site_count))
+    return describe_link(snapshot, int(is_selected.argmax()), arguments.top)
+
+
+def _read_demand(cluster: Cluster, arguments: argparse.Namespace) -> DemandDetail:
+    topology = cluster.network.topology
+    source, target = map(topology.get_site_index, (arguments.source, arguments.target))
+    snapshot = take_snapshot(cluster, arguments, [source])
+    if snapshot.is_live:
+        # The headend knows the paths, and the routers along them know the links' loads.
+        paths = describe_demand(snapshot, source, target).paths
+        sites = {topology.get_site_index(name) for path in paths for name in path.sites[:-1]}
+        snapshot = take_snapshot(cluster, arguments, sites | {source})
+    return describe_demand(snapshot, source, target)

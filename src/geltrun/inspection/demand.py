@@ -11,7 +11,7 @@ from enum import StrEnum
 import numpy as np
 
 from geltrun.inspection.equipment import get_router
-from geltrun.inspection.snapshot import Snapshot
+from geltrun.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.inspection.status import ROUNDING_LOSS
 from geltrun.model.arrays import FloatArray
 from geltrun.model.settings import Mode
@@ -69,15 +69,14 @@ class DemandDetail:
 
 def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetail:
     network, router = snapshot.cluster.network, get_router(snapshot, source)
-    offered_gbps, admitted_gbps = router.offered_gbps[target], router.admitted_gbps[target]
     paths = _list_paths(snapshot, source, target)
-    cause, limiting_path = _find_cause(paths, offered_gbps, admitted_gbps)
+    cause, limiting_path = _find_cause(router, target, paths)
     return DemandDetail(
         network.topology.site_names[source],
         network.topology.site_names[target],
         int(network.site_slice[source]),
-        float(offered_gbps),
-        float(admitted_gbps),
+        float(router.offered_gbps[target]),
+        float(router.admitted_gbps[target]),
         float(router.policies.rate_limit_gbps[router.policies.endpoint == target].sum()),
         cause,
         limiting_path.bottleneck if limiting_path else None,
@@ -87,10 +86,11 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
 
 
 def _find_cause(
-    paths: list[PathRow], offered_gbps: float, admitted_gbps: float
+    router: RouterSnapshot, target: int, paths: list[PathRow]
 ) -> tuple[Cause, PathRow | None]:
     """Return the cause, and the path that loses traffic in transit or else carries the most."""
-    tolerance_gbps, limited_gbps = ROUNDING_LOSS * offered_gbps, offered_gbps - admitted_gbps
+    tolerance_gbps = ROUNDING_LOSS * router.offered_gbps[target]
+    limited_gbps = router.offered_gbps[target] - router.admitted_gbps[target]
     lossy_paths = [
         path for path in paths if path.flow_gbps and path.headroom_gbps < -tolerance_gbps
     ]
@@ -99,7 +99,8 @@ def _find_cause(
             return Cause.NONE, None
         if not paths:
             return Cause.NO_PATH, None
-        if max(path.headroom_gbps for path in paths) >= limited_gbps:
+        # Without the allowance, the headroom is only an upper bound.
+        if router.allowance and max(path.headroom_gbps for path in paths) >= limited_gbps:
             return Cause.RATE_LIMIT, None
     path = (lossy_paths or paths)[0]
     if path.capacity_gbps == 0:
@@ -151,18 +152,14 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     link_headroom_gbps = snapshot.capacity_gbps - snapshot.load_gbps
     if snapshot.cluster.manifest.settings.mode is not Mode.BUDGETED:
         return link_headroom_gbps
-
-    def compute_load(offered_gbps: FloatArray) -> FloatArray:
-        flow_gbps = router.policies.compute_path_flow(offered_gbps)
-        return router.policies.paths.compute_arc_load(flow_gbps, network.topology.arc_count)
-
     slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
     slice_headroom_gbps = _compute_budget(snapshot, source) - slice_load_gbps
     if router.allowance is None:
         allowance_gbps = _bound_allowance(snapshot, source)
     else:
         allowance_gbps = router.allowance.to_dense(len(slice_load_gbps)) * snapshot.capacity_gbps
-    return np.fmin(slice_headroom_gbps, allowance_gbps - compute_load(router.offered_gbps))
+    headend_headroom_gbps = allowance_gbps - router.compute_arc_load(len(allowance_gbps))
+    return np.asarray(np.fmin(slice_headroom_gbps, headend_headroom_gbps))
 
 
 def _bound_allowance(snapshot: Snapshot, source: int) -> FloatArray:

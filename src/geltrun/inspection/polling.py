@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import dataclass
 
@@ -26,12 +26,15 @@ PROBE_METHOD = "/geltrun.v1.Node/Probe"
 
 
 @asynccontextmanager
-async def open_poller(cluster: Cluster, timeout_s: float | None) -> AsyncIterator["Poller"]:
+async def open_poller(
+    cluster: Cluster, timeout_s: float | None, sites: Collection[int] = ()
+) -> AsyncIterator["Poller"]:
+    """Poll the routers of ``sites``, or every node if it is empty."""
+    nodes = [NodeId(Role.ROUTER, site) for site in sites] or list_nodes(cluster.network)
     connector = Connector.from_directory(cluster.directory, OBSERVER)
     async with AsyncExitStack() as stack:
         channels = {
-            node: await stack.enter_async_context(connector.open_channel(node))
-            for node in list_nodes(cluster.network)
+            node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
         }
         timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
         yield Poller(cluster, channels, timeout_s)

@@ -54,9 +54,7 @@ def read_snapshot(cluster: Cluster, cycle: int) -> Snapshot:
     capacity_gbps = network.topology.compute_arc_capacity(link_state.down_links)
     load_gbps: FloatArray = np.zeros((network.slice_count, len(capacity_gbps)))
     for site, router in routers.items():
-        load_gbps[network.site_slice[site]] += router.policies.paths.compute_arc_load(
-            router.policies.compute_path_flow(router.offered_gbps), len(capacity_gbps)
-        )
+        load_gbps[network.site_slice[site]] += router.compute_arc_load(len(capacity_gbps))
     passed_gbps = load_gbps
     if settings.mode is Mode.BUDGETED:
         passed_gbps = police_load(load_gbps, cluster.share, capacity_gbps)

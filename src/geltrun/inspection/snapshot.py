@@ -62,15 +62,20 @@ class RouterSnapshot:
         limit_gbps[self.policies.endpoint[has_paths]] = self.policies.rate_limit_gbps[has_paths]
         return np.minimum(self.offered_gbps, limit_gbps, out=limit_gbps)
 
+    def compute_arc_load(self, arc_count: int) -> FloatArray:
+        """Return the Gbps that this headend sends towards each arc."""
+        flow_gbps = self.policies.compute_path_flow(self.offered_gbps)
+        return self.policies.paths.compute_arc_load(flow_gbps, arc_count)
+
 
 @dataclass(frozen=True, eq=False)
 class Snapshot:
-    """Loads are NaN on the outgoing arcs of a router that did not answer."""
+    """Loads are NaN on the outgoing arcs of a router that was not polled or did not answer."""
 
     cluster: Cluster
     time_s: float
     is_live: bool
-    routers: dict[int, RouterSnapshot]  # by site; without those in node_errors
+    routers: dict[int, RouterSnapshot]  # by site
     link_state: LinkState
     capacity_gbps: FloatArray  # [arc], of the live members
     slice_load_gbps: FloatArray  # [slice, arc], before the policer

@@ -10,6 +10,7 @@ from geltrun.model.deployment import Network
 
 # Links between slices pull less than links inside one, which keeps each slice together.
 CROSS_SLICE_WEIGHT = 0.3
+SPACING_DEGREES = 0.5
 
 
 @dataclass(frozen=True)
@@ -45,7 +46,10 @@ def _place_sites(network: Network, fixed_positions: dict[int, FloatArray]) -> Fl
     for tail, head in topology.arc_tail.reshape(-1, 2).tolist():
         weight = 1.0 if site_slice[tail] == site_slice[head] else CROSS_SLICE_WEIGHT
         graph.add_edge(tail, head, weight=weight)
-    positions = nx.spring_layout(
-        graph, pos=fixed_positions or None, fixed=list(fixed_positions) or None, seed=1
-    )
+    if fixed_positions:
+        positions = nx.spring_layout(
+            graph, k=SPACING_DEGREES, pos=fixed_positions, fixed=list(fixed_positions), seed=1
+        )
+    else:
+        positions = nx.spring_layout(graph, seed=1)
     return np.array([positions[site] for site in graph])

@@ -1,7 +1,7 @@
 // Line charts over cycles, as SVG.
 
 const CHART_HEIGHT = 140;
-const CHART_MARGIN = { left: 70, right: 10, top: 8, bottom: 22 };
+const CHART_MARGIN = { left: 74, right: 10, top: 8, bottom: 22 };
 
 function createSvgElement(tag, attributes, ...children) {
   const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
@@ -69,8 +69,9 @@ function createThroughputChart(points) {
 }
 
 function createWorstLinkChart(points, width, includedValues) {
+  const values = points.map((point) => point.max_utilization);
   return createChart(points.map((point) => point.cycle), [
     { label: "capacity", color: COLORS.red, values: points.map(() => 1), isDashed: true },
-    { label: "worst link", color: COLORS.blue, values: points.map((point) => point.max_utilization) },
+    { label: "worst link", color: COLORS.blue, values },
   ], formatPercent, width, includedValues);
 }

@@ -16,9 +16,9 @@ function formatPercent(fraction, digitCount = 1) {
 
 function formatRate(gbps) {
   if (gbps == null) return "–";
-  const magnitude = Math.abs(gbps);
-  if (magnitude >= 1000) return `${(gbps / 1000).toFixed(magnitude >= 1e5 ? 1 : 2)} Tbps`;
-  return magnitude >= 1 ? `${gbps.toFixed(1)} Gbps` : `${Math.round(gbps * 1e4) / 10} Mbps`;
+  if (gbps >= 1e6) return `${(gbps / 1e6).toPrecision(4)} Pbps`;
+  if (gbps >= 1e3) return `${(gbps / 1e3).toPrecision(4)} Tbps`;
+  return gbps >= 1 ? `${gbps.toFixed(1)} Gbps` : `${Math.round(gbps * 1e4) / 10} Mbps`;
 }
 
 function formatSeconds(seconds) {

@@ -127,7 +127,7 @@ function renderControls() {
   document.title = `${page.name} · geltrun`;
   getElement("name").append(page.name);
   getElement("origin").append(createBadge(isLive ? "live" : "finished"));
-  getElement("promise-origin").append(isLive ? "sampled, not yet verified" : "checked from the logs");
+  getElement("promise-origin").append(isLive ? "sampled, not verified" : "checked from the logs");
   getElement("state-legend").append(
     ...Object.entries(STATE_COLORS).map(([state, color]) => createLegendItem(state, color)));
   for (const layer of isLive ? ["Utilization", "Slice"] : ["Utilization", "Peak", "Slice"]) {

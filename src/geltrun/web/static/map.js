@@ -91,6 +91,10 @@ class NetworkMap {
     };
   }
 
+  get zoomedWidthPx() {
+    return (this.canvas.clientWidth * this.scale) / this.minScale;
+  }
+
   projectPoint(x, y) {
     return [x * this.scale + this.offset[0], y * this.scale + this.offset[1]];
   }
@@ -118,7 +122,7 @@ class NetworkMap {
     context.scale(devicePixelRatio, devicePixelRatio);
     if (this.layout.is_geographic) this.drawLand(context);
     // Lines become fainter as more of them share a pixel.
-    const pixelsPerBundle = (this.canvas.clientWidth * this.scale) / this.minScale / this.styles.length;
+    const pixelsPerBundle = this.zoomedWidthPx / this.styles.length;
     const opacity = Math.min(0.33 * Math.sqrt(pixelsPerBundle), 1.3);
     context.lineWidth = pixelsPerBundle > 10 ? 2 : 1 / devicePixelRatio;
     const maxOpacity = this.highlightedPaths.length ? opacity / 4 : 1;
@@ -158,8 +162,7 @@ class NetworkMap {
   }
 
   drawSites(context) {
-    const widthPx = (this.canvas.clientWidth * this.scale) / this.minScale;
-    const radiusPx = Math.min(0.8 + 0.55 * Math.sqrt(widthPx / this.points.length), 4.5);
+    const radiusPx = Math.min(0.8 + 0.55 * Math.sqrt(this.zoomedWidthPx / this.points.length), 4.5);
     this.points.forEach((point, site) => {
       context.fillStyle = this.siteColors[site];
       context.beginPath();

@@ -29,7 +29,8 @@ function listLiveFigures({ status, site_states: siteStates }) {
   const upCount = status.slices.filter((slice) => slice.controller === "up").length;
   const busiest = status.busiest_links[0];
   return [
-    ["Delivered", formatRate(status.delivered_gbps), `of ${formatRate(status.offered_gbps)} offered`],
+    ["Delivered", formatRate(status.delivered_gbps),
+      `of ${formatRate(status.offered_gbps)} offered`],
     ["Rate-limited", formatRate(status.limited_gbps),
       `${formatPercent(status.limited_gbps / (status.offered_gbps || 1), 2)} of offered`],
     ["Worst link", formatPercent(busiest?.utilization), busiest ? formatPair(busiest) : "",

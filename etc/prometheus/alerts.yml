@@ -1,0 +1,83 @@
+groups:
+  # These rules count in cycles, so they suit any cycle length. A healthy router's lease has
+  # between 3 and 4 cycles left.
+  - name: geltrun-control
+    rules:
+      - record: node:geltrun_lease_remaining:cycles
+        expr: geltrun_router_lease_remaining_seconds / geltrun_cycle_seconds and geltrun_cycle > 0
+
+      # The routers' view also covers a controller that is up but cut off, or failing to plan.
+      - alert: GeltrunControllerSilent
+        expr: max by (job, slice) (node:geltrun_lease_remaining:cycles) < 2.5
+        labels: {severity: warning}
+        annotations:
+          summary: No router of slice {{ $labels.slice }} has a plan from the last 1.5 cycles.
+
+      - alert: GeltrunFallbackNear
+        expr: min by (job, slice) (node:geltrun_lease_remaining:cycles > 0) < 1
+        labels: {severity: critical}
+        annotations:
+          summary: A router of slice {{ $labels.slice }} falls back within one cycle.
+
+      - alert: GeltrunInFallback
+        expr: count by (job, slice) (node:geltrun_lease_remaining:cycles == 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Slice {{ $labels.slice }} has {{ $value }} routers without a lease.
+
+      - alert: GeltrunNodeDown
+        expr: up{job=~"geltrun.*"} == 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Prometheus cannot scrape {{ $labels.node }}.
+
+      - alert: GeltrunStoreFailing
+        expr: increase(geltrun_router_refused_plans_total{reason="store_failed"}[10m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: The disk of {{ $labels.node }} refuses plans.
+
+  - name: geltrun-traffic
+    rules:
+      - record: slice:geltrun_rate_limited:ratio5m
+        expr: >
+          1 - sum by (job, slice) (rate(geltrun_router_admitted_bytes_total[5m]))
+          / (sum by (job, slice) (rate(geltrun_router_offered_bytes_total[5m])) > 0)
+
+      - record: slice:geltrun_exhausted_shares:count
+        expr: >
+          sum by (job, slice)
+          (label_replace(geltrun_router_exhausted_shares, "slice", "$1", "traffic_slice", "(.*)"))
+
+      - alert: GeltrunRateLimitDrops
+        expr: slice:geltrun_rate_limited:ratio5m > 0.05
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: Rate limits drop {{ $value | humanizePercentage }} of slice {{ $labels.slice }}.
+
+      - alert: GeltrunSlicePolicerDrops
+        expr: sum by (job, traffic_slice) (rate(geltrun_router_policer_dropped_bytes_total[1m])) > 0
+        # Longer than the window, so that the instant between a failure and its repair is ignored.
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: Slice {{ $labels.traffic_slice }} sends more than its share.
+
+      - alert: GeltrunSharesStale
+        expr: >
+          avg_over_time(slice:geltrun_rate_limited:ratio5m[30m]) > 0.03
+          and avg_over_time(slice:geltrun_exhausted_shares:count[30m]) > 0.5
+        for: 2h
+        labels: {severity: warning}
+        annotations:
+          summary: Slice {{ $labels.slice }} loses traffic to its shares on underused links.
+
+      - alert: GeltrunLinkOverloaded
+        expr: geltrun_link_utilization_ratio > 1.001
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: The link from {{ $labels.site }} to {{ $labels.neighbour }} is overloaded.
