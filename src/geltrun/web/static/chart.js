@@ -1,5 +1,6 @@
 // Line charts over cycles, as SVG.
 
+const CHART_WIDTH = 660; // of a chart that spans half of the page
 const CHART_HEIGHT = 140;
 const CHART_MARGIN = { left: 74, right: 10, top: 8, bottom: 22 };
 
@@ -21,7 +22,7 @@ function computeTicks([low, high], tickCount, minStep) {
 }
 
 /** Each series is {label, color, values, isDashed}, with one value per entry of cycles. */
-function createChart(cycles, allSeries, formatValue, width = 660, includedValues = []) {
+function createChart(cycles, allSeries, formatValue, width = CHART_WIDTH, includedValues = []) {
   const series = allSeries.filter(({ values }) => !values.includes(null));
   const { left, right, top, bottom } = CHART_MARGIN;
   const valueRange = getRange(series.flatMap(({ values }) => values).concat(includedValues));

@@ -145,8 +145,8 @@ function renderControls() {
   getElement("close-selection").onclick = () => selectTarget(null);
   if (page.reports.length > (isLive ? 0 : 1)) {
     getElement("comparison").hidden = false;
-    const peak = Math.max(...page.reports.map(({ report }) => report.max_utilization));
-    getElement("runs").append(...page.reports.map((run) => createRunColumn(run, layout, peak)));
+    const columns = page.reports.map((run) => createRunColumn(run, layout, page.reports));
+    getElement("runs").append(...columns);
   }
 }
 

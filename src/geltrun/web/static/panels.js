@@ -110,8 +110,8 @@ function createNodeErrorTable(errors) {
   ]);
 }
 
-/** All columns' charts have the same axis, from 0 to maxUtilization. */
-function createRunColumn({ name, report }, layout, maxUtilization) {
+/** The chart's axis covers all of runs, so that the columns are comparable. */
+function createRunColumn({ name, report }, layout, runs) {
   const canvas = createElement("canvas", {});
   const peaks = computeBundlePeaks(report, layout);
   const getName = (arc) => layout.site_names[layout.arc_tail[arc]];
@@ -129,7 +129,8 @@ function createRunColumn({ name, report }, layout, maxUtilization) {
     createElement("div", { className: "heading" },
       createElement("h3", {}, report.mode), createElement("p", {}, name)),
     canvas,
-    createWorstLinkChart(report.cycles, 440, [0, maxUtilization]),
+    createWorstLinkChart(report.cycles, 2 * CHART_WIDTH / runs.length,
+      [0, ...runs.map((run) => run.report.max_utilization)]),
     createElement("div", { className: "scrolling" }, figures));
 }
 
