@@ -16,6 +16,12 @@ def parse_count(text: str) -> int:
     return int(text)
 
 
+def parse_port(text: str) -> int:
+    if not 0 < int(text) < 2**16:
+        raise ArgumentTypeError(f"{text} is not a port from 1 to 65535")
+    return int(text)
+
+
 def parse_index(text: str) -> int:
     if not 0 <= int(text) < 2**63:
         raise ArgumentTypeError(f"{text} is not an integer from 0 to 2^63 - 1")

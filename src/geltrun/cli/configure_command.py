@@ -6,7 +6,12 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
-from geltrun.cli.run_options import add_run_arguments, parse_cycle_seconds, prepare_run
+from geltrun.cli.run_options import (
+    add_integration_arguments,
+    add_run_arguments,
+    parse_cycle_seconds,
+    prepare_run,
+)
 from geltrun.cluster.inventory import Inventory, list_nodes
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.deployment import Network
@@ -16,6 +21,7 @@ from geltrun.storage.run_directory import write_json
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_run_arguments(parser)
+    add_integration_arguments(parser)
     parser.add_argument(
         "--inventory",
         type=Path,

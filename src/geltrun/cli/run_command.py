@@ -9,6 +9,7 @@ from functools import partial
 from geltrun.cli.cycle_line import print_cycle_line
 from geltrun.cli.report_command import print_report
 from geltrun.cli.run_options import (
+    add_integration_arguments,
     add_run_arguments,
     add_trace_argument,
     parse_cycle_seconds,
@@ -24,6 +25,7 @@ CPU_S_PER_PAIR = 0.004
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_run_arguments(parser)
+    add_integration_arguments(parser)
     add_trace_argument(parser)
     parser.add_argument(
         "--cycle-seconds",

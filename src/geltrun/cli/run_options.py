@@ -5,7 +5,7 @@ from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from geltrun.cli.argument_types import parse_count, parse_positive_number
+from geltrun.cli.argument_types import parse_count, parse_port, parse_positive_number
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.evaluation.report import write_slices
 from geltrun.formats.scenario import read_scenario, write_scenario
@@ -77,6 +77,21 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="send traffic above the rate limits at the lowest priority; it can overload links",
     )
+    parser.set_defaults(gnmi_reads=False, gobgp_port=None)
+
+
+def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--gnmi-reads",
+        action="store_true",
+        help="controllers read the routers' counters over gNMI, not the scenario's telemetry",
+    )
+    parser.add_argument(
+        "--gobgp-port",
+        type=parse_port,
+        metavar="PORT",
+        help="announce plans as BGP SR Policies through the GoBGP API at 127.0.0.1:PORT",
+    )
 
 
 def add_trace_argument(parser: argparse.ArgumentParser) -> None:
@@ -118,6 +133,8 @@ def prepare_run(
         cycle_s=interval_s,
         interval_s=interval_s,
         has_scavenger_class=arguments.scavenger_class,
+        has_gnmi_reads=arguments.gnmi_reads,
+        gobgp_port=arguments.gobgp_port,
     )
     return PreparedRun(scenario, deployment, directory, cycle_count, settings)
 

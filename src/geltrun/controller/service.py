@@ -9,16 +9,19 @@ from contextlib import AsyncExitStack, closing, suppress
 
 import grpc
 
+from geltrun.bgp.announcer import Announcer
 from geltrun.cluster.context import NodeContext
 from geltrun.controller.core import Controller
 from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.controller.planner import Planner, PlanningError
 from geltrun.controller.planning_job import PlanningJob
+from geltrun.gnmi.reader import GnmiReader
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.protocol.clients import RouterClient, TelemetryClient
@@ -55,8 +58,14 @@ async def serve_controller(
             site: RouterClient(await open_channel(Role.ROUTER, site), flow_generations)
             for site in config.network.find_slice_sites(config.slice_index)
         }
-        feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
-        feed = TelemetryClient(feed_channel, config.network.topology.site_count)
+        site_count = config.network.topology.site_count
+        feed: TelemetryClient | GnmiReader
+        if context.settings.has_gnmi_reads:
+            channels = [await open_channel(Role.ROUTER, site) for site in range(site_count)]
+            feed = GnmiReader(channels, context.settings)
+        else:
+            feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
+            feed = TelemetryClient(feed_channel, site_count)
         # Listening first keeps a second instance on this machine away from the ledger.
         await stack.enter_async_context(context.serve(lambda server: None))
         store = stack.enter_context(closing(SqliteStore(context.store_path)))
@@ -73,17 +82,20 @@ class ControllerRuntime:
         core: Controller,
         settings: ClusterSettings,
         routers: dict[int, RouterClient],
-        feed: TelemetryClient,
+        feed: TelemetryClient | GnmiReader,
     ) -> None:
         self._core = core
         self._settings = settings
         self._routers = routers
         self._feed = feed
+        self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()))
         self._has_input = asyncio.Event()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_telemetry())
+            if self._settings.gobgp_port:
+                tasks.create_task(self._announcer.run_forever(self._settings.gobgp_port))
             for site in self._routers:
                 tasks.create_task(self._watch_router(site))
             while True:
@@ -140,6 +152,8 @@ class ControllerRuntime:
             _check_sender(request.headend, reply.status.site)
             self._core.receive_reply(reply, time.time())
             self._has_input.set()
+            if isinstance(request, Plan) and not reply.refusal:
+                self._announcer.record_acknowledged(request)
         except (grpc.aio.AioRpcError, InputError) as error:
             _log_failure(f"request to router-{request.headend}", error)
 

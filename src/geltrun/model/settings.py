@@ -31,6 +31,11 @@ class ClusterSettings:
     # breaks the overload promise. Enable it where every link has strict priority queues.
     # See journal/scavenger-class.md.
     has_scavenger_class: bool = False
+    # Controllers read every router's counters over gNMI instead of their replayer's feed. It is off
+    # because the reads then lack the scenario's noise, losses and history. Enable it to exercise
+    # the read path of a real network. See journal/gnmi-and-bgp.md.
+    has_gnmi_reads: bool = False
+    gobgp_port: int | None = None  # of the API of the GoBGP on each controller's machine
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor((time_s - self.epoch_s) / self.cycle_s)

@@ -10,6 +10,7 @@ import grpc
 
 from geltrun.cluster.context import NodeContext
 from geltrun.cluster.transport import OBSERVER, OPERATOR
+from geltrun.gnmi.service import GnmiService
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
@@ -55,6 +56,7 @@ async def serve_router(context: NodeContext) -> None:
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(
             ForwardingService(context, config, runtime), server
         )
+        GnmiService(context, config, runtime.get_state).add_to_server(server)
 
     async with (
         context.serve(add_services),

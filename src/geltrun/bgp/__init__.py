@@ -1,0 +1,1 @@
+"""Plans as BGP SR Policies, announced through GoBGP."""

@@ -1,0 +1,85 @@
+"""A headend's policies in the wire format of BGP SR Policy (RFC 9830), for SR-MPLS over IPv4."""
+
+import itertools
+import logging
+import struct
+
+import numpy as np
+
+from geltrun.model.plan import PolicyTable
+from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLOR, compute_site_address
+
+AFI_IPV4 = 1
+SAFI_SR_POLICY = 73
+# Above the default of 100, so that a safe plan configured on the router is the fallback.
+PREFERENCE = 200
+# An UPDATE has at most 4,096 bytes (RFC 4271); the rest is for its header and other attributes.
+MAX_SEGMENT_LIST_BYTES = 3900
+
+_NLRI = struct.Struct("!BII4s")  # length in bits, distinguisher, color, endpoint
+# Attributes are flags, type, length and value. GoBGP replaces next hop 0.0.0.0 with its address.
+_ORIGIN_IGP = bytes([0x40, 1, 1, 0])
+_NEXT_HOP_SELF = bytes([0x40, 3, 4, 0, 0, 0, 0])
+_ROUTE_TARGET_HEADER = bytes([0xC0, 16, 8, 0x01, 0x02])
+_TUNNEL_ENCAPSULATION_HEADER = bytes([0xD0, 23])
+_SR_POLICY_TUNNEL_TYPE = 15
+# Sub-TLVs are type, length, flags, a reserved byte and a 32-bit value.
+_PREFERENCE_SUB_TLV = struct.pack("!BB2xI", 12, 6, PREFERENCE)
+_WEIGHT_HEADER = 0x09_06_00_00
+_TYPE_A_SEGMENT_HEADER = 0x01_06_00_00
+_SEGMENT_LIST_TYPE = 128
+_LABEL_SHIFT = 12
+_RECEIVER_CHOSEN_TTL = 255
+
+logger = logging.getLogger(__name__)
+
+
+def encode_policies(headend: int, policies: PolicyTable) -> dict[bytes, bytes]:
+    """Return the encoded segment lists of each policy, by NLRI.
+
+    A segment list of weight 0 is invalid (RFC 9256, section 5.1), so standby paths are omitted, as
+    is a policy that has no other. A policy too large for an UPDATE is omitted, never truncated.
+    """
+    content, byte_offset = _encode_segment_lists(policies)
+    encoded = {}
+    for endpoint, (start, end) in zip(
+        policies.endpoint.tolist(), itertools.pairwise(byte_offset), strict=True
+    ):
+        if end - start > MAX_SEGMENT_LIST_BYTES:
+            logger.error("the policy of router-%d to site %d exceeds an UPDATE", headend, endpoint)
+        elif end > start:
+            # The distinguisher keeps different headends' policies to one endpoint apart.
+            nlri = _NLRI.pack(96, headend, POLICY_COLOR, compute_site_address(endpoint).packed)
+            encoded[nlri] = content[start:end]
+    return encoded
+
+
+def build_attributes(headend: int, segment_lists: bytes) -> list[bytes]:
+    """Return a policy's path attributes. The route target names the router that installs it."""
+    route_target = _ROUTE_TARGET_HEADER + compute_site_address(headend).packed + bytes(2)
+    sub_tlvs = _PREFERENCE_SUB_TLV + segment_lists
+    lengths = struct.pack("!HHH", len(sub_tlvs) + 4, _SR_POLICY_TUNNEL_TYPE, len(sub_tlvs))
+    tunnel = _TUNNEL_ENCAPSULATION_HEADER + lengths + sub_tlvs
+    return [_ORIGIN_IGP, _NEXT_HOP_SELF, route_target, tunnel]
+
+
+def decode_headend(nlri: bytes) -> int | None:
+    """Return the headend of an NLRI from ``encode_policies``, or None for another color."""
+    _, distinguisher, color, _ = _NLRI.unpack_from(nlri)
+    return distinguisher if color == POLICY_COLOR else None
+
+
+def _encode_segment_lists(policies: PolicyTable) -> tuple[bytes, list[int]]:
+    """Return all Segment List sub-TLVs, and the byte offset of each policy's first one."""
+    paths = policies.paths.select_paths(policies.weight > 0)
+    # A list is 3 words of 32 bits (its header and the Weight sub-TLV), then 2 words per segment.
+    list_offset = 3 * np.arange(paths.path_count + 1) + 2 * paths.path_offset
+    segment_offset = 3 * (paths.hop_path + 1) + 2 * np.arange(len(paths.arc))
+    label = FIRST_ADJACENCY_LABEL + paths.arc.astype(np.int64)
+    words = np.zeros(list_offset[-1], ">u4")
+    words[list_offset[:-1]] = _SEGMENT_LIST_TYPE << 24 | (4 * np.diff(list_offset) - 3) << 8
+    words[list_offset[:-1] + 1] = _WEIGHT_HEADER
+    words[list_offset[:-1] + 2] = policies.weight[policies.weight > 0]
+    words[segment_offset] = _TYPE_A_SEGMENT_HEADER
+    words[segment_offset + 1] = label << _LABEL_SHIFT | _RECEIVER_CHOSEN_TTL
+    return words.tobytes(), (4 * list_offset[paths.demand_offset]).tolist()

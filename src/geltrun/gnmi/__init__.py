@@ -1,0 +1,1 @@
+"""gNMI: the service of a router, and the reader of a controller."""

@@ -1,0 +1,169 @@
+"""A router's data tree, as one column of rows per leaf of the schema.
+
+Rows are generated on demand from an immutable ``RouterState``, so a request costs only the columns
+that it selects, and the whole tree is never in memory.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
+from functools import cached_property
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, IntArray
+from geltrun.model.messages import RouterState
+from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLOR, compute_site_address
+from geltrun.model.topology import Topology
+
+Scalar = bool | int | str
+Keys = tuple[Scalar, ...]  # the values of all list keys along a path
+Row = tuple[Keys, Scalar]
+
+MODULE_BY_ROOT = {
+    "interfaces": "openconfig-interfaces",
+    "network-instances": "openconfig-network-instance",
+    "geltrun": "geltrun",
+}
+_INTERFACE = "interfaces/interface[name]/state"
+# The subtree of openconfig-srte-policy 0.1.0.
+_SEGMENT_ROUTING = "network-instances/network-instance[name]/segment-routing"
+_POLICY = f"{_SEGMENT_ROUTING}/te-policies/te-policy[color endpoint]"
+_SID = f"{_SEGMENT_ROUTING}/segment-lists/segment-list[id]/sids/sid[index]"
+_SEGMENT_LIST = (
+    f"{_POLICY}/candidate-paths"
+    "/candidate-path[protocol-origin originator-asn originator-addr discriminator]"
+    "/segment-lists/segment-list[id]"
+)
+_NETWORK_INSTANCE = "DEFAULT"
+# A configured candidate path without an originator (RFC 9256, sections 2.3 to 2.5).
+_CANDIDATE_PATH_KEYS = ("CONFIG", 0, "::", 0)
+
+
+@dataclass(frozen=True, eq=False)
+class Column:
+    path: str  # each list is followed by its key names in brackets
+    read_rows: Callable[[RouterState], Iterable[Row]]
+    is_64_bit: bool = False
+
+    @cached_property
+    def elements(self) -> list[tuple[str, dict[str, int]]]:
+        """Each element's name, and the index into ``Keys`` of each of its key names."""
+        elements, key_count = [], 0
+        for element in self.path.split("/"):
+            name, *key_names = element.replace("[", " ").rstrip("]").split()
+            elements.append((name, {key: index for index, key in enumerate(key_names, key_count)}))
+            key_count += len(key_names)
+        return elements
+
+    @property
+    def module(self) -> str:
+        return MODULE_BY_ROOT[self.elements[0][0]]
+
+
+def build_columns(topology: Topology) -> list[Column]:
+    openconfig_columns = _build_interface_columns(topology) + _build_policy_columns(topology)
+    return openconfig_columns + _build_native_columns()
+
+
+def _build_interface_columns(topology: Topology) -> list[Column]:
+    """An interface is the bundle to one neighbour, and has the neighbour's node name."""
+
+    def build_column(leaf: str, read_values: Callable[[RouterState], Iterable[Scalar]]) -> Column:
+        def read_rows(state: RouterState) -> Iterable[Row]:
+            keys = [(f"router-{site}",) for site in topology.arc_head[state.outgoing_arc]]
+            return zip(keys, read_values(state), strict=True)
+
+        return Column(f"{_INTERFACE}/{leaf}", read_rows, is_64_bit=leaf.endswith("octets"))
+
+    def read_site_names(state: RouterState) -> list[str]:
+        return [topology.site_names[site] for site in topology.arc_head[state.outgoing_arc]]
+
+    def read_statuses(state: RouterState) -> list[str]:
+        return ["UP" if capacity_gbps > 0 else "DOWN" for capacity_gbps in state.capacity_gbps]
+
+    return [
+        build_column("description", read_site_names),
+        build_column("oper-status", read_statuses),
+        build_column("counters/out-octets", lambda state: state.sent_byte_count.tolist()),
+    ]
+
+
+def _build_policy_columns(topology: Topology) -> list[Column]:
+    def read_names(state: RouterState) -> Iterable[Row]:
+        names = [topology.site_names[site] for site in state.policies.endpoint]
+        return zip(_list_policy_keys(state), names, strict=True)
+
+    def read_active_flags(state: RouterState) -> Iterable[Row]:
+        is_active: BoolArray = state.policies.paths.sum_by_demand(state.policies.weight * 1.0) > 0
+        return zip(_list_policy_keys(state), is_active.tolist(), strict=True)
+
+    def read_counters(state: RouterState) -> Iterable[Row]:
+        byte_count = state.offered_byte_count[state.policies.endpoint]
+        return zip(_list_policy_keys(state), byte_count.tolist(), strict=True)
+
+    return [
+        Column(f"{_POLICY}/state/name", read_names),
+        Column(f"{_POLICY}/state/active", read_active_flags),
+        Column(f"{_POLICY}/state/in-octets", read_counters, is_64_bit=True),
+        Column(f"{_SEGMENT_LIST}/state/weight", _read_weights),
+        Column(f"{_SID}/state/value", _read_labels),
+    ]
+
+
+def _build_native_columns() -> list[Column]:
+    """OpenConfig has no lease, no rate limit, and no counter of traffic without a policy."""
+    readers: dict[str, Callable[[RouterState], Iterable[Row]]] = {
+        "plan/deployment-id": lambda state: [((), state.status.deployment_id)],
+        "plan/election-id": lambda state: [((), state.status.election_id)],
+        "plan/version": lambda state: [((), state.status.version)],
+        "plan/lease-state": lambda state: [((), state.status.kind.value)],
+        "plan/bridge-time": lambda state: _build_time_rows(state.status.bridge_at_s),
+        "plan/expiry-time": lambda state: _build_time_rows(state.status.safe_at_s),
+        "demands/demand[site]/offered-octets": _read_offered_counters,
+        "policies/policy[site]/admitted-octets": _read_admitted_counters,
+        "policies/policy[site]/rate-limit-bps": _read_rate_limits,
+    }
+    return [Column(f"geltrun/{path}", reader, is_64_bit=True) for path, reader in readers.items()]
+
+
+def _list_policy_keys(state: RouterState) -> list[Keys]:
+    sites = state.policies.endpoint.tolist()
+    return [(_NETWORK_INSTANCE, POLICY_COLOR, str(compute_site_address(site))) for site in sites]
+
+
+def _read_weights(state: RouterState) -> Iterator[Row]:
+    policies, policy_keys = state.policies, _list_policy_keys(state)
+    for path, policy in enumerate(policies.paths.path_demand.tolist()):
+        # The keys id and index are of type uint64, which RFC 7951 encodes as a string.
+        yield (*policy_keys[policy], *_CANDIDATE_PATH_KEYS, str(path)), int(policies.weight[path])
+
+
+def _read_labels(state: RouterState) -> Iterator[Row]:
+    paths = state.policies.paths
+    for path, (start, end) in enumerate(itertools.pairwise(paths.path_offset.tolist())):
+        for hop, arc in enumerate(paths.arc[start:end].tolist()):
+            yield (_NETWORK_INSTANCE, str(path), str(hop)), FIRST_ADJACENCY_LABEL + arc
+
+
+def _build_site_rows(sites: IntArray, site_value: IntArray) -> Iterable[Row]:
+    return zip(zip(sites.tolist()), site_value[sites].tolist(), strict=True)
+
+
+def _build_time_rows(time_s: float) -> list[Row]:
+    return [((), round(time_s * 1e9))] if 0 < time_s < math.inf else []
+
+
+def _read_rate_limits(state: RouterState) -> Iterable[Row]:
+    policies = state.policies
+    limits = zip(policies.endpoint.tolist(), (policies.rate_limit_gbps * 1e9).tolist(), strict=True)
+    return [((site,), int(limit_bps)) for site, limit_bps in limits if limit_bps < 2**64]
+
+
+def _read_offered_counters(state: RouterState) -> Iterable[Row]:
+    return _build_site_rows(np.flatnonzero(state.offered_byte_count), state.offered_byte_count)
+
+
+def _read_admitted_counters(state: RouterState) -> Iterable[Row]:
+    return _build_site_rows(state.policies.endpoint, state.admitted_byte_count)
