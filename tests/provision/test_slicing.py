@@ -27,10 +27,11 @@ def test_slices_are_connected_and_balanced_with_the_heaviest_sites_apart(preset)
         assert nx.is_connected(graph.subgraph(np.flatnonzero(site_slice == index)))
 
 
-def test_ring_is_cut_where_the_affinity_is_lowest():
-    links = [(site, (site + 1) % 8, 1 if site % 4 == 0 else 100, 1) for site in range(8)]
-    site_slice = partition_by_capacity(build_topology(links), [2, 1, 1, 1, 2, 1, 1, 1], 2)
-    assert site_slice.tolist() == [0, 1, 1, 1, 1, 0, 0, 0]
+def test_ring_is_cut_where_the_affinity_is_lowest_and_leaves_move_with_their_site():
+    ring_links = [(site, (site + 1) % 8, 1 if site % 4 == 0 else 100, 1) for site in range(8)]
+    topology = build_topology(ring_links + [(site, site + 8, 1, 1) for site in range(8)])
+    site_slice = partition_by_capacity(topology, [2, 1, 1, 1] * 2 + [1] * 8, 2)
+    assert site_slice.tolist() == [0, 1, 1, 1, 1, 0, 0, 0] * 2
 
 
 def test_balance_takes_priority_over_connectivity_on_a_star():

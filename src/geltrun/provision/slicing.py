@@ -103,12 +103,8 @@ class _Partition:
             for site in sites:
                 neighbours = self.neighbours[site]
                 index = self.site_slice[neighbours[int(draws[site] * len(neighbours))]]
-                if (
-                    index != self.site_slice[site]
-                    and self._compute_cost_change(site, index, penalty) < max_increase[site]
-                    and not self._is_cut_vertex(site)
-                ):
-                    self._assign_site(site, index)
+                if index != self.site_slice[site]:
+                    self._try_move(site, index, penalty, max_increase[site])
 
     def enforce_balance(self) -> None:
         """Move sites out of an oversized slice, even if that disconnects slices."""
@@ -129,6 +125,21 @@ class _Partition:
         imbalance = sum(map(_compute_imbalance, self.slice_weight)) / len(self.slice_weight)
         return BALANCE_PENALTY * imbalance - float(inner_affinity)
 
+    def _try_move(self, site: int, index: int, balance_penalty: float, max_increase: float) -> None:
+        """Move ``site``, with the sites that reach their slice's root only through it."""
+        if self._compute_cost_change(site, index, balance_penalty) > max_increase:
+            return
+        own_index, visited = self.site_slice[site], {site}
+        self._find_connected_sites(self.root_sites[own_index], visited)
+        group = self._find_connected_sites(site, visited)
+        cost_change = 0.0
+        for member in group:
+            cost_change += self._compute_cost_change(member, index, balance_penalty)
+            self._assign_site(member, index)
+        if cost_change > max_increase:
+            for member in group:
+                self._assign_site(member, own_index)
+
     def _compute_cost_change(self, site: int, index: int, balance_penalty: float) -> float:
         own_index, weight = self.site_slice[site], self.site_weight[site]
         own_weight, other_weight = self.slice_weight[own_index], self.slice_weight[index]
@@ -137,21 +148,16 @@ class _Partition:
         affinity = self.slice_affinity.item(index, site) - self.slice_affinity.item(own_index, site)
         return balance_penalty * imbalance / len(self.slice_weight) - affinity
 
-    def _is_cut_vertex(self, site: int) -> bool:
-        """Return whether the site's neighbours in its slice reach each other only through it."""
-        index = self.site_slice[site]
-        unreached = {other for other in self.neighbours[site] if self.site_slice[other] == index}
-        queue = sorted(unreached)[:1]
-        visited = {site, *queue}
-        for current in queue:
-            unreached.discard(current)
-            if not unreached:
-                break
-            for other in self.neighbours[current]:
+    def _find_connected_sites(self, start_site: int, visited: set[int]) -> list[int]:
+        """Search the slice of ``start_site``, skipping ``visited`` and updating it."""
+        index, queue = self.site_slice[start_site], [start_site]
+        visited.add(start_site)
+        for site in queue:
+            for other in self.neighbours[site]:
                 if self.site_slice[other] == index and other not in visited:
                     visited.add(other)
                     queue.append(other)
-        return bool(unreached)
+        return queue
 
     def _assign_site(self, site: int, slice_index: int) -> None:
         for index, sign in ((self.site_slice[site], -1), (slice_index, 1)):
