@@ -81,3 +81,8 @@ Changes to flows that cross a newly failed link bypass the grid. At 50 ms per ho
 to 955 ms to show in the failed bundle's readings, too close to the one second that the overload
 promise allows, so it is 20 ms. Moving the ordinary steps off the cycle's start cut the median
 headend's repair from 106 to 190 ms to 35 to 40 ms (seed 1; the machine's other load differed).
+
+Three later runs on seed 101 were up to ten times slower. In the one that we sampled, Linux's
+autogroup scheduling gave the whole cluster about 10 cores, because niceness counts only within a
+session and the batch jobs ran in others. With its own group's priority raised, the same commit met
+the target.
