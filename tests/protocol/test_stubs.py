@@ -1,6 +1,6 @@
+import subprocess
+import sys
 from pathlib import Path
-
-from grpc_tools import protoc
 
 import geltrun.protocol
 
@@ -8,7 +8,8 @@ import geltrun.protocol
 def test_the_committed_stubs_match_the_proto_files(tmp_path):
     directory = Path(geltrun.protocol.__file__).parent
     arguments = [f"--proto_path=geltrun/protocol/generated={directory}", f"--python_out={tmp_path}"]
-    assert protoc.main(["protoc", *arguments, *map(str, directory.glob("*.proto"))]) == 0
+    command = [sys.executable, "-m", "grpc_tools.protoc", *arguments, *directory.glob("*.proto")]
+    subprocess.run(command, check=True)
     expected = {path.name: path.read_text() for path in tmp_path.rglob("*_pb2.py")}
     committed = {path.name: path.read_text() for path in directory.glob("generated/*_pb2.py")}
     assert committed == expected, "run scripts/generate_stubs.sh"
