@@ -126,6 +126,11 @@ def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
     assert 1 <= status["cycle"] < 199
 
 
+def test_a_snapshot_repr_formats_no_array(finished_run):
+    snapshot = read_snapshot(Cluster.from_directory(RunDirectory(finished_run)), 1)
+    assert "array" not in repr(snapshot)
+
+
 def test_a_slice_at_its_share_is_told_apart_from_a_full_link(finished_run):
     """The other slice is given 300 Gbps of the bottleneck, and leaves them idle."""
     cluster = Cluster.from_directory(RunDirectory(finished_run))

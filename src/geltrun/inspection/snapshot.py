@@ -68,7 +68,8 @@ class RouterSnapshot:
         return self.policies.paths.compute_arc_load(flow_gbps, arc_count)
 
 
-@dataclass(frozen=True, eq=False)
+# asyncio.run formats its result when it restores the SIGINT handler: seconds, with these arrays.
+@dataclass(frozen=True, eq=False, repr=False)
 class Snapshot:
     """Loads are NaN on the outgoing arcs of a router that was not polled or did not answer."""
 

@@ -105,7 +105,7 @@ def read_report(directory: RunDirectory, cluster: Cluster) -> NamedReport:
     return NamedReport(directory.root.resolve().name, read_json(directory.report_path, Report))
 
 
-def find_worst_state(state_counts: Mapping[str, int], plan_age_cycles: int | None) -> str:
-    """Return the worst state of a slice's routers; "aging" for a plan of an earlier cycle."""
+def find_worst_state(state_counts: Mapping[str, int], missed_cycles: int | None) -> str:
+    """Return the worst state of a slice's routers; "aging" for a plan that was not renewed."""
     state = min(state_counts, key=STATES_WORST_FIRST.index, default="unreachable")
-    return "aging" if state == "plan" and plan_age_cycles else state
+    return "aging" if state == "plan" and missed_cycles else state

@@ -6,7 +6,8 @@ Samples can reveal that a promise is at risk, but only the logs can show that it
 from collections import deque
 
 from geltrun.inspection.snapshot import Snapshot
-from geltrun.inspection.status import ClusterStatus, describe_cluster
+from geltrun.inspection.status import ClusterStatus, SliceRow, describe_cluster
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.verification.traffic import (
     MIN_THROUGHPUT_VS_CENTRAL,
     UTILIZATION_TOLERANCE,
@@ -39,7 +40,7 @@ class LiveHistory:
                 status.delivered_gbps,
                 None,
                 status.max_utilization,
-                [find_worst_state(row.routers, row.plan_age_cycles) for row in status.slices],
+                [_find_slice_state(row, settings.cycle_s) for row in status.slices],
             )
         )
         checks = {
@@ -68,6 +69,12 @@ class LiveHistory:
         peak = max(point.max_utilization for point in self._points)
         detail = f"worst link {peak:.1%} in the last {len(self._points)} samples"
         return peak <= 1 + UTILIZATION_TOLERANCE, detail
+
+
+def _find_slice_state(row: SliceRow, cycle_s: float) -> str:
+    """A cycle counts as missed from its middle, because its rollout takes some time."""
+    lease_age_cycles = LEASE_CYCLES - (row.lease_remaining_s or 0.0) / cycle_s
+    return find_worst_state(row.routers, int(lease_age_cycles - 0.5))
 
 
 def _check_isolation(status: ClusterStatus) -> tuple[bool, str]:
