@@ -45,7 +45,7 @@ def write_bottleneck_scenario(directory, cycle_count, faults=()):
 
 
 @contextmanager
-def start_tls_cluster(tmp_path):
+def start_tls_cluster(tmp_path, *extra_options):
     """Yield the directory of a cluster on loopback that runs until the block ends."""
     directory, inventory_path = tmp_path / "cluster", tmp_path / "inventory.csv"
     with reserve_loopback_ports(NODES) as inventory:
@@ -56,6 +56,7 @@ def start_tls_cluster(tmp_path):
         inventory_path.write_text("node,host,port,metrics_port,data_directory\n" + "".join(rows))
         scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 4)
         options = ["--inventory", inventory_path, "--cycle-seconds", 1.5, "--start-delay", 3]
+        options += extra_options
         assert run_command("configure", scenario_directory, "--output", directory, *options) == 0
         assert run_command("certify", directory, tmp_path / "authority") == 0
         with start_command("start", directory, "--host", "127.0.0.1"):

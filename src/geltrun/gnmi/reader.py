@@ -42,10 +42,16 @@ _EMPTY_READ = _RouterRead(np.zeros(0, np.int32), np.zeros(0, np.uint64), 0.0)
 
 
 class GnmiReader:
-    def __init__(self, channels: Sequence[grpc.aio.Channel], settings: ClusterSettings) -> None:
+    def __init__(
+        self,
+        channels: Sequence[grpc.aio.Channel],
+        settings: ClusterSettings,
+        max_timeout_s: float = READ_TIMEOUT_S,
+    ) -> None:
         """``channels`` has one channel per site. Each connects ahead of the first read."""
         self._stubs = [gnmi_pb2_grpc.gNMIStub(channel) for channel in channels]
         self._settings = settings
+        self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
         for channel in channels:
             channel.get_state(try_to_connect=True)
 
@@ -54,7 +60,7 @@ class GnmiReader:
         settings = self._settings
         while (remaining_s := settings.get_cycle_start(last_cycle) - time.time()) > 0:
             await asyncio.sleep(min(remaining_s, 1.0))
-        timeout_s = min(timeout_s, READ_TIMEOUT_S, settings.cycle_s / 8)
+        timeout_s = min(timeout_s, self._max_timeout_s)
         failures: dict[int, str] = {}
         reads = await asyncio.gather(
             *(self._read_router(site, timeout_s, failures) for site in range(len(self._stubs)))

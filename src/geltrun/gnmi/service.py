@@ -21,6 +21,7 @@ from geltrun.model.node import NodeId, Role
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
+GNMI_VERSION = "0.8.0"
 MAX_REQUEST_BYTES = 64 * 2**10
 MAX_GET_LEAF_COUNT = 5000
 MAX_SUBSCRIPTION_COUNT = 8
@@ -54,7 +55,7 @@ class GnmiService:
         await self._context.authorize(call, self._readers)
         response = gnmi_pb2.CapabilityResponse(
             supported_encodings=ENCODINGS,
-            gNMI_version=gnmi_pb2.DESCRIPTOR.GetOptions().Extensions[gnmi_pb2.gnmi_service],
+            gNMI_version=GNMI_VERSION,
         )
         for name in MODULE_BY_ROOT.values():
             organization = "OpenConfig working group" if name.startswith("openconfig") else name
