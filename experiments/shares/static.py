@@ -63,6 +63,9 @@ VARIANTS = {
         for penalty in (0.02, 0.1)
     },
     "untrained-even-idle": provision_with_even_idle_capacity,
+    "only-failures": partial(provision_scenario, stress_mix=(stress.FAILURES,)),
+    "only-drift": partial(provision_scenario, stress_mix=(stress.HEAVY_DRIFT,)),
+    "only-surges": partial(provision_scenario, stress_mix=(stress.SURGE,)),
     "scattered-slices": provision_with_scattered_slices,
     "minimum-cut-slices": provision_with_minimum_cut,
     **{
@@ -72,9 +75,6 @@ VARIANTS = {
             "exponentiated-gradient": (training, "MIRROR_EXPONENT", 1.0),
             "projected-gradient": (training, "MIRROR_EXPONENT", 0.0),
             "uniform-rows": (stress, "BUSY_ROW_EXPONENT", 0),
-            "only-failures": (pipeline, "DEFAULT_MIX", [stress.FAILURES]),
-            "only-drift": (pipeline, "DEFAULT_MIX", [stress.HEAVY_DRIFT]),
-            "only-surges": (pipeline, "DEFAULT_MIX", [stress.SURGE]),
         }.items()
     },
 }

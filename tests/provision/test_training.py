@@ -16,7 +16,7 @@ from tests.topologies import build_topology
 
 def train_two_slices(topology, pairs, rate_gbps, initial_share, stress):
     """Site 0 is slice 0, and all other sites are slice 1."""
-    history = TrafficSeries(*np.array(pairs, np.int32).T, np.array([rate_gbps]), 0.0, 300.0)
+    history = TrafficSeries(*np.array(pairs, np.int32).T, np.atleast_2d(rate_gbps), 0.0, 300.0)
     settings = ProvisionSettings(2, site_slice=(0,) + (1,) * (topology.site_count - 1))
     deployment = provision_deployment(topology, history, settings)
     share = np.repeat(np.array(initial_share)[:, None], topology.arc_count, axis=1)
@@ -58,3 +58,10 @@ def test_training_reduces_the_mean_loss_under_heavy_drift():
         for settings in (ProvisionSettings(3, training_sample_count=0), ProvisionSettings(3))
     )
     assert trained_gbps < 0.9 * untrained_gbps
+
+
+def test_rare_burst_of_the_history_fits_the_trained_share():
+    topology = build_topology([(0, 2, 1000, 1), (1, 2, 1000, 1), (2, 3, 100, 1)])
+    rows = [[5.0, 20.0]] * 499 + [[70.0, 20.0]]
+    share = train_two_slices(topology, [(0, 3), (1, 3)], rows, [0.2, 0.8], REPLAY)
+    assert np.all(share[:, 4] >= [0.7, 0.2])

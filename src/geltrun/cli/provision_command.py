@@ -11,6 +11,7 @@ from geltrun.cli.main import ExitStatus
 from geltrun.formats.scenario import read_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.provision.stress import STRESS_MIXES
 from geltrun.storage.deployment import check_replaceable, write_deployment
 
 
@@ -31,6 +32,12 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="N",
         help="sampled shifts and failures to train the shares on; default: %(default)s",
     )
+    add(
+        "--train-for",
+        choices=STRESS_MIXES,
+        default="all",
+        help="what the shares are fitted to; default: all, which is drift, surges and failures",
+    )
     add("--workers", type=parse_count, metavar="N", help="default: one per core")
 
 
@@ -42,6 +49,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         scenario.paths_per_demand,
         max_segment_depth=arguments.max_segment_depth,
         training_sample_count=arguments.training_samples,
+        stress_mix=STRESS_MIXES[arguments.train_for],
         worker_count=arguments.workers,
         show_progress=True,
     )

@@ -19,7 +19,7 @@ from geltrun.provision.reference import (
 )
 from geltrun.provision.safe_plans import compute_safe_routings
 from geltrun.provision.slicing import compute_affinity, partition_sites
-from geltrun.provision.stress import DEFAULT_MIX, schedule_stresses
+from geltrun.provision.stress import STRESS_MIXES, Stress, schedule_stresses
 from geltrun.provision.training import normalize_shares, train_shares
 from geltrun.provision.workers import start_workers
 from geltrun.solver.paths import compute_distances
@@ -40,7 +40,8 @@ class ProvisionSettings:
     paths_per_demand: int = 4
     max_segment_depth: int | None = None  # None: twice the diameter in hops, and at least 12
     site_slice: tuple[int, ...] | None = None  # None: partition the sites
-    training_sample_count: int = 216  # 0: keep the shares of the reference routing
+    training_sample_count: int = 120  # 0: keep the shares of the reference routing
+    stress_mix: tuple[Stress, ...] = STRESS_MIXES["all"]
     worker_count: int | None = None  # None: one per core. It does not affect the result
     show_progress: bool = False  # on standard error
 
@@ -68,7 +69,7 @@ def provision_deployment(
     worker_count = min(settings.worker_count or joblib.cpu_count(), settings.slice_count)
     # A tiny network has few shares to learn.
     sample_count = min(settings.training_sample_count, len(forecast.source))
-    stresses = schedule_stresses(DEFAULT_MIX, sample_count, history.row_count)
+    stresses = schedule_stresses(settings.stress_mix, sample_count, history.row_count)
     with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
         share = normalize_shares(load_gbps)
         share = train_shares(network, model, history, share, stresses, workers)

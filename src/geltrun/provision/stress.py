@@ -35,7 +35,13 @@ REPLAY = Stress(1.0, site_sigma=0.0, pair_sigma=0.0, weight=3.0)
 FAILURES = Stress(1.05, site_sigma=0.1, pair_sigma=0.2, has_failures=True, weight=3.0)
 HEAVY_DRIFT = Stress(1.3, site_sigma=0.25, pair_sigma=0.4)
 SURGE = Stress(1.8, site_sigma=0.1, pair_sigma=0.2)
-DEFAULT_MIX = (FAILURES, HEAVY_DRIFT, SURGE)
+STRESS_MIXES = {
+    "all": (FAILURES, HEAVY_DRIFT, SURGE),
+    # On a sparse map this gains 3 points when large bundles fail. It is not the default because it
+    # loses as much when slices surge. Use it where fibre cuts are the greater risk.
+    # See journal/share-training.md.
+    "failures": (FAILURES,),
+}
 BUSY_ROW_EXPONENT = 6  # a row is drawn in proportion to this power of its rank by total traffic
 MAX_FAILED_BUNDLE_COUNT = 3
 BUNDLES_PER_FAILURE = 50
@@ -56,10 +62,10 @@ def draw_samples(
 ) -> Iterator[StressSample]:
     """Yield one sample for each of ``stresses``. Equal arguments give equal samples."""
     rng = np.random.default_rng(0)
-    row_rank = 1.0 + np.argsort(np.argsort(history.rate_gbps.sum(axis=1), kind="stable"))
+    busy_weight, burst_weight = _weight_busy_rows(history), _weight_bursty_rows(history)
     failure_count = min(1 + topology.arc_count // 2 // BUNDLES_PER_FAILURE, MAX_FAILED_BUNDLE_COUNT)
     for stress in stresses:
-        (row,) = _draw_indexes(rng, row_rank**BUSY_ROW_EXPONENT, 1)
+        (row,) = _draw_indexes(rng, burst_weight if stress == REPLAY else busy_weight, 1)
         row_gbps = history.get_demands(row).rate_gbps
         site_factor = rng.lognormal(0, stress.site_sigma, topology.site_count)
         rate_gbps = row_gbps * site_factor[history.source]
@@ -70,6 +76,19 @@ def draw_samples(
             arcs = _draw_indexes(rng, capacity_gbps**2, failure_count)
             capacity_gbps[arcs] = capacity_gbps[arcs ^ 1] = 0.0
         yield StressSample(rate_gbps, capacity_gbps, stress.weight)
+
+
+def _weight_busy_rows(history: TrafficSeries) -> FloatArray:
+    rank: FloatArray = 1.0 + np.argsort(np.argsort(history.rate_gbps.sum(axis=1), kind="stable"))
+    return rank**BUSY_ROW_EXPONENT
+
+
+def _weight_bursty_rows(history: TrafficSeries) -> FloatArray:
+    """Half of the weight is even, and half follows the squared excess of pairs over their means."""
+    mean_gbps = history.rate_gbps.mean(axis=0, dtype=np.float64)
+    excess = np.array([np.sum(np.maximum(row - mean_gbps, 0) ** 2) for row in history.rate_gbps])
+    weight: FloatArray = 1.0 + excess / (excess.mean() or 1.0)
+    return weight
 
 
 def _draw_indexes(rng: np.random.Generator, weight: FloatArray, index_count: int) -> IntArray:
