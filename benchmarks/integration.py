@@ -131,15 +131,23 @@ async def measure_reader(address: str, site_count: int) -> Results:
         channels = [grpc.aio.insecure_channel(address, options) for _ in range(site_count)]
         for channel in channels:
             await (await stack.enter_async_context(channel)).channel_ready()
+        stubs = [gnmi_pb2_grpc.gNMIStub(channel) for channel in channels]
         reader = GnmiReader(channels, ClusterSettings(), max_timeout_s=30.0)
 
         async def count_counters() -> int:
-            [reads] = await reader.read(0, 0, 60.0)
+            _, reads = await reader.read(0, 0, 60.0)
             if np.count_nonzero(np.bincount(reads.source)) != site_count:
                 raise RuntimeError("a read was lost")
             return len(reads.source)
 
+        async def call_capabilities() -> None:
+            request = gnmi_pb2.CapabilityRequest()
+            await asyncio.gather(*(stub.Capabilities(request, timeout=30) for stub in stubs))
+
         return {
+            "controller CPU per round of Capabilities": await time_calls(
+                call_capabilities, time.process_time
+            ),
             "counters per controller read": f"{await count_counters():,}",
             "controller CPU per read": await time_calls(count_counters, time.process_time),
         }

@@ -207,7 +207,7 @@ async def read_counters(cluster):
     async with AsyncExitStack() as stack:
         channels = [connector.open_channel(NodeId(Role.ROUTER, site)) for site in range(4)]
         reader = GnmiReader([await stack.enter_async_context(each) for each in channels], settings)
-        [reads] = await reader.read(0, 0, 60)
+        _, reads = await reader.read(0, 0, 60)
         return reads
 
 

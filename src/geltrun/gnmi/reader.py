@@ -1,24 +1,34 @@
-"""A controller's counter reads, taken from every router with one gNMI Get per cycle."""
+"""A controller's counter reads, taken from every router with one gNMI Get per cycle.
+
+The estimator needs two values of a counter for a rate. So that neither a starting controller nor a
+new demand waits a cycle for the second, a counter's first value comes with an inferred earlier one.
+"""
 
 import asyncio
 import logging
 import time
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import grpc
 import msgspec
 import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
-from geltrun.model.arrays import IntArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
 
 # The most that a silent router delays a cycle. It is also capped at an eighth of the cycle.
 READ_TIMEOUT_S = 2.0
+# A starting controller reads twice, at least this far apart.
+BASELINE_INTERVAL_S = 0.5
 DEMANDS_REQUEST = gnmi_pb2.GetRequest(
     path=[{"elem": [{"name": "geltrun"}, {"name": "demands"}]}], encoding=gnmi_pb2.JSON
 )
+# Added to every counter, so that an inferred value from before its start is not negative.
+_COUNTER_OFFSET = 2.0**56
+_NO_TARGETS = np.zeros(0, np.int32)
 
 logger = logging.getLogger(__name__)
 
@@ -32,13 +42,13 @@ class _Demands(msgspec.Struct):
     demand: list[_Demand]
 
 
-class _RouterRead(msgspec.Struct):
-    target: IntArray  # [demand], ascending
-    byte_count: IntArray  # [demand]
+@dataclass(frozen=True, eq=False)
+class _RouterRead:
+    """A router's counters at ``time_s``. An unlisted counter is 0."""
+
     time_s: float
-
-
-_EMPTY_READ = _RouterRead(np.zeros(0, np.int32), np.zeros(0, np.uint64), 0.0)
+    target: IntArray  # [demand], int32, ascending
+    byte_count: FloatArray  # [demand]
 
 
 class GnmiReader:
@@ -52,51 +62,81 @@ class GnmiReader:
         self._stubs = [gnmi_pb2_grpc.gNMIStub(channel) for channel in channels]
         self._settings = settings
         self._max_timeout_s = min(max_timeout_s, settings.cycle_s / 8)
+        self._last_reads: dict[int, _RouterRead] = {}  # by site
         for channel in channels:
             channel.get_state(try_to_connect=True)
 
     async def read(self, first_cycle: int, last_cycle: int, timeout_s: float) -> list[Telemetry]:
-        """Return one sample once ``last_cycle`` has started. Routers keep no earlier values."""
-        settings = self._settings
-        while (remaining_s := settings.get_cycle_start(last_cycle) - time.time()) > 0:
-            await asyncio.sleep(min(remaining_s, 1.0))
-        timeout_s = min(timeout_s, self._max_timeout_s)
-        failures: dict[int, str] = {}
-        reads = await asyncio.gather(
-            *(self._read_router(site, timeout_s, failures) for site in range(len(self._stubs)))
-        )
-        if failures:
-            logger.warning(
-                "lost %d gNMI reads; router-%d: %s", len(failures), *min(failures.items())
-            )
-        demand_counts = [len(read.target) for read in reads]
-        # Routers count on the node clock, and the estimator divides by scenario seconds.
-        byte_count = np.concatenate([read.byte_count for read in reads])
-        scenario_byte_count = byte_count * (settings.interval_s / settings.cycle_s) % 2.0**64
-        read_time_s = [settings.to_scenario_seconds(read.time_s) for read in reads]
-        return [
-            CounterReads(
-                last_cycle,
-                np.repeat(np.arange(len(reads), dtype=np.int32), demand_counts),
-                np.concatenate([read.target for read in reads]),
-                scenario_byte_count.astype(np.uint64),
-                np.repeat(read_time_s, demand_counts),
-            )
-        ]
+        """Return the inferred earlier values, then the counters once ``last_cycle`` has started.
 
-    async def _read_router(
-        self, site: int, timeout_s: float, failures: dict[int, str]
+        ``first_cycle`` is ignored, because routers keep no history.
+        """
+        timeout_s = min(timeout_s, self._max_timeout_s)
+        read_at_s = self._settings.get_cycle_start(last_cycle)
+        is_first_read = not self._last_reads
+        if is_first_read:
+            read_at_s = max(read_at_s, time.time() + min(BASELINE_INTERVAL_S, timeout_s))
+            self._last_reads = await self._read_routers(timeout_s)
+        while (remaining_s := read_at_s - time.time()) > 0:
+            await asyncio.sleep(min(remaining_s, 1.0))
+        reads = await self._read_routers(timeout_s)
+        earlier_reads = {
+            site: self._infer_earlier_read(last, reads[site], is_first_read)
+            for site, last in sorted(self._last_reads.items())
+            if site in reads and reads[site].time_s > last.time_s
+        }
+        self._last_reads |= reads
+        return [self._merge_reads(last_cycle, each) for each in (earlier_reads, reads)]
+
+    async def _read_routers(self, timeout_s: float) -> dict[int, _RouterRead]:
+        """Return the reads that were not lost, by ascending site."""
+        reads, failures = {}, {}
+
+        async def read_router(site: int) -> None:
+            try:
+                response = await self._stubs[site].Get(DEMANDS_REQUEST, timeout=timeout_s)
+                reads[site] = _decode_read(response, len(self._stubs))
+            except grpc.aio.AioRpcError as error:
+                if error.code() is grpc.StatusCode.NOT_FOUND:
+                    # The router has never been offered traffic.
+                    reads[site] = _RouterRead(time.time(), _NO_TARGETS, np.zeros(0))
+                else:
+                    failures[site] = str(error.details())
+            except (IndexError, OverflowError, ValueError, msgspec.DecodeError) as error:
+                failures[site] = f"malformed response: {error}"
+
+        await asyncio.gather(*map(read_router, range(len(self._stubs))))
+        if failures:
+            site, reason = min(failures.items())
+            logger.warning("lost %d gNMI reads; router-%d: %s", len(failures), site, reason)
+        return dict(sorted(reads.items()))
+
+    def _infer_earlier_read(
+        self, last: _RouterRead, current: _RouterRead, is_first_read: bool
     ) -> _RouterRead:
-        try:
-            response = await self._stubs[site].Get(DEMANDS_REQUEST, timeout=timeout_s)
-            return _decode_read(response, len(self._stubs))
-        except grpc.aio.AioRpcError as error:
-            # A router that has never been offered traffic has no counter.
-            if error.code() is not grpc.StatusCode.NOT_FOUND:
-                failures[site] = str(error.details())
-        except (IndexError, OverflowError, ValueError, msgspec.DecodeError) as error:
-            failures[site] = f"malformed response: {error}"
-        return _EMPTY_READ
+        """Extrapolate the counters that the estimator has not seen to one cycle earlier."""
+        last_byte_count = np.zeros(len(self._stubs))
+        last_byte_count[last.target] = last.byte_count
+        is_new = (last_byte_count[current.target] == 0) | is_first_read
+        target, byte_count = current.target[is_new], current.byte_count[is_new]
+        bytes_per_s = (byte_count - last_byte_count[target]) / (current.time_s - last.time_s)
+        cycle_s = self._settings.cycle_s
+        return _RouterRead(current.time_s - cycle_s, target, byte_count - bytes_per_s * cycle_s)
+
+    def _merge_reads(self, cycle: int, reads: dict[int, _RouterRead]) -> CounterReads:
+        """Routers count on the node clock, and the estimator divides by scenario seconds."""
+        settings = self._settings
+        demand_counts = np.array([len(read.target) for read in reads.values()], np.int64)
+        read_time_s = [settings.to_scenario_seconds(read.time_s) for read in reads.values()]
+        byte_count = np.concatenate([[], *(read.byte_count for read in reads.values())])
+        byte_count = byte_count * (settings.interval_s / settings.cycle_s) + _COUNTER_OFFSET
+        return CounterReads(
+            cycle,
+            np.repeat(np.array(list(reads), np.int32), demand_counts),
+            np.concatenate([_NO_TARGETS, *(read.target for read in reads.values())]),
+            (byte_count % 2.0**64).astype(np.uint64),
+            np.repeat(read_time_s, demand_counts),
+        )
 
 
 def _decode_read(response: gnmi_pb2.GetResponse | None, site_count: int) -> _RouterRead:
@@ -108,4 +148,4 @@ def _decode_read(response: gnmi_pb2.GetResponse | None, site_count: int) -> _Rou
     if np.any(np.diff(target, prepend=-1, append=site_count) <= 0):
         raise ValueError(f"the sites are not ascending indexes below {site_count}")
     byte_count = np.array([demand.offered_octets for demand in demands], np.uint64)
-    return _RouterRead(target, byte_count, notification.timestamp / 1e9)
+    return _RouterRead(notification.timestamp / 1e9, target, byte_count.astype(np.float64))

@@ -35,11 +35,13 @@ class Selection:
     async def read_batches(self, state: RouterState) -> AsyncIterator[list[Row]]:
         rows = iter(self.column.read_rows(state))
         while batch := list(islice(rows, BATCH_SIZE)):
+            is_full = len(batch) == BATCH_SIZE
             for index, required in self.key_filter.items():
                 batch = [row for row in batch if str(row[0][index]) == required]
             if batch:
                 yield batch
-            await asyncio.sleep(0)
+            if is_full:
+                await asyncio.sleep(0)
 
 
 def select_paths(
