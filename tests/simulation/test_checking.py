@@ -1,6 +1,7 @@
 import logging
 import re
 
+import msgspec
 import pytest
 
 from geltrun.cli.main import ExitStatus, main
@@ -42,8 +43,9 @@ def write_unchecked_run(seed, root):
     directory.write_manifest(RunManifest(world.settings, world.get_cycle(), is_simulated=True))
     writers = {writer for _, writer, _ in world.history}
     logs = {writer: EventLogWriter(directory.get_event_log_path(writer)) for writer in writers}
-    for _, writer, event in world.history:
-        logs[writer].append(event)
+    # In true time: an offset of 1 s would move a repair out of a link failure's first second.
+    for time_s, writer, event in world.history:
+        logs[writer].append(msgspec.structs.replace(event, time_s=time_s))
     return root
 
 
@@ -98,9 +100,13 @@ def test_exploration_detects_a_planted_bug(monkeypatch, plant_bug):
 def test_verify_detects_a_planted_bug(monkeypatch, tmp_path, capsys, plant_bug, promise):
     plant_bug(monkeypatch)
     invariant = planted_bugs.BROKEN_INVARIANTS[plant_bug]
-    seed = next(seed for seed in COMPLETE_SEEDS if find_broken_invariant(seed) == invariant)
-    faulty_run = write_unchecked_run(seed, tmp_path / "faulty")
+
+    def is_violated(seed, name):
+        return promise in list_violated_promises(write_unchecked_run(seed, tmp_path / name), capsys)
+
+    # The invariants are stricter than the promises: an excess of 0.01% overloads no link.
+    seeds = (seed for seed in COMPLETE_SEEDS if find_broken_invariant(seed) == invariant)
+    seed = next((seed for seed in seeds if is_violated(seed, f"faulty-{seed}")), None)
+    assert seed is not None
     monkeypatch.undo()
-    correct_run = write_unchecked_run(seed, tmp_path / "correct")
-    assert promise in list_violated_promises(faulty_run, capsys)
-    assert promise not in list_violated_promises(correct_run, capsys)
+    assert not is_violated(seed, "correct")
