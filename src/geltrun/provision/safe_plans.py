@@ -13,7 +13,7 @@ from geltrun.model.traffic import DemandEstimate
 from geltrun.provision.workers import Workers
 
 # A headend pools its policies' rates, so each pair is hedged by less than its forecast error.
-FORECAST_MARGIN = 1.2
+FORECAST_MARGIN = 1.1
 LOG_DEVIATION = 0.15
 
 

@@ -54,7 +54,7 @@ def train_shares(
 ) -> FloatArray:
     """Return ``share[slice, arc]`` after training on one sample of each of ``stresses``."""
     samples = draw_samples(network.topology, history, stresses)
-    pricers = [_SlicePricer(network, model, index) for index in range(network.slice_count)]
+    pricers = [SlicePricer(network, model, index) for index in range(network.slice_count)]
     step_count = len(stresses) // BATCH_SIZE
     ascent = MirrorAscent(share)
     for _ in workers.track_progress(range(step_count), "Training shares", step_count):
@@ -101,7 +101,7 @@ def normalize_shares(claim: FloatArray) -> FloatArray:
     return normalized
 
 
-class _SlicePricer:
+class SlicePricer:
     """Solves one slice on successive samples, and keeps the paths that they have used lately."""
 
     def __init__(self, network: Network, model: PlanningModel, slice_index: int) -> None:
@@ -152,8 +152,8 @@ class _SlicePricer:
 
 
 def _price_batch(
-    pricer: _SlicePricer, rate_gbps: FloatArray, budget_gbps: FloatArray
-) -> tuple[_SlicePricer, Sequence[FloatArray], Sequence[float]]:
+    pricer: SlicePricer, rate_gbps: FloatArray, budget_gbps: FloatArray
+) -> tuple[SlicePricer, Sequence[FloatArray], Sequence[float]]:
     """Return the pricer with its prices and losses, because a worker process updates a copy."""
     prices, losses_gbps = zip(*map(pricer.price_sample, rate_gbps, budget_gbps), strict=True)
     return pricer, prices, losses_gbps

@@ -4,7 +4,7 @@ import os
 import signal
 import threading
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 from typing import Any, TypeVar
 
@@ -40,7 +40,8 @@ def start_workers(worker_count: int, show_progress: bool) -> Iterator[Workers]:
 
 def _exit_with_parent(parent_pid: int) -> None:
     def wait_and_exit() -> None:
-        psutil.Process(parent_pid).wait()
+        with suppress(psutil.NoSuchProcess):
+            psutil.Process(parent_pid).wait()
         os._exit(1)
 
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # the parent shuts the pool down
