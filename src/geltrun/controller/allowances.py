@@ -1,23 +1,34 @@
-"""Turn a slice's path flows into one routing per headend."""
+"""Turn a slice's path flows into one routing per headend.
+
+Each (headend, arc) that a path uses is an *entry*. Paths over entries in place of arcs share
+nothing between headends, so one array operation serves all headends.
+"""
 
 from collections.abc import Sequence
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.packing import EPSILON_GBPS, USABLE_FRACTION, grow_flows, shrink_flows
+from geltrun.model.packing import (
+    EPSILON_GBPS,
+    USABLE_FRACTION,
+    compute_spare,
+    grow_flows,
+    shrink_flows,
+)
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
-from geltrun.model.traffic import Demands
+from geltrun.model.traffic import DemandEstimate, Demands
 
-# A path's claim on spare budget is its flow plus this fraction of its demand.
-_STANDBY_CLAIM = 0.3
+# Of an entry's variance. Heavy-tailed errors favour small entries, so it is below 1/2.
+_CLAIM_EXPONENT = 0.45
+_MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 4
 
 
 def build_routings(
     sites: Sequence[int],
-    demands: Demands,
+    estimate: DemandEstimate,
     paths: PathSet,
     flow_gbps: FloatArray,
     capacity_gbps: FloatArray,
@@ -25,22 +36,26 @@ def build_routings(
 ) -> dict[int, Routing]:
     """Divide all of ``share`` among the headends that have a path on each arc.
 
-    A headend gets the load of its flows, and a part of the remainder in proportion to its claims.
+    A headend gets its expected load, and a part of the remainder in proportion to its claim.
     """
-    sites = sorted(sites)
+    sites, demands = sorted(sites), estimate.demands
     arc_count = len(capacity_gbps)
     hop_row = np.searchsorted(sites, demands.source)[paths.path_demand][paths.hop_path]
-    # Each (headend, arc) in use is an entry. Entries act as private arcs with their own budgets.
     entry_key, hop_entry = np.unique(hop_row * arc_count + paths.arc, return_inverse=True)
     entry_row, entry_arc = np.divmod(entry_key, max(arc_count, 1))
     entry_paths = PathSet(paths.demand_offset, paths.path_offset, hop_entry)
 
-    claim_gbps = flow_gbps + _STANDBY_CLAIM * demands.rate_gbps[paths.path_demand]
-    entry_claim = entry_paths.compute_arc_load(claim_gbps, len(entry_key))
-    entry_claim /= sum_by_index(entry_arc, entry_claim, arc_count)[entry_arc]
-    fraction = entry_paths.compute_arc_load(flow_gbps, len(entry_key)) / capacity_gbps[entry_arc]
-    spare_share = np.maximum(share - sum_by_index(entry_arc, fraction, arc_count), 0.0)
-    fraction += entry_claim * spare_share[entry_arc]
+    # Flow above the estimate returns to the spare budget, because a headend pools its hedges.
+    expected = np.minimum(demands.rate_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0)
+    flow_gbps = flow_gbps * expected[paths.path_demand]
+    spare_gbps = compute_spare(paths, flow_gbps, share * capacity_gbps)
+    variance = _compute_path_variance(estimate, paths, flow_gbps, spare_gbps)
+    claim = entry_paths.compute_arc_load(variance, len(entry_key)) ** _CLAIM_EXPONENT + EPSILON_GBPS
+    entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_key))
+    entry_gbps += (
+        spare_gbps[entry_arc] * claim / sum_by_index(entry_arc, claim, arc_count)[entry_arc]
+    )
+    fraction = entry_gbps / capacity_gbps[entry_arc]
     total = sum_by_index(entry_arc, fraction, arc_count)
     fraction *= (USABLE_FRACTION * share / (total + EPSILON_GBPS))[entry_arc]
 
@@ -53,6 +68,22 @@ def build_routings(
         allowance = Allowance(entry_arc[entries].astype(np.int32), fraction[entries])
         routings[site] = Routing(build_policies(site, demands, paths, flow_gbps), allowance)
     return routings
+
+
+def _compute_path_variance(
+    estimate: DemandEstimate, paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray
+) -> FloatArray:
+    """Return the variance of each path's need, if bursts spread in proportion to spare budget."""
+    rate_gbps = estimate.demands.rate_gbps
+    width_gbps = paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps[paths.path_demand]
+    burst_gbps = (
+        width_gbps
+        * (rate_gbps / (paths.sum_by_demand(width_gbps) + EPSILON_GBPS))[paths.path_demand]
+    )
+    deviation_gbps: FloatArray = (flow_gbps + burst_gbps) * estimate.log_deviation[
+        paths.path_demand
+    ]
+    return deviation_gbps**2
 
 
 def build_policies(

@@ -8,6 +8,9 @@ is nearer to the current level is the measurement.
 Filtering. The log rate is a random walk observed with noise of variance R. The steady-state Kalman
 gain of that model is ``1 - R / S``, where S is the variance of the innovations, learned per pair.
 So a steady pair is averaged, and a volatile pair follows its last measurement.
+
+Forecasting. A level tends to return to its long-run mean. The fraction of that excursion which
+reverts in one cycle is fitted by least squares over all pairs, so it is 0 where steps persist.
 """
 
 import numpy as np
@@ -35,6 +38,10 @@ _STEP_INNOVATION = 0.7  # a larger log change is a step: it has gain 1, and is c
 _MAX_LOG_DEVIATION = 1.0
 _UNMEASURED_LOG_DEVIATION = 0.5
 _VIEW_LOG_DEVIATION = 0.08
+_MEAN_WEIGHT = 0.08  # of the newest measurement in the long-run mean
+_MAX_EXCURSION = 1.5
+_MAX_REVERSION = 0.25
+_REVERSION_MEMORY = 0.9  # per cycle, of the sums of the least-squares fit
 _IDLE_GBPS = 1e-9  # added to rates before taking a logarithm
 
 _MIN_ELAPSED_CYCLES = 0.05  # a read sooner than this after the last one is a duplicate
@@ -48,11 +55,12 @@ _FILTER = np.dtype(
     [
         ("level_gbps", np.float64),
         ("variance", np.float64),  # S
+        ("log_mean", np.float64),  # the long-run mean of the log rate
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
     ]
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 0, 0), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 0.0, 0, 0), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 
 
@@ -69,6 +77,7 @@ class Estimator:
             topology.site_count,
         )
         self._view: DemandView | None = None
+        self._reversion_sums = np.zeros(2)  # of -excursion * innovation, and of excursion^2
         # All of shape [pair], in ascending order of the key.
         self._key = compute_pair_keys(forecast.source, forecast.target)
         self._trusted_read = np.full(len(self._key), _NO_READ)
@@ -87,7 +96,10 @@ class Estimator:
             demands = self._view.demands
             return DemandEstimate(cycle, demands, np.full(len(demands.source), _VIEW_LOG_DEVIATION))
         source, target = (self._key >> 32).astype(np.int32), self._key.astype(np.int32)
-        rate_gbps = np.minimum(self._filter["level_gbps"], self._site_capacity_gbps[source])
+        product_sum, square_sum = self._reversion_sums
+        reversion = np.clip(product_sum / (square_sum or 1.0), 0.0, _MAX_REVERSION)
+        rate_gbps = self._filter["level_gbps"] * np.exp(-reversion * self._compute_excursions())
+        rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps[source])
         rate_gbps[self._filter["omission_count"] >= _MAX_OMISSION_COUNT] = 0.0
         # Each cycle without a measurement adds one step of the random walk, of variance gain^2 S.
         missed_cycles = np.maximum(cycle - self._trusted_read["time_s"] / self._interval_s, 0.0)
@@ -166,8 +178,10 @@ class Estimator:
     def _update_filter(self, pairs: IntArray, measured_gbps: FloatArray) -> None:
         level_gbps, variance = self._filter["level_gbps"][pairs], self._filter["variance"][pairs]
         measurement_count = self._filter["measurement_count"][pairs]
+        excursion = self._compute_excursions()[pairs]
         is_first = measurement_count == 0
-        innovation = np.abs(_compute_log_ratio(measured_gbps, level_gbps))
+        signed_innovation = _compute_log_ratio(measured_gbps, level_gbps)
+        innovation = np.abs(signed_innovation)
         weight = np.maximum(1 / (measurement_count + 1), _MIN_VARIANCE_WEIGHT) * ~is_first
         variance += weight * (np.minimum(innovation, _STEP_INNOVATION) ** 2 - variance)
         # An innovation far outside S is a change of rate and not noise, so it raises its own gain.
@@ -176,6 +190,20 @@ class Estimator:
         self._filter["level_gbps"][pairs] = (1 - gain) * level_gbps + gain * measured_gbps
         self._filter["variance"][pairs] = variance
         self._filter["measurement_count"][pairs] = measurement_count + 1
+
+        change = np.clip(signed_innovation, -_STEP_INNOVATION, _STEP_INNOVATION)
+        self._reversion_sums *= _REVERSION_MEMORY
+        self._reversion_sums += np.sum(level_gbps * excursion * [-change, excursion], axis=1)
+        # A step enters the mean only once the next measurement confirms it.
+        mean_weight = np.where(is_first, 1.0, _MEAN_WEIGHT * (innovation <= _STEP_INNOVATION))
+        log_error = np.log(measured_gbps + _IDLE_GBPS) - self._filter["log_mean"][pairs]
+        self._filter["log_mean"][pairs] += mean_weight * log_error
+
+    def _compute_excursions(self) -> FloatArray:
+        """Return ``log(level / long-run mean)`` of each pair; 0 before its first measurement."""
+        excursion = np.log(self._filter["level_gbps"] + _IDLE_GBPS) - self._filter["log_mean"]
+        excursion = np.clip(excursion, -_MAX_EXCURSION, _MAX_EXCURSION)
+        return np.where(self._filter["measurement_count"] > 0, excursion, 0.0)
 
 
 def _compute_gain(variance: FloatArray) -> FloatArray:

@@ -10,11 +10,11 @@ from geltrun.solver.paths import compute_distances
 
 # Expected delivered traffic is concave in a rate limit, with slope P(demand > limit). The tiers
 # approximate that slope for a heavy-tailed error. Each ends at a multiple of the log deviation.
-_TIER_END_DEVIATIONS = np.array([-1.0, 0.0, 1.0, 2.5, 6.0])
-_TIER_VALUE = np.array([1.0, 0.75, 0.35, 0.12, 0.05])
+_TIER_END_DEVIATIONS = np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5])
+_TIER_VALUE = np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07])
 _MAX_LOG_HEDGE = 1.5
 # The first part of each demand is worth several times more, so that no pair starves.
-PROTECTED_FRACTION = 0.05
+PROTECTED_FRACTION = 0.1
 _PROTECTED_VALUE = 3.0
 # Of the mean latency between sites. It breaks ties, also where every latency is 0.
 _HOP_LATENCY_FRACTION = 0.01

@@ -4,13 +4,15 @@ from collections.abc import Sequence
 from dataclasses import replace
 
 import numpy as np
+from numpy.typing import ArrayLike
 
 from geltrun.controller.allowances import build_policies
 from geltrun.controller.objective import compute_curvature, compute_relative_latency
 from geltrun.controller.pairs import complete_estimate, take_matches
+from geltrun.controller.path_finder import PathFinder
 from geltrun.controller.plan_check import PlanningError, verify_paths
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
-from geltrun.controller.slice_routing import SliceRouting, collect_live_paths, route_slice
+from geltrun.controller.slice_routing import SliceRouting, route_slice
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.plan import Allowance, Routing
@@ -40,6 +42,7 @@ class Planner:
             settings = replace(settings, link_penalty=0.0, split_penalty=0.0)
         self._settings = settings
         self._network_solution: FlowSolution | None = None
+        self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
         self._slice_solution: FlowSolution | None = None
 
     def compute_routings(
@@ -48,6 +51,7 @@ class Planner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: Sequence[int],
+        drained_sites: frozenset[int] = frozenset(),
     ) -> SliceRouting:
         """Return a routing for each of ``sites``, or raise ``PlanningError``."""
         _require_non_negative(
@@ -56,14 +60,15 @@ class Planner:
             capacity_gbps=capacity_gbps,
             available_share=available_share,
         )
-        solution = self.solve_network(estimate.demands, capacity_gbps)
+        solution = self.solve_network(estimate.demands, capacity_gbps, drained_sites)
         diagnostics = {
             "network_gap": solution.gap,
             "network_iteration_count": float(solution.iteration_count),
         }
         if self._mode is not Mode.BUDGETED:
             return SliceRouting(
-                self._build_unlimited_routings(estimate, solution, sites), diagnostics
+                self._build_unlimited_routings(estimate, solution, sites, drained_sites),
+                diagnostics,
             )
 
         paths = solution.problem.paths
@@ -79,17 +84,31 @@ class Planner:
             background_gbps=paths.compute_arc_load(
                 solution.flow_gbps * is_foreign, len(capacity_gbps)
             ),
+            drained_sites=drained_sites,
             previous=self._slice_solution,
             settings=self._settings,
         )
         self._slice_solution = result.solution
         return SliceRouting(result.routings, diagnostics | result.diagnostics)
 
-    def solve_network(self, demands: Demands, capacity_gbps: FloatArray) -> FlowSolution:
+    def solve_network(
+        self,
+        demands: Demands,
+        capacity_gbps: FloatArray,
+        drained_sites: frozenset[int] = frozenset(),
+    ) -> FlowSolution:
         """Route every slice's demands at full capacity, as this controller sees them."""
-        paths = collect_live_paths(
-            self._network, demands, self._model.paths, capacity_gbps, self._arc_cost
+        inputs: tuple[ArrayLike, ...] = (
+            demands.source,
+            demands.target,
+            capacity_gbps > 0,
+            sorted(drained_sites),
         )
+        if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
+            paths = self._network_solution.problem.paths
+        else:
+            finder = PathFinder(self._network, demands, capacity_gbps, drained_sites)
+            paths = finder.collect_paths(self._model.paths, self._arc_cost)
         # The anchor is the lowest-latency path. It depends on no history, so controllers with
         # equal views solve equal problems.
         is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]
@@ -107,16 +126,20 @@ class Planner:
         )
         solver_settings = SolverSettings(settings.gap_tolerance, settings.max_iterations)
         self._network_solution = solve_flows(problem, self._network_solution, solver_settings)
+        self._path_inputs = inputs
         return self._network_solution
 
     def _build_unlimited_routings(
-        self, estimate: DemandEstimate, solution: FlowSolution, sites: Sequence[int]
+        self,
+        estimate: DemandEstimate,
+        solution: FlowSolution,
+        sites: Sequence[int],
+        drained_sites: frozenset[int],
     ) -> dict[int, Routing]:
         """Return the splits of ``solution``. A pair without flow takes its lowest-latency path."""
         demands = complete_estimate(estimate, sites, self._network.topology.site_count).demands
-        paths = collect_live_paths(
-            self._network, demands, self._model.paths, solution.problem.limit_gbps, self._arc_cost
-        )
+        finder = PathFinder(self._network, demands, solution.problem.limit_gbps, drained_sites)
+        paths = finder.collect_paths(self._model.paths, self._arc_cost)
         flow_gbps = take_matches(
             solution.flow_gbps, match_paths(paths, solution.problem.paths), 0.0
         )

@@ -6,14 +6,16 @@ from dataclasses import dataclass
 @dataclass(frozen=True)
 class PlannerSettings:
     link_penalty: float = 0.02  # on squared utilization, for an arc of the mean capacity
+    budget_penalty: float = 0.03  # the marginal cost of load on an arc whose budget is full
     split_penalty: float = 0.1  # of the whole-network solve
     churn_penalty: float = 0.1  # the split penalty of the own-slice solve, around the last plan
     latency_cost: float = 0.03  # of a path with the mean latency between sites
     is_hedged: bool = True
     path_rounds: int = 2  # of path generation per cycle
     cold_path_rounds: int = 6  # of path generation without a previous solution
-    standby_count: int = 4  # paths of weight 0 per policy
-    gap_tolerance: float = 1e-3
+    standby_count: int = 2  # candidates of weight 0 per policy, for local repair
+    burst_path_count: int = 6  # paths with distinct last hops, for a pair of the mean rate
+    gap_tolerance: float = 2e-4
     max_iterations: int = 400
 
 

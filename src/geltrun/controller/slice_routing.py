@@ -11,21 +11,23 @@ from geltrun.controller.objective import (
     build_hedged_utility,
     compute_relative_latency,
 )
-from geltrun.controller.pairs import complete_estimate, regroup_paths, take_matches
+from geltrun.controller.pairs import complete_estimate, take_matches
+from geltrun.controller.path_finder import PathFinder
 from geltrun.controller.plan_check import verify_routings
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.deployment import Network
 from geltrun.model.packing import fill_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Routing
-from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.flows import solve_flows
-from geltrun.solver.paths import add_priced_paths, find_shortest_paths, match_paths, merge_paths
+from geltrun.solver.paths import match_paths, merge_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
 MAX_PATHS_PER_POLICY = 16
-_MIN_PATH_GAIN = 0.01
+_MAX_BURST_PATHS = 12
+_NARROWNESS_COST = 0.05  # of an arc with the mean budget; steers standbys to wide arcs
 
 
 @dataclass(frozen=True, eq=False)
@@ -43,8 +45,9 @@ def route_slice(
     share: FloatArray,
     sites: Sequence[int],
     *,
-    curvature: FloatArray | None = None,
-    background_gbps: FloatArray | None = None,
+    curvature: FloatArray | float = 0.0,
+    background_gbps: FloatArray | float = 0.0,
+    drained_sites: frozenset[int] = frozenset(),
     previous: FlowSolution | None = None,
     settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
 ) -> SliceRouting:
@@ -56,29 +59,24 @@ def route_slice(
     estimate = complete_estimate(estimate, sites, topology.site_count)
     demands = estimate.demands
     arc_cost = settings.latency_cost * compute_relative_latency(topology)
-    paths = collect_live_paths(network, demands, candidates, capacity_gbps, arc_cost)
+    finder = PathFinder(network, demands, capacity_gbps, drained_sites)
+    paths = finder.collect_paths(candidates, arc_cost)
     if previous is not None:
-        retained = previous.problem.paths.select_paths(
-            _select_policy_paths(previous, previous.flow_gbps, settings.standby_count)
-        )
-        paths = merge_paths(paths, regroup_paths(topology, retained, demands, capacity_gbps)).paths
-    zeros = np.zeros(topology.arc_count)
+        used_paths = previous.problem.paths.select_paths(previous.flow_gbps > 0)
+        paths = merge_paths(paths, finder.select_usable_paths(used_paths)).paths
+    penalty = _add_budget_penalty(share * capacity_gbps, curvature, background_gbps, settings)
     problem = FlowProblem(
         paths,
         paths.sum_along_paths(arc_cost),
         *build_hedged_utility(demands.rate_gbps, estimate.log_deviation * settings.is_hedged),
-        limit_gbps=share * capacity_gbps,
-        curvature=zeros if curvature is None else curvature,
-        background_gbps=zeros if background_gbps is None else background_gbps,
-        split_penalty=settings.churn_penalty,
+        share * capacity_gbps,
+        *penalty,
+        settings.churn_penalty,
     )
-    solution, iteration_count = _solve_with_new_paths(
-        network, demands, problem, arc_cost, previous, settings
-    )
+    solution, iteration_count = _solve_with_new_paths(finder, problem, arc_cost, previous, settings)
     flow_gbps = _serve_starved_demands(solution, PROTECTED_FRACTION * demands.rate_gbps)
-    is_selected = _select_policy_paths(solution, flow_gbps, settings.standby_count)
-    paths, flow_gbps = solution.problem.paths.select_paths(is_selected), flow_gbps[is_selected]
-    routings = build_routings(sites, demands, paths, flow_gbps, capacity_gbps, share)
+    paths, flow_gbps = _select_policy_paths(finder, solution, flow_gbps, arc_cost, settings)
+    routings = build_routings(sites, estimate, paths, flow_gbps, capacity_gbps, share)
     verify_routings(network, routings, capacity_gbps, share)
     diagnostics = {
         "estimated_gbps": float(demands.rate_gbps.sum()),
@@ -90,25 +88,22 @@ def route_slice(
     return SliceRouting(routings, diagnostics, solution)
 
 
-def collect_live_paths(
-    network: Network,
-    demands: Demands,
-    candidates: PathSet,
-    capacity_gbps: FloatArray,
-    arc_cost: FloatArray,
-) -> PathSet:
-    """Return each demand's cheapest live path, followed by its other live candidates."""
-    arc_weight = np.where(capacity_gbps > 0, arc_cost, np.inf)
-    shortest = find_shortest_paths(
-        network.topology, arc_weight, demands.source, demands.target, network.max_segment_depth
-    )
-    live_candidates = regroup_paths(network.topology, candidates, demands, capacity_gbps)
-    return merge_paths(shortest, live_candidates).paths
+def _add_budget_penalty(
+    budget_gbps: FloatArray,
+    curvature: FloatArray | float,
+    background_gbps: FloatArray | float,
+    settings: PlannerSettings,
+) -> tuple[FloatArray, FloatArray]:
+    """Return (curvature, background) of the link penalty plus one on own load over own budget.
+
+    The second term spreads the spare budget over the arcs, where it absorbs bursts.
+    """
+    total = curvature + settings.budget_penalty / np.where(budget_gbps > 0, budget_gbps, np.inf)
+    return total, background_gbps * curvature / np.where(total > 0, total, 1.0)
 
 
 def _solve_with_new_paths(
-    network: Network,
-    demands: Demands,
+    finder: PathFinder,
     problem: FlowProblem,
     arc_cost: FloatArray,
     previous: FlowSolution | None,
@@ -119,15 +114,10 @@ def _solve_with_new_paths(
     solution = solve_flows(_set_anchor(problem, previous), previous, solver_settings)
     iteration_count = solution.iteration_count
     for _ in range(settings.cold_path_rounds if previous is None else settings.path_rounds):
-        paths = add_priced_paths(
-            network.topology,
-            problem.paths,
-            np.where(problem.limit_gbps > 0, solution.price + arc_cost, np.inf),
-            demands.source,
-            demands.target,
-            network.max_segment_depth,
-            _MIN_PATH_GAIN,
-        ).paths
+        arc_weight = np.where(problem.limit_gbps > 0, solution.price + arc_cost, np.inf)
+        paths = finder.add_priced_paths(problem.paths, arc_weight)
+        if previous is not None and paths.path_count == problem.paths.path_count:
+            break
         problem = replace(problem, paths=paths, path_cost=paths.sum_along_paths(arc_cost))
         solution = solve_flows(
             _set_anchor(problem, previous or solution), solution, solver_settings
@@ -158,16 +148,32 @@ def _serve_starved_demands(solution: FlowSolution, minimum_gbps: FloatArray) -> 
 
 
 def _select_policy_paths(
-    solution: FlowSolution, flow_gbps: FloatArray, standby_count: int
-) -> BoolArray:
-    """Select each demand's paths with the most flow, and then its cheapest idle paths."""
-    paths = solution.problem.paths
-    path_weight = solution.problem.path_cost + paths.sum_along_paths(solution.price)
-    rank = _rank_paths(paths, np.where(flow_gbps > 0, -flow_gbps, path_weight))
-    active_count = paths.sum_by_demand((flow_gbps > 0).astype(np.float64))
-    path_count = np.minimum(active_count + standby_count, MAX_PATHS_PER_POLICY)
-    is_selected: BoolArray = rank < path_count[paths.path_demand]
-    return is_selected
+    finder: PathFinder,
+    solution: FlowSolution,
+    flow_gbps: FloatArray,
+    arc_cost: FloatArray,
+    settings: PlannerSettings,
+) -> tuple[PathSet, FloatArray]:
+    """Return the paths with flow, the cheapest idle paths and the burst paths, and their flows."""
+    paths, budget_gbps = solution.problem.paths, solution.problem.limit_gbps
+    with np.errstate(divide="ignore"):
+        narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
+    arc_weight = solution.price + arc_cost + _NARROWNESS_COST * narrowness
+    idle_rank = _rank_paths(
+        paths, np.where(flow_gbps > 0, np.inf, paths.sum_along_paths(arc_weight))
+    )
+    is_selected = (flow_gbps > 0) | (idle_rank < settings.standby_count)
+
+    # A burst is limited by the cut around its target, so each burst path has another last hop.
+    # Large pairs lose the most to bursts and get the most paths.
+    rate_gbps = finder.demands.rate_gbps
+    relative_rate = rate_gbps * len(rate_gbps) / rate_gbps.sum()
+    count = np.minimum(settings.burst_path_count * np.sqrt(relative_rate), _MAX_BURST_PATHS)
+    burst_paths = finder.find_last_hop_paths(arc_weight, budget_gbps, count.astype(np.int32))
+    paths, index, _ = merge_paths(paths.select_paths(is_selected), burst_paths)
+    flow_gbps = sum_by_index(index, flow_gbps[is_selected], paths.path_count)
+    is_selected = _rank_paths(paths, -flow_gbps) < MAX_PATHS_PER_POLICY
+    return paths.select_paths(is_selected), flow_gbps[is_selected]
 
 
 def _rank_paths(paths: PathSet, sort_key: FloatArray) -> IntArray:

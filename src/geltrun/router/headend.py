@@ -9,11 +9,25 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.packing import USABLE_FRACTION, fill_flows, grow_flows, shrink_flows
+from geltrun.model.packing import (
+    EPSILON_GBPS,
+    USABLE_FRACTION,
+    fill_flows,
+    grow_flows,
+    shrink_flows,
+)
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 
-FILL_ROUNDS = 6
+SCALING_ROUNDS = 10
+SCALING_MOMENTUM = 0.8
+MIN_ARC_FACTOR = 1e-30
+FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
+# Preferences of a policy's traffic for its standby paths and for being dropped. The preferences
+# for its planned paths sum to 1.
+STANDBY_PREFERENCE = 0.01
+DROP_PREFERENCE = 0.001
 
 
 def fit_policies(
@@ -44,15 +58,48 @@ def fit_policies(
 
     budget_gbps = budget_gbps * USABLE_FRACTION
     admitted_gbps = np.minimum(demand_gbps, limit_gbps)[paths.path_demand] * split
-    flow_gbps = shrink_flows(paths, admitted_gbps, budget_gbps)
-    flow_gbps = fill_flows(paths, flow_gbps, demand_gbps, budget_gbps, FILL_ROUNDS)
+    flow_gbps = _maximize_flows(paths, split, demand_gbps, budget_gbps)
     if is_within_budget and flow_gbps.sum() * USABLE_FRACTION <= admitted_gbps.sum():
         return policies
     # Idle policies keep a limit too, because their traffic can return before the next fit.
-    idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
-    flow_gbps = fill_flows(paths, flow_gbps, idle_gbps, budget_gbps, 1)
+    if not demand_gbps.all():
+        idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
+        flow_gbps = fill_flows(paths, flow_gbps, idle_gbps, budget_gbps, 1)
     flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
     return PolicyTable.from_flows(policies.endpoint, policies.paths, flow_gbps)
+
+
+def _maximize_flows(
+    paths: PathSet, split: FloatArray, demand_gbps: FloatArray, budget_gbps: FloatArray
+) -> FloatArray:
+    """Return nearly the largest flows inside the budget, moving little traffic from ``split``.
+
+    This is iterative scaling for maximum flow with a relative-entropy penalty. A demand divides in
+    proportion to each path's preference times its arcs' factors, and an arc's factor falls until
+    its load fits. So one policy's burst moves others to their standbys, and none starves.
+    """
+    width_gbps = paths.compute_path_minimum(budget_gbps)
+    width = width_gbps / (paths.sum_by_demand(width_gbps) + EPSILON_GBPS)[paths.path_demand]
+    preference = np.where(width > 0, split + STANDBY_PREFERENCE * width, 0.0)
+    preference /= (paths.sum_by_demand(preference) + EPSILON_GBPS)[paths.path_demand]
+
+    def divide_demands(weight: FloatArray) -> FloatArray:
+        total_weight = np.maximum(paths.sum_by_demand(weight), DROP_PREFERENCE)
+        return weight * (demand_gbps / total_weight)[paths.path_demand]
+
+    weight = split
+    arc_factor = last_step = np.ones(len(budget_gbps))
+    for _ in range(SCALING_ROUNDS):
+        load_gbps = paths.compute_arc_load(divide_demands(weight), len(budget_gbps))
+        step = last_step**SCALING_MOMENTUM * budget_gbps / (load_gbps + EPSILON_GBPS)
+        new_factor = np.clip(arc_factor * step, MIN_ARC_FACTOR, 1.0)
+        arc_factor, last_step = new_factor, np.clip(new_factor / arc_factor, 0.5, 2.0)
+        weight = preference * np.multiply.reduceat(arc_factor[paths.arc], paths.path_offset[:-1])
+    # A standby stays idle unless congestion has raised its part above its preference.
+    is_minor = weight <= STANDBY_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
+    flow_gbps = divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
+    flow_gbps = shrink_flows(paths, flow_gbps, budget_gbps)
+    return fill_flows(paths, flow_gbps, demand_gbps, budget_gbps, FILL_ROUNDS)
 
 
 def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTable:
