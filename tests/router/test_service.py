@@ -6,6 +6,7 @@ import grpc
 import numpy as np
 import pytest
 
+from geltrun.cluster.context import NodeContext
 from geltrun.cluster.transport import MAX_MESSAGE_BYTES, OBSERVER, OPERATOR
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
@@ -13,7 +14,7 @@ from geltrun.model.scenario import Fault, FaultKind
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.protocol.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocol.streams import SENDER_METADATA_KEY
-from geltrun.router import adjacency
+from geltrun.router import adjacency, liveness
 from geltrun.router.runtime import MAX_QUEUED_REQUESTS
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
@@ -103,14 +104,25 @@ async def test_a_router_that_starts_late_learns_the_link_state(tmp_path):
 
 @run_in_event_loop
 async def test_the_links_of_an_absent_neighbour_are_down_until_it_connects(tmp_path, monkeypatch):
-    monkeypatch.setattr(adjacency, "HOLD_TIME_S", 0.1)
-    monkeypatch.setattr(adjacency, "INITIAL_HOLD_TIME_S", 0.1)
+    monkeypatch.setattr(liveness, "HOLD_TIME_S", 0.1)
+    monkeypatch.setattr(liveness, "INITIAL_HOLD_TIME_S", 0.1)
     async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 2])
         cluster.start_node("router-1")
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [1, 2])
         await cluster.stop_node("router-1")
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 1, 2])
+
+
+@run_in_event_loop
+async def test_hellos_keep_a_link_up_and_silence_takes_it_down(tmp_path, monkeypatch):
+    # Router 2 keeps its streams open but sends no hellos, as if its packets were dropped.
+    monkeypatch.setattr(NodeContext, "is_remote", lambda context, _: context.node.index != 2)
+    monkeypatch.setattr(adjacency, "HELLO_INTERVAL_S", 0.05)
+    monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.5)
+    async with LoopbackCluster(tmp_path, ["router-0", "router-1", "router-2"]) as cluster:
+        state = await cluster.wait_for_state("router-0", list_down_links)
+        assert list_down_links(state) == [2]
 
 
 @run_in_event_loop

@@ -37,6 +37,11 @@ class NodeContext:
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         return self.connector.open_channel(node)
 
+    def is_remote(self, node: NodeId) -> bool:
+        """Return whether the inventory assigns ``node`` to another host than this node's."""
+        inventory = self.connector.inventory
+        return inventory.get_entry(node).host != inventory.get_entry(self.node).host
+
     @asynccontextmanager
     async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""

@@ -57,6 +57,13 @@ class LinkStatusChanged(Event, frozen=True):
     is_up: bool
 
 
+class NeighbourLost(Event, frozen=True):
+    """A neighbour's hold time expired. This dates a power loss, which truncates its own log."""
+
+    neighbour: int
+    heard_at_s: float  # its last message; -inf if there was none
+
+
 class LinkLoadChanged(Event, frozen=True):
     """A router process's own measurement of its outgoing arcs."""
 

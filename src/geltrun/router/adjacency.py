@@ -1,18 +1,13 @@
 """A router's relation to one neighbour: whether it is alive, and what it has yet to be sent."""
 
 import asyncio
-import math
 from collections.abc import AsyncGenerator, Callable, Iterable
+from contextlib import suppress
 
 from geltrun.model.flows import FlowUpdate
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.protocol.streams import ForwardingClient
-
-# The links to a neighbour count as down once it has had no link-state stream to this router for
-# this long. A process restart is faster, and so causes no rerouting.
-HOLD_TIME_S = 3.0
-# The same after this router's own start, when all of its neighbours connect at once.
-INITIAL_HOLD_TIME_S = 30.0
+from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
 
 
 class Adjacency:
@@ -25,11 +20,9 @@ class Adjacency:
         self,
         links: Iterable[int],
         get_database: Callable[[], Iterable[LinkAdvertisement]],
-        start_s: float,
     ) -> None:
         self.links = frozenset(links)
-        self.expires_at_s = start_s + INITIAL_HOLD_TIME_S
-        self._inbound_stream_count = 0
+        self.liveness = Liveness()
         self._get_database = get_database
         self._has_signal = True
         self._unsent_advertisements: dict[int, LinkAdvertisement] = {}
@@ -41,10 +34,6 @@ class Adjacency:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.stream_link_state(self._generate_advertisements))
             tasks.create_task(client.stream_flows(self._generate_flow_updates))
-
-    def count_inbound_stream(self, is_open: bool, now_s: float) -> None:
-        self._inbound_stream_count += 1 if is_open else -1
-        self.expires_at_s = math.inf if self._inbound_stream_count else now_s + HOLD_TIME_S
 
     def send_flows(self, update: FlowUpdate) -> None:
         self._flow_update = update
@@ -63,13 +52,22 @@ class Adjacency:
             self.send_advertisements(self._get_database())
 
     async def _generate_advertisements(self) -> AsyncGenerator[Iterable[LinkAdvertisement]]:
+        """Yield the database, then its changes. An empty update after the first is a hello."""
         # An empty database is sent too: a restarted neighbour waits for it to use full capacity.
         self.send_advertisements(self._get_database())
-        while True:
+        self.liveness.count_streams(outbound_change=1)
+        try:
             await self._advertisements_changed.wait()
-            self._advertisements_changed.clear()
-            advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
-            yield advertisements.values()
+            hello_interval_s = HELLO_INTERVAL_S if self.liveness.has_hellos else None
+            while True:
+                self._advertisements_changed.clear()
+                advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
+                yield advertisements.values()
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(hello_interval_s):
+                        await self._advertisements_changed.wait()
+        finally:
+            self.liveness.count_streams(outbound_change=-1)
 
     async def _generate_flow_updates(self) -> AsyncGenerator[FlowUpdate]:
         while True:

@@ -178,7 +178,11 @@ class Forwarder:
 
     def _forward_flows(self, now_s: float) -> list[Flows]:
         """Update the reading, and return the flows that leave by each port."""
-        flows = Flows.from_parts(list(self._received.values()))
+        # A cut-off neighbour's stream, and so its last update, outlives its links.
+        cut_sites = self._topology.arc_head[self.outgoing_arc[self._capacity_gbps == 0]].tolist()
+        flows = Flows.from_parts(
+            [flows for site, flows in self._received.items() if site not in cut_sites]
+        )
         is_delivered = flows.header["segment_count"] == 0
         port = np.full(len(is_delivered), -1, np.int16)
         port[~is_delivered] = self._arc_port[

@@ -13,6 +13,7 @@ import numpy as np
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.events import NeighbourLost
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import (
     LinkAdvertisement,
@@ -26,6 +27,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.forwarder import Forwarder
+from geltrun.router.throttle import AdvertisementThrottle, collect_down_links
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import Store, StoreError
 
@@ -54,7 +56,6 @@ class RouterRuntime:
             int(topology.arc_head[arc]): Adjacency(
                 np.flatnonzero(topology.link_bundle == arc // 2).tolist(),
                 lambda: self._status.advertisements,
-                start_s=max(now_s, settings.epoch_s),
             )
             for arc in self.forwarder.outgoing_arc
         }
@@ -66,6 +67,10 @@ class RouterRuntime:
         self._conditions = SiteConditions(-math.inf, np.zeros(topology.site_count), ())
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
+        self._throttle = AdvertisementThrottle(topology)
+        self._has_link_state = False
+        self._epoch_s = settings.epoch_s
+        self._polled_at_s = time.monotonic()
         self._wake_at_s = -math.inf
         self._deadline_moved = asyncio.Event()
 
@@ -97,10 +102,15 @@ class RouterRuntime:
                 f"effective_at_s {last.effective_at_s}"
             )
 
-    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+    def receive_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
         now_s = time.time()
-        self._flood_advertisements(self._core.receive_advertisements(advertisements, now_s))
-        self._publish_changes(now_s)
+        if not self._has_link_state:
+            self._has_link_state = True
+            self._merge_advertisements(advertisements, now_s)
+        elif advertisements:
+            self._throttle.add_advertisements(advertisements, self._status.advertisements)
+            self._merge_due_advertisements(now_s)
+            self._reschedule_timers()
 
     def receive_flows(self, neighbour: int, update: FlowUpdate) -> None:
         self.forwarder.receive_update(neighbour, update, time.time())
@@ -111,9 +121,13 @@ class RouterRuntime:
         self._reschedule_timers()
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
+        """Yield the status at each change, with only the advertisements that are new."""
+        sent: set[LinkAdvertisement] = set()
         while True:
-            status_changed = self._status_changed
-            yield replace(self._status, clock_s=time.time())
+            status, status_changed = self._status, self._status_changed
+            unsent = tuple(each for each in status.advertisements if each not in sent)
+            sent = set(status.advertisements)
+            yield replace(status, advertisements=unsent, clock_s=time.time())
             await status_changed.wait()
 
     def get_state(self) -> RouterState:
@@ -167,7 +181,9 @@ class RouterRuntime:
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self._apply_conditions(self._scheduled_conditions.pop(effective_at_s), now_s)
+            self._poll_neighbours(now_s)
             self._update_own_links(now_s)
+            self._merge_due_advertisements(now_s)
             self._core.advance(now_s)
             self._publish_changes(now_s)
             for neighbour, update in self.forwarder.advance(now_s).items():
@@ -182,6 +198,7 @@ class RouterRuntime:
         return min(
             self._core.get_next_deadline(),
             self.forwarder.get_next_deadline(),
+            self._throttle.get_next_deadline(),
             *self._scheduled_conditions,
         )
 
@@ -195,13 +212,31 @@ class RouterRuntime:
         for adjacency in self.adjacencies.values():
             adjacency.set_signal(not adjacency.links.issubset(conditions.down_links))
 
+    def _poll_neighbours(self, now_s: float) -> None:
+        previous_s, self._polled_at_s = self._polled_at_s, time.monotonic()
+        if now_s < self._epoch_s:
+            return
+        for neighbour, adjacency in self.adjacencies.items():
+            if (liveness := adjacency.liveness).is_alive:
+                liveness.advance(min(self._polled_at_s - previous_s, MAX_SLEEP_S))
+                if not liveness.is_alive:
+                    self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
+
     def _update_own_links(self, now_s: float) -> None:
-        expired = (each.links for each in self.adjacencies.values() if each.expires_at_s <= now_s)
+        expired = (each.links for each in self.adjacencies.values() if not each.liveness.is_alive)
         down_links = frozenset(self._conditions.down_links).union(*expired)
         if down_links != self._own_down_links:
             self._own_down_links = down_links
             self.forwarder.set_down_links(down_links, now_s)
             self._flood_advertisements(self._core.set_down_links(down_links, now_s))
+
+    def _merge_due_advertisements(self, now_s: float) -> None:
+        if batch := self._throttle.take_batch(now_s):
+            self._merge_advertisements(batch, now_s)
+
+    def _merge_advertisements(self, batch: Iterable[LinkAdvertisement], now_s: float) -> None:
+        self._flood_advertisements(self._core.receive_advertisements(batch, now_s))
+        self._publish_changes(now_s)
 
     def _flood_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
         if advertisements:
@@ -218,12 +253,9 @@ class RouterRuntime:
         offered_gbps = self._conditions.offered_gbps
         self.forwarder.set_ingress(self._core.policies, offered_gbps, expires_at_s, now_s)
         if (status.kind, status.advertisements) != (previous.kind, previous.advertisements):
-            failed_links = _collect_down_links(status) - _collect_down_links(previous)
+            failed_links = collect_down_links(status.advertisements)
+            failed_links -= collect_down_links(previous.advertisements)
             self.forwarder.expedite_repair(failed_links, now_s)
             self._status_changed.set()
             self._status_changed = asyncio.Event()
         self._reschedule_timers()
-
-
-def _collect_down_links(status: RouterStatus) -> set[int]:
-    return {link for advertisement in status.advertisements for link in advertisement.down_links}

@@ -65,6 +65,8 @@ async def serve_router(context: NodeContext) -> None:
     ):
         tasks.create_task(runtime.run_forever())
         for neighbour, adjacency in runtime.adjacencies.items():
+            # No packet is lost within a host, and there hellos would cost whole cores.
+            adjacency.liveness.has_hellos = context.is_remote(NodeId(Role.ROUTER, neighbour))
             channel = context.open_channel(NodeId(Role.ROUTER, neighbour))
             await channels.enter_async_context(channel)
             tasks.create_task(adjacency.run_streams(ForwardingClient(channel, context.node)))
@@ -141,15 +143,16 @@ class ForwardingService:
         self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
     ) -> forwarding_pb2.StreamSummary:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
+            liveness.record_message(time.time())
             self._runtime.receive_advertisements(decode_link_state(message, self._topology))
 
         sender = await self._authorize_sender(call, self._neighbours)
-        adjacency = self._runtime.adjacencies[sender.index]
-        adjacency.count_inbound_stream(True, time.time())
+        liveness = self._runtime.adjacencies[sender.index].liveness
+        liveness.count_streams(inbound_change=1)
         try:
             return await consume_stream(messages, sender, handle_update)
         finally:
-            adjacency.count_inbound_stream(False, time.time())
+            liveness.count_streams(inbound_change=-1)
 
     async def StreamConditions(
         self, messages: AsyncIterator[forwarding_pb2.SiteConditions], call: Call
