@@ -9,7 +9,7 @@ class PlannerSettings:
     budget_penalty: float = 0.03  # the marginal cost of load on an arc whose budget is full
     split_penalty: float = 0.1  # of the whole-network solve
     churn_penalty: float = 0.1  # the split penalty of the own-slice solve, around the last plan
-    latency_cost: float = 0.03  # of a path with the mean latency between sites
+    latency_cost: float = 0.05  # of a path with the mean latency between sites
     is_hedged: bool = True
     path_rounds: int = 2  # of path generation per cycle
     cold_path_rounds: int = 6  # of path generation without a previous solution
