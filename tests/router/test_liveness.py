@@ -14,7 +14,7 @@ def measure_hold_time(liveness):
     for poll_count in range(200):
         if not liveness.is_alive:
             return poll_count * 0.5
-        liveness.advance(0.5)
+        liveness.advance(0.5, now_s=0.0)
     return None
 
 

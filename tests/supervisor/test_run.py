@@ -72,6 +72,8 @@ def test_external_faults_are_reported_and_no_process_outlives_the_run(
         assert len(process_ids) == 10
         os.kill(process_ids["router-2"], signal.SIGKILL)
         os.kill(process_ids["controller-1"], signal.SIGSTOP)
+        os.kill(process_ids["router-3"], signal.SIGSTOP)
+        wait_until(lambda: len(list_events(output, "supervisor", FaultChanged)) == 4)
         wait_until(lambda: len(list_events(output, "router-2", RouterStarted)) == 2)
         wait_until(lambda: read_process_ids(output).get("router-2"))
         assert read_process_ids(output)["router-2"] != process_ids["router-2"]
@@ -79,6 +81,7 @@ def test_external_faults_are_reported_and_no_process_outlives_the_run(
         assert {(fault.kind, fault.target, fault.is_external) for fault in faults} == {
             (FaultKind.ROUTER_RESTART, 2, True),
             (FaultKind.CONTROLLER_PAUSE, 1, True),
+            (FaultKind.ROUTER_PAUSE, 3, True),
         }
         assert main(["simulate", "--output", str(output)]) == 2
 

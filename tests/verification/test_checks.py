@@ -137,6 +137,38 @@ def test_a_router_that_is_down_falls_back_when_it_restarts(run):
     assert_violated(verdict, "110.0% during fallback")
 
 
+@pytest.mark.parametrize(("resumed_at_s", "expected_status"), [(450, "held"), (440, "violated")])
+def test_a_paused_router_must_fall_back_when_it_resumes(run, resumed_at_s, expected_status):
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 350, resumed_at_s, is_external=True)
+    run.change_table(0, 450, SAFE_TABLES[0], ForwardingKind.SAFE)
+    assert check_fallback(build_history(run)).status == expected_status
+
+
+def test_neighbours_date_a_power_loss_that_truncated_the_log(run):
+    for site, heard_at_s in (1, 40), (2, 41), (3, 51):
+        run.log_router(site, events.NeighbourLost(heard_at_s + 3, 0, heard_at_s))
+    run.log_router(0, events.RouterStarted(60, True, 1, "d1"))
+    assert [(fault.start_s, fault.end_s) for fault in build_history(run).faults] == [(41, 60)]
+
+
+def test_a_partition_starts_before_it_is_detected(tmp_path):
+    run = RecordedRun(tmp_path, [[50, 50]], is_simulated=False)
+    for site, neighbour in (0, 3), (3, 0):
+        run.log_router(site, events.NeighbourLost(30, neighbour, heard_at_s=20))
+        run.log_router(site, events.LinkStatusChanged(30, 4, is_up=False))
+        run.log_router(site, events.LinkStatusChanged(50, 4, is_up=True))
+    (fault,) = (each for each in build_history(run).faults if each.kind is FaultKind.LINK_DOWN)
+    assert (fault.target, fault.start_s, fault.end_s) == (4, 20, 50)
+
+
+def test_a_silent_controller_was_paused_only_if_it_resumes(tmp_path):
+    run = RecordedRun(tmp_path, [[50, 50]] * 4, is_simulated=False)
+    for cycle in (0, 2):
+        run.log_estimate(0, cycle, [50, 50])
+    kinds = [fault.kind for fault in build_history(run).find_controller_faults(0)]
+    assert kinds == [FaultKind.CONTROLLER_PAUSE, FaultKind.CONTROLLER_KILL]
+
+
 def test_isolation_compares_other_slices_with_the_reference(run, tmp_path):
     reference = build_run(tmp_path / "reference")
     reference.install_plan(0, 101, 45)
@@ -189,6 +221,19 @@ def test_clock_offsets_are_corrected_to_the_majority(run, offsets_s, expected_ti
         run.install_plan(1, time_s, 40, offset_s)
     times_s = [state.time_s for state in build_history(run).states[1][1:]]
     assert times_s == pytest.approx(expected_times_s)
+
+
+def test_a_backward_clock_step_does_not_delay_an_acknowledged_plan(run):
+    run.change_table(0, 29, SAFE_TABLES[0])
+    run.install_plan(0, 22, 40)
+    assert [state.time_s for state in build_history(run).states[0][1:]] == [1, 22, 22]
+
+
+def test_an_unacknowledged_plan_takes_effect_after_it_was_sent(run):
+    run.install_plan(0, 10, 40)
+    run.install_plan(0, 30, 40, clock_offset_s=-10)
+    del run.events["controller-0"][-1]
+    assert build_history(run).states[0][-1].time_s == pytest.approx(29.99)
 
 
 def test_verify_loads_no_controller_or_router_logic():

@@ -21,6 +21,7 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.traffic import Demands, TrafficSeries, compute_pair_keys
 from geltrun.solver.paths import match_paths
@@ -125,13 +126,16 @@ class CycleRange:
             path = self.run_directory.get_event_log_path(NodeId(Role.ROUTER, site))
             tables = {compute_digest(NO_POLICIES): NO_POLICIES}
             missing_digests = {state.digest for state in states} - tables.keys()
+            shared_paths: dict[str, PathSet] = {}  # repairs keep the paths, which are most bytes
             for event in read_events(path, [ForwardingChanged], logged_at_s):
                 if not missing_digests:
                     break
-                if isinstance(event, ForwardingChanged):
-                    digest = compute_digest(event.policies)
-                    tables[digest] = event.policies
-                    missing_digests.discard(digest)
+                if not isinstance(event, ForwardingChanged):
+                    continue
+                if (digest := compute_digest(table := event.policies)) in missing_digests:
+                    paths = shared_paths.setdefault(compute_digest(table.paths), table.paths)
+                    tables[digest] = dataclasses.replace(table, paths=paths)
+                    missing_digests.remove(digest)
             site_changes = [Change(site, state, tables[state.digest]) for state in states]
             initial_changes.append(site_changes[0])
             changes += site_changes[1:]

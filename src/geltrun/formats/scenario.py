@@ -14,7 +14,14 @@ from geltrun.formats.topology_csv import read_topology, write_topology
 from geltrun.formats.traffic_npz import read_traffic, write_traffic
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PATHS_PER_DEMAND
-from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
+from geltrun.model.scenario import (
+    SCHEDULABLE_FAULTS,
+    Fault,
+    FaultKind,
+    Scenario,
+    TelemetryModel,
+    TelemetrySettings,
+)
 from geltrun.model.topology import Topology
 
 FORMAT_VERSION = 1
@@ -94,10 +101,9 @@ def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
 def _parse_fault(
     location: str, table: dict[str, Any], topology: Topology, slice_count: int
 ) -> Fault:
-    if table.get("kind") not in list(FaultKind):
-        raise InputError(
-            f"{location}: kind is {table.get('kind')!r}; expected one of {', '.join(FaultKind)}"
-        )
+    if table.get("kind") not in SCHEDULABLE_FAULTS:
+        kinds = ", ".join(SCHEDULABLE_FAULTS)
+        raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
     kind = FaultKind(table["kind"])
     target_key = _get_target_key(kind)
     target_types = {

@@ -58,10 +58,10 @@ class LinkStatusChanged(Event, frozen=True):
 
 
 class NeighbourLost(Event, frozen=True):
-    """A neighbour's hold time expired. This dates a power loss, which truncates its own log."""
+    """A neighbour's hold time expired. This dates a power loss or a partition."""
 
     neighbour: int
-    heard_at_s: float  # its last message; -inf if there was none
+    heard_at_s: float  # when it was last known to be alive; -inf if never
 
 
 class LinkLoadChanged(Event, frozen=True):

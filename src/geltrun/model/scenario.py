@@ -33,6 +33,10 @@ class FaultKind(StrEnum):
     LINK_DOWN = "link_down"
     ROUTER_RESTART = "router_restart"
     ROUTER_DISK_LOSS = "router_disk_loss"
+    ROUTER_PAUSE = "router_pause"  # only observed; a scenario cannot schedule it
+
+
+SCHEDULABLE_FAULTS = tuple(kind for kind in FaultKind if kind is not FaultKind.ROUTER_PAUSE)
 
 
 @dataclass(frozen=True)

@@ -21,7 +21,7 @@ class Liveness:
 
     def __init__(self) -> None:
         self.has_hellos = False  # if not, open streams are enough
-        self.heard_at_s = -math.inf  # node clock at the last message
+        self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = False
         self._has_timed_out = False  # on the streams that are open now
@@ -49,10 +49,12 @@ class Liveness:
             self._has_timed_out = False
         self._restart_hold_timer()
 
-    def advance(self, elapsed_s: float) -> None:
+    def advance(self, elapsed_s: float, now_s: float) -> None:
         if self._expects_hellos or not self._is_connected():
             self._remaining_s -= elapsed_s
             self._has_timed_out = self._is_connected() and not self.is_alive
+        else:
+            self.heard_at_s = now_s
 
     def _is_connected(self) -> bool:
         return self._inbound_count > 0 and self._outbound_count > 0

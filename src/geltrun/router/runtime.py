@@ -218,7 +218,7 @@ class RouterRuntime:
             return
         for neighbour, adjacency in self.adjacencies.items():
             if (liveness := adjacency.liveness).is_alive:
-                liveness.advance(min(self._polled_at_s - previous_s, MAX_SLEEP_S))
+                liveness.advance(min(self._polled_at_s - previous_s, MAX_SLEEP_S), now_s)
                 if not liveness.is_alive:
                     self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
 

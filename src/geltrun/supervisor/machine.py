@@ -28,12 +28,13 @@ from geltrun.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until
 from geltrun.supervisor.schedule import get_fault_node, list_fault_changes
 
 RESTART_DELAY_S = 0.5
-PAUSE_POLL_INTERVAL_S = 0.1
+PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}
 # A node that fails by itself this often in a row, each time soon after its start, ends the run.
 MAX_FAILED_STARTS = 3
 MIN_UPTIME_S = 30.0
 KILLING_FAULTS = {FaultKind.CONTROLLER_KILL, FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS}
 EXIT_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_KILL, Role.ROUTER: FaultKind.ROUTER_RESTART}
+PAUSE_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_PAUSE, Role.ROUTER: FaultKind.ROUTER_PAUSE}
 
 logger = logging.getLogger(__name__)
 
@@ -110,7 +111,7 @@ class Supervisor:
                 tasks.create_task(self._restart_on_exit(child))
                 if child.options.node in self._node_faults:
                     tasks.create_task(self._inject_faults(child))
-                if child.options.node.role is Role.CONTROLLER:
+                if child.options.node.role in PAUSE_FAULTS:
                     tasks.create_task(self._report_external_pauses(child))
 
     def get_process_ids(self) -> dict[NodeId, int]:
@@ -197,16 +198,15 @@ class Supervisor:
                 child.is_restartable.set()
 
     async def _report_external_pauses(self, child: _Child) -> None:
-        was_paused = False
+        node, was_paused = child.options.node, False
         while True:
-            await asyncio.sleep(PAUSE_POLL_INTERVAL_S)
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S[node.role])
             is_paused = False
             if child.process and FaultKind.CONTROLLER_PAUSE not in child.active_faults:
                 with suppress(psutil.NoSuchProcess):
                     is_paused = psutil.Process(child.process.pid).status() == psutil.STATUS_STOPPED
             if is_paused != was_paused:
-                node = child.options.node
-                self._log_fault(FaultKind.CONTROLLER_PAUSE, node, is_paused, is_external=True)
+                self._log_fault(PAUSE_FAULTS[node.role], node, is_paused, is_external=True)
             was_paused = is_paused
 
     def _log_fault(self, kind: FaultKind, node: NodeId, is_active: bool, is_external: bool) -> None:

@@ -4,9 +4,15 @@ A plan is accepted after it is sent and before it is acknowledged, which bounds 
 router's clock from its controller's. Timestamps inside those bounds are left as recorded.
 Otherwise the offset is the middle of the bounds, as in NTP. Either way a shrink step stays before
 the grow step that waited for it. Slices have separate budgets, so their relative order is free.
+
+A plan without an acknowledgment has only the lower bound. After a clock step a log's timestamps
+are out of order; those of acknowledged plans then stay, and the others are moved between them.
 """
 
+import itertools
+import math
 import statistics
+from collections import defaultdict
 
 import msgspec
 
@@ -22,16 +28,35 @@ def align_forwarding_states(
     # An offset that most routers have is the controller's own.
     samples_s = [offset for by_version in offsets_s.values() for offset in by_version.values()]
     common_offset_s = statistics.median(samples_s or [0.0])
-    states: dict[int, list[ForwardingState]] = {site: [] for site in router_logs}
-    for site, log in router_logs.items():
-        offset_s = next(iter(offsets_s[site].values()), common_offset_s)
-        for state in log.select_events(ForwardingState):
-            offset_s = offsets_s[site].get(state.version, offset_s)
-            time_s = state.time_s - (offset_s - common_offset_s)
-            if states[site]:
-                time_s = max(time_s, states[site][-1].time_s)
-            states[site].append(msgspec.structs.replace(state, time_s=time_s))
-    return states
+    acknowledged_versions: dict[int, set[int]] = defaultdict(set)
+    for event in controller_log.select_events(PlanAcknowledged):
+        acknowledged_versions[event.headend].add(event.version)
+    return {
+        site: _align_log(log, offsets_s[site], common_offset_s, acknowledged_versions[site])
+        for site, log in router_logs.items()
+    }
+
+
+def _align_log(
+    log: NodeLog,
+    offsets_s: dict[int, float],
+    common_offset_s: float,
+    acknowledged_versions: set[int],
+) -> list[ForwardingState]:
+    states = log.select_events(ForwardingState)
+    offset_s = next(iter(offsets_s.values()), common_offset_s)
+    times_s, previous_version = [-math.inf], None
+    for state in states:
+        offset_s = offsets_s.get(state.version, offset_s)
+        time_s = state.time_s - (offset_s - common_offset_s)
+        is_bounded = state.version != previous_version and state.version in acknowledged_versions
+        times_s.append(time_s if is_bounded else max(time_s, times_s[-1]))
+        previous_version = state.version
+    ascending_s = reversed(list(itertools.accumulate(reversed(times_s[1:]), min)))
+    return [
+        msgspec.structs.replace(state, time_s=time_s)
+        for state, time_s in zip(states, ascending_s, strict=True)
+    ]
 
 
 def _estimate_offsets(
@@ -50,9 +75,12 @@ def _estimate_offsets(
     for site, log in router_logs.items():
         for event in log.select_events(PlanAccepted):
             key = site, event.election_id, event.version
-            if key in sent_at_s and key in acknowledged_at_s:
-                start_s, end_s = sent_at_s[key], acknowledged_at_s[key]
-                is_causal = start_s <= event.time_s <= end_s
-                offset_s = 0.0 if is_causal else event.time_s - (start_s + end_s) / 2
+            if key in sent_at_s:
+                start_s = sent_at_s[key]
+                is_causal = start_s <= event.time_s <= acknowledged_at_s.get(key, math.inf)
+                if is_causal and key not in acknowledged_at_s:
+                    continue
+                middle_s = (start_s + acknowledged_at_s.get(key, start_s)) / 2
+                offset_s = 0.0 if is_causal else event.time_s - middle_s
                 offsets_s[site].setdefault(event.version, offset_s)
     return offsets_s

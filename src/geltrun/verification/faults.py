@@ -3,8 +3,9 @@
 import dataclasses
 import itertools
 import math
+import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
@@ -15,16 +16,19 @@ from geltrun.model.events import (
     ControllerStarted,
     FaultChanged,
     LinkStatusChanged,
+    NeighbourLost,
     PlanAcknowledged,
     PlanSent,
     RouterStarted,
 )
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
 from geltrun.storage.run_directory import RunManifest
 from geltrun.verification.node_logs import NodeLog, NodeLogs
 
-ROUTER_FAULTS = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
+ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
+ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}
 CONTROLLER_FAULTS = frozenset(FaultKind) - ROUTER_FAULTS - {FaultKind.LINK_DOWN}
 INFERRED_STEPS_PER_CYCLE = 50
 
@@ -58,9 +62,10 @@ def find_faults(
     faults += [_end_at_restart(fault, logs) for fault in _pair_fault_changes(logs)]
     if not manifest.is_simulated:
         faults += list(_infer_link_failures(network, settings, logs, faults))
+    heard_at_s = _collect_heard_times(logs)
     for site in range(network.topology.site_count):
         known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
-        faults += _infer_restarts(logs.get_router_log(site), site, known)
+        faults += _infer_restarts(logs.get_router_log(site), site, known, heard_at_s[site])
     for index in range(network.slice_count):
         log = logs.get_controller_log(index)
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
@@ -95,7 +100,10 @@ def _infer_link_failures(
 ) -> Iterator[FaultInterval]:
     """Yield the unscheduled times when both ends had lost a link, as across a network partition."""
     topology = network.topology
-    outages = [_list_signal_losses(logs.get_router_log(s)) for s in range(topology.site_count)]
+    outages = [
+        _list_signal_losses(logs.get_router_log(site), topology)
+        for site in range(topology.site_count)
+    ]
     # A partition takes hundreds of links. Rounding inward makes them fail at a few instants.
     step_s = settings.cycle_s / INFERRED_STEPS_PER_CYCLE
     for link, (source, target) in enumerate(
@@ -113,17 +121,31 @@ def _infer_link_failures(
                 yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
 
 
-def _list_signal_losses(log: NodeLog) -> dict[int, list[tuple[float, float]]]:
-    """Return the start and end of each time that a router had no signal, by link."""
+def _list_signal_losses(log: NodeLog, topology: Topology) -> dict[int, list[tuple[float, float]]]:
+    """Return the start and end of each time that a router had no signal, by link.
+
+    A link to a silent neighbour failed when the neighbour was last heard, not when it timed out.
+    """
     losses = defaultdict(list)
     lost_at_s: dict[int, float] = {}
+    timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
+
+    def find_failure_time(event: LinkStatusChanged) -> float:
+        for site in topology.link_source[event.link], topology.link_target[event.link]:
+            timeout = timeouts.get((event.time_s, site))
+            if timeout and math.isfinite(timeout.heard_at_s):
+                return timeout.heard_at_s
+        return event.time_s
+
     for event in [*log.events, RouterStarted(math.inf, True, 0, "")]:
         if isinstance(event, RouterStarted):
             for link in list(lost_at_s):
                 losses[link].append((lost_at_s.pop(link), event.time_s))
-        elif isinstance(event, LinkStatusChanged) and not event.is_up:
-            lost_at_s.setdefault(event.link, event.time_s)
-        elif isinstance(event, LinkStatusChanged) and event.link in lost_at_s:
+        elif not isinstance(event, LinkStatusChanged) or event.link >= topology.link_count:
+            continue
+        elif not event.is_up:
+            lost_at_s.setdefault(event.link, find_failure_time(event))
+        elif event.link in lost_at_s:
             losses[event.link].append((lost_at_s.pop(event.link), event.time_s))
     return losses
 
@@ -149,7 +171,7 @@ def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
 
 def _end_at_restart(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
     """A killed node is down until it logs its start, not until its process is created."""
-    if fault.kind in ROUTER_FAULTS:
+    if fault.kind in ROUTER_CRASHES:
         log = logs.get_router_log(fault.target)
     elif fault.kind is FaultKind.CONTROLLER_KILL:
         log = logs.get_controller_log(fault.target)
@@ -166,10 +188,23 @@ def _end_at_restart(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
     return fault
 
 
+def _collect_heard_times(logs: NodeLogs) -> dict[int, list[float]]:
+    """Return, by site, when each neighbour that lost the router had last heard it."""
+    heard_at_s = defaultdict(list)
+    for log in logs.by_writer.values():
+        for event in log.select_events(NeighbourLost):
+            heard_at_s[event.neighbour].append(event.heard_at_s)
+    return heard_at_s
+
+
 def _infer_restarts(
-    log: NodeLog, target: int, known_faults: list[FaultInterval]
+    log: NodeLog, target: int, known_faults: list[FaultInterval], heard_at_s: Sequence[float] = ()
 ) -> Iterator[FaultInterval]:
-    """Yield each start that no known fault explains. The node was down since its last record."""
+    """Yield each start that no known fault explains.
+
+    The node was down since its last record, unless neighbours heard it later: a power loss drops
+    the end of a log. The median of their times tolerates a wrong clock.
+    """
     for previous, event in itertools.pairwise(log.events):
         if isinstance(event, RouterStarted):
             kind = FaultKind.ROUTER_RESTART if event.has_store else FaultKind.ROUTER_DISK_LOSS
@@ -178,7 +213,9 @@ def _infer_restarts(
         else:
             continue
         if all(fault.compute_overlap(previous.time_s, event.time_s) < 0 for fault in known_faults):
-            yield FaultInterval(kind, target, previous.time_s, event.time_s, "inferred")
+            times_s = [time_s for time_s in heard_at_s if previous.time_s < time_s < event.time_s]
+            start_s = statistics.median_low(times_s or [previous.time_s])
+            yield FaultInterval(kind, target, start_s, event.time_s, "inferred")
 
 
 def _infer_silences(
@@ -195,7 +232,8 @@ def _infer_silences(
         if any(fault.covers_time(middle_s) for fault in known_faults):
             return None
         if cycle not in logged_types:
-            return FaultKind.CONTROLLER_PAUSE
+            has_resumed = cycle < max(logged_types, default=-1)
+            return FaultKind.CONTROLLER_PAUSE if has_resumed else FaultKind.CONTROLLER_KILL
         if PlanSent in logged_types[cycle] and PlanAcknowledged not in logged_types[cycle]:
             return FaultKind.CONTROLLER_PARTITION
         return None
