@@ -105,7 +105,8 @@ class KernelProfile:
         return results[0]
 
 
-def profile_cycle(cycle: PlanningCycle, unit_s: Work, cycle_s: float) -> list[list[object]]:
+def profile_cycle(cycle: PlanningCycle, unit_s: Work) -> list[list[object]]:
+    cycle_s = measure_time(cycle.prepare_cycle(is_warm=True))
     run_cycle, profiles = cycle.prepare_cycle(is_warm=True), {}
     with ExitStack() as stack:
         for module, name, count_work in (
@@ -155,8 +156,11 @@ def main(argv: Sequence[str] | None = None) -> None:
         f"Peak rates: {1e-9 / unit_s.streamed_bytes:.0f} GB/s, {1e9 * unit_s.indexed_reads:.2f} ns"
         f" per indexed read, {1e9 * unit_s.indexed_updates:.2f} ns per indexed update\n"
     )
-    rows = profile_cycle(cycle, unit_s, float(np.median(cycle_times["warm"])))
-    print(tabulate(rows, ["kernel", "calls", "ms", "floor ms", "ratio"], "github", ".1f"), "\n")
+    profiles = [profile_cycle(cycle, unit_s) for _ in range(arguments.repeats)]
+    rows = [min(runs) for runs in zip(*profiles, strict=True)]
+    print(
+        tabulate(rows, ["kernel", "calls", "best ms", "floor ms", "ratio"], "github", ".1f"), "\n"
+    )
     times = {f"cycle, {name}": times_s for name, times_s in cycle_times.items()}
     times |= measure_operations(cycle, arguments.repeats)
     rows = [[name, format_times(times_s)] for name, times_s in times.items()]
