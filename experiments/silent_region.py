@@ -1,6 +1,6 @@
 """Pauses the easternmost quarter of the router processes, and times the others' reaction.
 
-    python -m experiments.silent_region SCENARIO --deployment DIRECTORY --cycles 4
+    python -m experiments.silent_region SCENARIO --deployment DIRECTORY --cycles 3
 
 Each node has its own loopback address, so routers send hellos as they do between machines.
 See journal/failure-detection.md.
@@ -26,8 +26,8 @@ from geltrun.supervisor.machine import supervise_nodes
 from geltrun.supervisor.node import NodeOptions
 from geltrun.supervisor.processes import raise_descriptor_limit
 
-CYCLE_S, CONNECT_TIME_S = 15, 15
-PAUSE_AT_S, RESUME_AT_S, END_S = 19, 48, 60
+CYCLE_S, CONNECT_TIME_S = 15, 8
+PAUSE_AT_S, RESUME_AT_S, END_S = 5, 33, 44
 
 
 async def run_with_pause(directory, nodes, paused_names):

@@ -27,7 +27,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.forwarder import Forwarder
-from geltrun.router.throttle import AdvertisementThrottle, collect_down_links
+from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import Store, StoreError
 
@@ -47,7 +47,7 @@ class RouterRuntime:
         self, config: RouterConfig, settings: ClusterSettings, store: Store, log: EventLogWriter
     ) -> None:
         now_s = time.time()
-        topology = config.network.topology
+        self._topology = topology = config.network.topology
         self._store = store
         self._log = log
         self._core = Router(config, settings, store.load(), log.append, now_s, secrets.randbits(63))
@@ -253,7 +253,8 @@ class RouterRuntime:
         offered_gbps = self._conditions.offered_gbps
         self.forwarder.set_ingress(self._core.policies, offered_gbps, expires_at_s, now_s)
         if (status.kind, status.advertisements) != (previous.kind, previous.advertisements):
-            failed_links = collect_down_links(status.advertisements)
+            down_links = collect_down_links(status.advertisements)
+            failed_links = find_partial_failures(self._topology, down_links)
             failed_links -= collect_down_links(previous.advertisements)
             self.forwarder.expedite_repair(failed_links, now_s)
             self._status_changed.set()

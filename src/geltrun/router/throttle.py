@@ -5,7 +5,6 @@ a partition originates hundreds of advertisements. See journal/failure-detection
 """
 
 import math
-from collections import Counter
 from collections.abc import Collection, Iterable
 
 import numpy as np
@@ -20,8 +19,7 @@ MERGE_INTERVAL_S = 0.2
 
 class AdvertisementThrottle:
     def __init__(self, topology: Topology) -> None:
-        self._link_bundle = topology.link_bundle
-        self._member_count = np.bincount(topology.link_bundle)  # [bundle]
+        self._topology = topology
         self._pending: set[LinkAdvertisement] = set()
         self._next_token_at_s = -math.inf
         self._is_urgent = False
@@ -32,7 +30,10 @@ class AdvertisementThrottle:
         if unknown := set(received).difference(self._pending, database):
             self._pending |= unknown
             down_links = collect_down_links(database)
-            self._is_urgent |= any(self._can_overload(each, down_links) for each in unknown)
+            self._is_urgent |= any(
+                find_partial_failures(self._topology, each.down_links) - down_links
+                for each in unknown
+            )
 
     def get_next_deadline(self) -> float:
         return self._next_token_at_s if self._pending else math.inf
@@ -48,12 +49,13 @@ class AdvertisementThrottle:
         batch, self._pending, self._is_urgent = self._pending, set(), False
         return batch
 
-    def _can_overload(self, advertisement: LinkAdvertisement, known_down_links: set[int]) -> bool:
-        """Return whether a bundle has lost a member and keeps others, which now take its load."""
-        links = {link for link in advertisement.down_links if 0 <= link < len(self._link_bundle)}
-        down_count = Counter(self._link_bundle[link] for link in links)
-        bundles = (self._link_bundle[link] for link in links - known_down_links)
-        return any(down_count[bundle] < self._member_count[bundle] for bundle in bundles)
+
+def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
+    """Return the ``down_links`` whose bundle has other members, which their load can overload."""
+    links = np.array([link for link in set(down_links) if 0 <= link < topology.link_count], int)
+    bundle = topology.link_bundle[links]
+    is_partial = np.bincount(bundle)[bundle] < np.bincount(topology.link_bundle)[bundle]
+    return set(links[is_partial].tolist())
 
 
 def collect_down_links(advertisements: Iterable[LinkAdvertisement]) -> set[int]:
