@@ -21,7 +21,7 @@ from geltrun.model.traffic import CounterReads, Telemetry
 
 # The most that a silent router delays a cycle. It is also capped at an eighth of the cycle.
 READ_TIMEOUT_S = 2.0
-# A starting controller reads twice, at least this far apart.
+# A starting controller reads twice, at least this far apart. The same cap applies.
 BASELINE_INTERVAL_S = 0.5
 DEMANDS_REQUEST = gnmi_pb2.GetRequest(
     path=[{"elem": [{"name": "geltrun"}, {"name": "demands"}]}], encoding=gnmi_pb2.JSON

@@ -16,8 +16,8 @@ from geltrun.model.messages import RouterState
 # Also the interval at which the values of an ON_CHANGE subscription are compared.
 MIN_SAMPLE_INTERVAL_S = 1.0
 MIN_POLL_INTERVAL_S = 0.1
-# A stream keeps the last value of each leaf, to find changes and deletions.
-MAX_STREAMED_LEAF_COUNT = 20_000
+# A stream keeps the last value of each leaf, at 400 bytes, to find changes and deletions.
+MAX_STREAMED_LEAF_COUNT = 8000
 
 Responses = AsyncGenerator[gnmi_pb2.SubscribeResponse]
 
