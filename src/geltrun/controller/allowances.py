@@ -8,7 +8,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
@@ -49,8 +49,7 @@ def build_routings(
     expected = np.minimum(demands.rate_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0)
     flow_gbps = flow_gbps * expected[paths.path_demand]
     spare_gbps = compute_spare(paths, flow_gbps, share * capacity_gbps)
-    variance = _compute_path_variance(estimate, paths, flow_gbps, spare_gbps)
-    claim = entry_paths.compute_arc_load(variance, len(entry_key)) ** _CLAIM_EXPONENT + EPSILON_GBPS
+    claim = _compute_claims(estimate, entry_paths, entry_arc, flow_gbps, spare_gbps) + EPSILON_GBPS
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_key))
     entry_gbps += (
         spare_gbps[entry_arc] * claim / sum_by_index(entry_arc, claim, arc_count)[entry_arc]
@@ -70,20 +69,24 @@ def build_routings(
     return routings
 
 
-def _compute_path_variance(
-    estimate: DemandEstimate, paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray
+def _compute_claims(
+    estimate: DemandEstimate,
+    entry_paths: PathSet,
+    entry_arc: IntArray,
+    flow_gbps: FloatArray,
+    spare_gbps: FloatArray,
 ) -> FloatArray:
-    """Return the variance of each path's need, if bursts spread in proportion to spare budget."""
-    rate_gbps = estimate.demands.rate_gbps
-    width_gbps = paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps[paths.path_demand]
-    burst_gbps = (
-        width_gbps
-        * (rate_gbps / (paths.sum_by_demand(width_gbps) + EPSILON_GBPS))[paths.path_demand]
-    )
-    deviation_gbps: FloatArray = (flow_gbps + burst_gbps) * estimate.log_deviation[
-        paths.path_demand
-    ]
-    return deviation_gbps**2
+    """Return each entry's claim on ``spare_gbps[arc]``: about the standard deviation of its need.
+
+    A path needs a hedge for its own flow, and for its part of a burst of its demand. A burst
+    spreads over the demand's paths in proportion to their spare budget.
+    """
+    demand = entry_paths.path_demand
+    rate_gbps = estimate.demands.rate_gbps[demand]
+    width_gbps = entry_paths.compute_path_minimum(spare_gbps[entry_arc]) + _MIN_WIDTH * rate_gbps
+    burst_gbps = rate_gbps * width_gbps / entry_paths.sum_by_demand(width_gbps)[demand]
+    variance = ((flow_gbps + burst_gbps) * estimate.log_deviation[demand]) ** 2
+    return entry_paths.compute_arc_load(variance, len(entry_arc)) ** _CLAIM_EXPONENT
 
 
 def build_policies(

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.packing import PROTECTED_FRACTION
 from geltrun.model.topology import Topology
 from geltrun.solver.paths import compute_distances
 
@@ -13,8 +14,6 @@ from geltrun.solver.paths import compute_distances
 _TIER_END_DEVIATIONS = np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5])
 _TIER_VALUE = np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07])
 _MAX_LOG_HEDGE = 1.5
-# The first part of each demand is worth several times more, so that no pair starves.
-PROTECTED_FRACTION = 0.1
 _PROTECTED_VALUE = 3.0
 # Of the mean latency between sites. It breaks ties, also where every latency is 0.
 _HOP_LATENCY_FRACTION = 0.01

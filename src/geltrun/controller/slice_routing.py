@@ -7,7 +7,6 @@ import numpy as np
 
 from geltrun.controller.allowances import build_routings
 from geltrun.controller.objective import (
-    PROTECTED_FRACTION,
     build_hedged_utility,
     compute_relative_latency,
 )
@@ -17,7 +16,7 @@ from geltrun.controller.plan_check import verify_routings
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.deployment import Network
-from geltrun.model.packing import fill_flows, shrink_flows
+from geltrun.model.packing import PROTECTED_FRACTION, fill_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import DemandEstimate

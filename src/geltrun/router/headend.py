@@ -11,7 +11,9 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import (
     EPSILON_GBPS,
+    PROTECTED_FRACTION,
     USABLE_FRACTION,
+    compute_spare,
     fill_flows,
     grow_flows,
     shrink_flows,
@@ -58,7 +60,16 @@ def fit_policies(
 
     budget_gbps = budget_gbps * USABLE_FRACTION
     admitted_gbps = np.minimum(demand_gbps, limit_gbps)[paths.path_demand] * split
-    flow_gbps = _maximize_flows(paths, split, demand_gbps, budget_gbps)
+    protected_gbps = np.minimum(
+        admitted_gbps, PROTECTED_FRACTION * demand_gbps[paths.path_demand] * split
+    )
+    flow_gbps = shrink_flows(paths, protected_gbps, budget_gbps)
+    flow_gbps += _maximize_flows(
+        paths,
+        split,
+        demand_gbps - paths.sum_by_demand(flow_gbps),
+        compute_spare(paths, flow_gbps, budget_gbps),
+    )
     if is_within_budget and flow_gbps.sum() * USABLE_FRACTION <= admitted_gbps.sum():
         return policies
     # Idle policies keep a limit too, because their traffic can return before the next fit.
@@ -76,7 +87,7 @@ def _maximize_flows(
 
     This is iterative scaling for maximum flow with a relative-entropy penalty. A demand divides in
     proportion to each path's preference times its arcs' factors, and an arc's factor falls until
-    its load fits. So one policy's burst moves others to their standbys, and none starves.
+    its load fits. So one policy's burst moves others to their standbys.
     """
     width_gbps = paths.compute_path_minimum(budget_gbps)
     width = width_gbps / (paths.sum_by_demand(width_gbps) + EPSILON_GBPS)[paths.path_demand]
