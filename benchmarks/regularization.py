@@ -18,6 +18,7 @@ from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.settings import Mode
 from geltrun.solver.problem import FlowSolution
 
+DEFAULT_WORKLOADS = "peak", "uniform", "half-load"
 # Name: (mode, settings, whether links are pruned).
 VARIANTS = {
     "lp": (Mode.LP, PlannerSettings(), True),
@@ -25,8 +26,8 @@ VARIANTS = {
     "split penalty only": (Mode.REGULARIZED, PlannerSettings(link_penalty=0), True),
     "regularized": (Mode.REGULARIZED, PlannerSettings(), True),
     "regularized, no pruning": (Mode.REGULARIZED, PlannerSettings(), False),
-    "regularized, 0.1": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.1), True),
-    "regularized, 0.3": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.3), True),
+    "link penalty 0.1": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.1), True),
+    "link penalty 0.3": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.3), True),
     "budgeted": (Mode.BUDGETED, PlannerSettings(), True),
     "budgeted, no pruning": (Mode.BUDGETED, PlannerSettings(), False),
     "budgeted, no link penalty": (Mode.BUDGETED, PlannerSettings(link_penalty=0), True),
@@ -72,7 +73,7 @@ def measure_variant(
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="*", default=["peak", "uniform"], help="of one network")
+    parser.add_argument("workloads", nargs="*", default=DEFAULT_WORKLOADS, help="of one network")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int, default=16)
     parser.add_argument("--jobs", type=int, default=1)

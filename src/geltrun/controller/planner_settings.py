@@ -7,7 +7,7 @@ from dataclasses import dataclass
 class PlannerSettings:
     link_penalty: float = 0.02  # on squared utilization, for an arc of the mean capacity
     budget_penalty: float = 0.03  # the marginal cost of load on an arc whose budget is full
-    split_penalty: float = 0.1  # of the whole-network solve
+    split_penalty: float = 0.02  # of the whole-network solve
     churn_penalty: float = 0.1  # the split penalty of the own-slice solve, around the last plan
     latency_cost: float = 0.05  # of a path with the mean latency between sites
     is_hedged: bool = True
