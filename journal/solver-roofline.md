@@ -34,9 +34,16 @@ We guessed that mispredicted loop exits were the whole distance to the floor. Th
 prices over 120,000 paths takes 1.27 ms path by path, 0.51 ms with the demands sorted by shape, and
 0.36 ms as one flat loop. But a full sweep took 4.6 ms in the same run. The rest is each demand's chain
 of dependent operations: a division per path, two to four Newton steps with a division each, then price
-updates that the next demand must see. That dependency is also what makes the method 7 to 20 times
+updates that the next demand must see. That dependency is also what makes the method 7 to 21 times
 faster than PDHG, which has none.
 
 Stepping eight demands at once with SIMD might halve the kernels' time. We did not build it: it needs
-a padded layout and a second copy of the step, and would save about a sixth of a cycle that takes a
+a padded layout and a second copy of the step, and would save about a quarter of a cycle that takes a
 fraction of its 1 s budget. Most of the remaining cycle is the planner's numpy passes over path sets.
+
+## Comparing with the peers fairly
+
+One run of the peer benchmark showed the cycle 26 times faster than the best PDLP. Two errors flattered
+us. The cycle was timed once, while the machine happened to be quiet. And the peers' tolerances were a
+factor of three apart, so PDLP ran on to errors of 1e-5 or less where 1e-3 was asked. With alternating
+runs and four tolerances per decade, the ratio is 6.
