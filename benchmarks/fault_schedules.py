@@ -22,6 +22,7 @@ from geltrun.simulation.checking.exploration import (
 )
 from geltrun.simulation.checking.fuzzing import FaultSchedule
 from geltrun.simulation.checking.invariants import InvariantError
+from geltrun.simulation.checking.operator import OperatorSchedule
 
 # Counts by name, and a description of each violation.
 Outcome = tuple[Counter[str], list[str]]
@@ -33,10 +34,13 @@ def build_demo_network() -> tuple[Scenario, Deployment]:
 
 
 def check_schedule(
-    seed: int, network: tuple[Scenario, Deployment] | None, is_verbose: bool
+    schedule_type: type[FaultSchedule],
+    seed: int,
+    network: tuple[Scenario, Deployment] | None,
+    is_verbose: bool,
 ) -> Outcome:
     logging.disable()
-    schedule = FaultSchedule(seed, network)
+    schedule = schedule_type(seed, network)
     counts, violations = Counter(schedules=1), []
     try:
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
@@ -77,6 +81,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--first-seed", type=int, default=101)
     parser.add_argument("--schedules", type=int, default=100_000, help="1 also prints every event")
     parser.add_argument("--real-planner", action="store_true", help="on the demo network")
+    parser.add_argument("--operator", action="store_true", help="also drain, freeze and migrate")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument("--workers", type=int, default=-1)
     arguments = parser.parse_args(argv)
@@ -84,9 +89,10 @@ def main(argv: Sequence[str] | None = None) -> None:
         bounds = Bounds(*arguments.exhaustive)
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
     else:
+        schedule_type = OperatorSchedule if arguments.operator else FaultSchedule
         network = build_demo_network() if arguments.real_planner else None
         jobs = [
-            joblib.delayed(check_schedule)(seed, network, arguments.schedules == 1)
+            joblib.delayed(check_schedule)(schedule_type, seed, network, arguments.schedules == 1)
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
         ]
     outcomes = joblib.Parallel(arguments.workers if jobs[1:] else 1, return_as="generator")(jobs)

@@ -30,6 +30,11 @@ COMMAND_SUMMARIES = {
     "status": "summarize a running cluster or a finished run",
     "show": "describe one router, link or demand",
     "web": "serve the read-only web page, or write it as one file",
+    "drain": "move traffic off links or sites",
+    "undrain": "let traffic return to links or sites",
+    "freeze": "keep a slice on its current plan",
+    "unfreeze": "let a slice plan again",
+    "migrate": "move a running cluster to another deployment",
     "report": "compute the report and trace from the nodes' logs",
     "verify": "check the five promises from the nodes' logs",
 }

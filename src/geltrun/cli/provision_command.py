@@ -1,6 +1,7 @@
 """``geltrun provision``: compute a deployment from a scenario's topology and history."""
 
 import argparse
+from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
@@ -10,9 +11,10 @@ from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.main import ExitStatus
 from geltrun.formats.scenario import read_scenario
 from geltrun.model.deployment import Deployment
+from geltrun.model.migration import extend_slices
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.provision.stress import STRESS_MIXES
-from geltrun.storage.deployment import check_replaceable, write_deployment
+from geltrun.storage.deployment import check_replaceable, read_network, write_deployment
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -38,6 +40,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default="all",
         help="what the shares are fitted to; default: all, which is drift, surges and failures",
     )
+    add(
+        "--from",
+        dest="previous_directory",
+        type=Path,
+        metavar="DEPLOYMENT_DIRECTORY",
+        help="keep the slices of this deployment, so that its cluster can migrate to the new one",
+    )
     add("--workers", type=parse_count, metavar="N", help="default: one per core")
 
 
@@ -53,6 +62,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         worker_count=arguments.workers,
         show_progress=True,
     )
+    if arguments.previous_directory:
+        previous = read_network(arguments.previous_directory)
+        site_slice = extend_slices(previous, scenario.topology)
+        settings = replace(settings, slice_count=previous.slice_count, site_slice=site_slice)
     deployment = provision_deployment(scenario.topology, scenario.history, settings)
     write_deployment(deployment, arguments.deployment_directory)
     print(_format_slices(deployment))

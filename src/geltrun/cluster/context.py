@@ -2,18 +2,20 @@
 
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
 import grpc
 
+from geltrun.cluster.inventory import Inventory, read_inventory
 from geltrun.cluster.transport import SERVER_OPTIONS, Connector
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
 from geltrun.monitoring.metrics import SampleSource
 from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.run_directory import RunDirectory
 
 STORE_FILE_NAME = "store.sqlite"
 MAX_CONCURRENT_RPCS = 4096
@@ -33,6 +35,14 @@ class NodeContext:
     @property
     def store_path(self) -> Path:
         return self.data_directory / STORE_FILE_NAME
+
+    def reload_inventory(self) -> "NodeContext":
+        """Return this context with the nodes that a migration has added to the inventory."""
+        path = RunDirectory(self.deployment_directory.parent).inventory_path
+        if not path.exists():
+            return self
+        inventory = Inventory(read_inventory(path).entries | self.connector.inventory.entries)
+        return replace(self, connector=replace(self.connector, inventory=inventory))
 
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         return self.connector.open_channel(node)

@@ -9,6 +9,7 @@ The parts, each with its invariants: ``planning_job`` (when to solve), ``rollout
 
 import logging
 import math
+from collections import Counter
 from collections.abc import Iterable
 
 from geltrun.controller.election import Election
@@ -28,10 +29,10 @@ from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
-from geltrun.model.plan import Plan
+from geltrun.model.plan import Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import Telemetry
-from geltrun.storage.store import Store
+from geltrun.storage.store import Store, StoreError
 
 # Replies are acted on together: after the last one, or once none has arrived for this long. So a
 # rollout takes a few ledger writes and passes over the routers, whatever their number.
@@ -71,6 +72,8 @@ class Controller:
         self._rollout: Rollout | None = None
         self._is_rollout_logged = False
         self._awaited_sites: set[int] = set()
+        self._last_routings: dict[int, Routing] = {}  # by site; what a freeze keeps
+        self._migrated_sites: dict[int, str] = {}  # the ID of each one's other deployment
         self._batch_at_s = now_s
         self._timer_at_s = math.inf
 
@@ -83,6 +86,30 @@ class Controller:
         self._election = Election(config, settings, store, self._ledger, instance_nonce)
         self._sessions = self._election.sessions
         self._election.start_campaign(now_s)
+        self._update_frozen_routings(now_s)
+
+    @property
+    def is_frozen(self) -> bool:
+        return self._ledger.record.is_frozen
+
+    def set_frozen(self, is_frozen: bool, now_s: float) -> None:
+        """Renew the last routings instead of planning, or stop. Raise ``StoreError`` if unsaved."""
+        was_frozen, self._ledger.record.is_frozen = self.is_frozen, is_frozen
+        self._election.save_ledger(now_s)
+        self._timer_at_s = now_s
+        if not self._election.is_saving(now_s):
+            self._ledger.record.is_frozen = was_frozen
+            raise StoreError("the controller cannot write its store")
+
+    def find_next_deployment(self) -> str | None:
+        """Return the deployment to which most answering routers have moved, to restart on it."""
+        if not self._migrated_sites:
+            return None
+        sites = {site for site, each in self._sessions.items() if not each.is_silent(self._now_s)}
+        for deployment_id, site_count in Counter(self._migrated_sites.values()).items():
+            if 2 * site_count > len(sites.union(self._migrated_sites)):
+                return deployment_id
+        return None
 
     def receive_telemetry(self, samples: Iterable[Telemetry], now_s: float) -> None:
         """Take samples, oldest first. Those before cycle 0 only warm up the estimator."""
@@ -100,7 +127,7 @@ class Controller:
         status, session = reply.status, self._sessions.get(reply.status.site)
         if session is None or not session.is_answered_by(reply):
             return
-        self._merge_link_state(status, now_s)
+        self._merge_status(status, now_s)
         self._awaited_sites.discard(status.site)
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
@@ -114,7 +141,7 @@ class Controller:
         session = self._sessions.get(status.site)
         if session is None:
             return
-        self._merge_link_state(status, now_s)
+        self._merge_status(status, now_s)
         has_restarted = session.status is None or session.status.boot_nonce != status.boot_nonce
         is_deposed = status.election_id > self._election.election_id
         is_clock_ahead = status.clock_s > now_s and session.has_clock_fault(status, now_s)
@@ -133,10 +160,11 @@ class Controller:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
         self._scheduler.finish_job(result)
         rollout = Rollout(self._config, self._settings, self._ledger, self._election, result, now_s)
-        if not result.routings:
+        if not result.routings or (self.is_frozen and result.inputs.frozen_routings is None):
             self._log(rollout.build_event(now_s))
             return
         self._log_rollout(now_s)
+        self._last_routings |= result.routings
         self._rollout, self._is_rollout_logged, self._timer_at_s = rollout, False, now_s
 
     def advance(self, now_s: float) -> list[RouterRequest]:
@@ -154,6 +182,7 @@ class Controller:
         self._election.open_fences(confirm_since_s, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]
         self._update_silent_sites(now_s)
+        self._update_frozen_routings(now_s)
         self._batch_at_s, self._timer_at_s = math.inf, self._election.get_next_deadline(now_s)
         return [request for request in requests if request is not None]
 
@@ -161,7 +190,10 @@ class Controller:
         """Return when to call ``advance`` and ``start_planning``; ``math.inf`` for never."""
         return min(self._batch_at_s, self._timer_at_s, self._scheduler.get_start_time(self._now_s))
 
-    def _merge_link_state(self, status: RouterStatus, now_s: float) -> None:
+    def _merge_status(self, status: RouterStatus, now_s: float) -> None:
+        self._migrated_sites.pop(status.site, None)
+        if status.deployment_id != self._config.deployment_id:
+            self._migrated_sites[status.site] = status.deployment_id
         if self._database.merge_advertisements(status.advertisements):
             self._scheduler.set_link_state(self._database.link_state, now_s)
 
@@ -183,6 +215,8 @@ class Controller:
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
             self._ledger.record_fenced(reply, session.has_plan_in_flight)
+            if reply.routing:
+                self._last_routings.setdefault(site, reply.routing)
             if session.fenced_sequence is None:
                 session.fenced_sequence = self._election.take_stamp(now_s).sequence
         session.close_acknowledged(reply.status, now_s)
@@ -205,6 +239,10 @@ class Controller:
         if self._settings.mode is not Mode.BUDGETED or 2 * len(silent_sites) > len(sessions):
             silent_sites = frozenset()
         self._scheduler.set_silent_sites(silent_sites, now_s)
+
+    def _update_frozen_routings(self, now_s: float) -> None:
+        routings = dict(self._last_routings) if self.is_frozen else None
+        self._scheduler.set_frozen_routings(routings, now_s)
 
     def _log_rollout(self, now_s: float) -> None:
         if self._rollout and not self._is_rollout_logged:

@@ -78,7 +78,7 @@ class Election:
         After a failed write the instance continues under an election ID that its store does not
         hold. If it restarts, invariant 2 then shows it that the stored ledger is out of date.
         """
-        if now_s < self._resume_saving_at_s:
+        if not self.is_saving(now_s):
             return True
         try:
             self._store.save(encode_value(self._ledger.record))
@@ -88,6 +88,9 @@ class Election:
             self.start_campaign(now_s)
             return False
         return True
+
+    def is_saving(self, now_s: float) -> bool:
+        return now_s >= self._resume_saving_at_s
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Check a believed reply for another instance. Return whether the election continues."""

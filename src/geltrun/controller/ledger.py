@@ -66,6 +66,7 @@ class LedgerRecord:
     version: int = 0  # the highest sent or reported
     bridge_at_s: float = -math.inf
     reservations: dict[int, Reservation] = field(default_factory=dict)  # by site
+    is_frozen: bool = False
 
 
 class Ledger:

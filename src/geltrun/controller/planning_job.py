@@ -8,7 +8,7 @@ cycle, which varies with the timing of messages.
 import copy
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Literal, Protocol
 
@@ -36,6 +36,7 @@ class RoutingPlanner(Protocol):
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
+        drained_sites: frozenset[int],
         /,
     ) -> SliceRouting: ...
 
@@ -45,6 +46,7 @@ class PlanningInputs:
     cycle: int = -1
     link_state: LinkState = LinkState()  # noqa: RUF009 (immutable)
     silent_sites: frozenset[int] = frozenset()
+    frozen_routings: Mapping[int, Routing] | None = None  # by site; None unless frozen
 
 
 @dataclass(frozen=True, eq=False)
@@ -76,15 +78,22 @@ class PlanningJob:
         """Solve. This touches no state of the core, so any thread may call it."""
         planner = copy.copy(self.planner)
         try:
-            solution = planner.compute_routings(
-                self.estimate, self.capacity_gbps, self.available_share, self.sites
-            )
+            solution = self._compute_routings(planner)
             routings, diagnostics = solution.routings, solution.diagnostics
         except PlanningError as error:
             logger.error("planning of cycle %d failed: %s", self.cycle, error)
             planner, routings, diagnostics = self.planner, {}, {"has_failed": 1.0}
         return PlanningResult(
             self.inputs, self.trigger, self.triggered_at_s, routings, diagnostics, planner
+        )
+
+    def _compute_routings(self, planner: RoutingPlanner) -> SliceRouting:
+        if (frozen := self.inputs.frozen_routings) is not None:
+            routings = {site: frozen[site] for site in self.sites if site in frozen}
+            return SliceRouting(routings, {"is_frozen": 1.0})
+        drained_sites = self.inputs.link_state.drained_sites
+        return planner.compute_routings(
+            self.estimate, self.capacity_gbps, self.available_share, self.sites, drained_sites
         )
 
 
@@ -112,9 +121,14 @@ class PlanningScheduler:
     def set_silent_sites(self, sites: frozenset[int], now_s: float) -> None:
         self._set_inputs(replace(self._inputs, silent_sites=sites), "router_state", now_s)
 
+    def set_frozen_routings(self, routings: Mapping[int, Routing] | None, now_s: float) -> None:
+        self._set_inputs(replace(self._inputs, frozen_routings=routings), "router_state", now_s)
+
     def get_start_time(self, now_s: float) -> float:
         """Return when the next job can start; ``math.inf`` if none is needed or one is running."""
         if self._is_running or self._estimate is None or self._inputs == self._started_inputs:
+            return math.inf
+        if self._inputs.frozen_routings == {}:
             return math.inf
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._changed_at_s:

@@ -13,6 +13,7 @@ from geltrun.bgp.announcer import Announcer
 from geltrun.cluster.context import NodeContext
 from geltrun.controller.core import Controller
 from geltrun.controller.estimator import WARM_UP_CYCLES
+from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.planner import Planner, PlanningError
 from geltrun.controller.planning_job import PlanningJob
 from geltrun.gnmi.reader import GnmiReader
@@ -20,12 +21,14 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import EventSink
 from geltrun.model.messages import RouterRequest
+from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
+from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore, Store
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
@@ -41,13 +44,38 @@ BuildController = Callable[
 logger = logging.getLogger(__name__)
 
 
+class _DeploymentChangedError(Exception):
+    """Ends the tasks of a runtime."""
+
+
 async def serve_controller(
     context: NodeContext, build_controller: BuildController = Controller
 ) -> None:
     """Run the controller of ``context.node`` until the task is cancelled."""
-    config = read_controller_config(context.deployment_directory, context.node.index)
+    catalog, node = DeploymentCatalog(context.deployment_directory), context.node
+
+    def read_config(deployment_id: str) -> ControllerConfig:
+        return read_controller_config(catalog.get_directory(deployment_id), node.index)
+
+    config = read_config(catalog.read_selection(node).active_id)
     if time.time() < context.settings.epoch_s:
         await asyncio.to_thread(_load_kernels, config, context.settings)
+    while True:
+        deployment_id = await _serve_deployment(
+            context.reload_inventory(), config, build_controller
+        )
+        try:
+            config = read_config(deployment_id)
+            catalog.write_selection(node, Selection(deployment_id))
+        except (InputError, OSError) as error:
+            logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
+            await asyncio.sleep(REQUEST_TIMEOUT_S)
+
+
+async def _serve_deployment(
+    context: NodeContext, config: ControllerConfig, build_controller: BuildController
+) -> str:
+    """Serve until the routers have migrated, and return the ID of their deployment."""
     async with AsyncExitStack() as stack:
 
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
@@ -67,11 +95,14 @@ async def serve_controller(
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
         # Listening first keeps a second instance on this machine away from the ledger.
-        await stack.enter_async_context(context.serve(lambda server: None))
-        store = stack.enter_context(closing(SqliteStore(context.store_path)))
+        operations = OperationsService(context)
+        await stack.enter_async_context(context.serve(operations.add_to_server))
+        store = stack.enter_context(closing(SqliteStore(context.store_path, detects_copies=True)))
         log, instance_nonce = context.event_log.append, secrets.randbits(63)
         core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
-        await ControllerRuntime(core, context.settings, routers, feed).run()
+        runtime = ControllerRuntime(core, context.settings, routers, feed)
+        operations.attach_core(core, runtime.notify_input)
+        return await runtime.run()
 
 
 class ControllerRuntime:
@@ -90,8 +121,21 @@ class ControllerRuntime:
         self._feed = feed
         self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()))
         self._has_input = asyncio.Event()
+        self._requests_in_flight: set[RouterRequest] = set()
+        self._next_deployment_id = ""
 
-    async def run(self) -> None:
+    def notify_input(self) -> None:
+        self._has_input.set()
+
+    async def run(self) -> str:
+        """Run until the routers have migrated, and return the ID of their deployment."""
+        try:
+            await self._run_tasks()
+        except* _DeploymentChangedError:
+            logger.info("the routers have moved to deployment %s", self._next_deployment_id)
+        return self._next_deployment_id
+
+    async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_telemetry())
             if self._settings.gobgp_port:
@@ -101,7 +145,13 @@ class ControllerRuntime:
             while True:
                 self._has_input.clear()
                 for request in self._core.advance(time.time()):
-                    tasks.create_task(self._send_request(request))
+                    # TCP already retries an open call; a copy would only load a slow router.
+                    if request not in self._requests_in_flight:
+                        self._requests_in_flight.add(request)
+                        tasks.create_task(self._send_request(request))
+                if deployment_id := self._core.find_next_deployment():
+                    self._next_deployment_id = deployment_id
+                    raise _DeploymentChangedError
                 if job := self._core.start_planning(time.time()):
                     tasks.create_task(self._run_planning_job(job))
                 delay_s = min(self._core.get_next_deadline() - time.time(), MAX_SLEEP_S)
@@ -156,6 +206,8 @@ class ControllerRuntime:
                 self._announcer.record_acknowledged(request)
         except (grpc.aio.AioRpcError, InputError) as error:
             _log_failure(f"request to router-{request.headend}", error)
+        finally:
+            self._requests_in_flight.remove(request)
 
     async def _run_planning_job(self, job: PlanningJob) -> None:
         result = await asyncio.to_thread(job.run)

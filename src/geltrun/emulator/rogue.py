@@ -57,6 +57,7 @@ class _RoguePlanner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
+        drained_sites: frozenset[int],
     ) -> SliceRouting:
         share = self._config.share
         self._intensity = min(self._intensity + self._intensity_step, 1.0)

@@ -34,3 +34,10 @@ def select_rows(offset: IntArray, rows: IntArray) -> tuple[IntArray, IntArray]:
 def sum_by_index(index: IntArray, value: FloatArray, length: int) -> FloatArray:
     """Return ``total[length]``, where ``total[i]`` sums the values whose index is ``i``."""
     return np.bincount(index, value, length).astype(np.float64, copy=False)
+
+
+def resize_with_zeros(array: np.ndarray[Any, Any], length: int) -> np.ndarray[Any, Any]:
+    """Return a copy whose last axis is truncated or padded to ``length``."""
+    resized = np.zeros((*array.shape[:-1], length), array.dtype)
+    resized[..., : array.shape[-1]] = array[..., :length]
+    return resized

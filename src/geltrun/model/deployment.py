@@ -53,6 +53,9 @@ class RouterConfig:
     share: FloatArray  # [arc], the fraction of this router's slice
     policer_share: FloatArray  # [slice, outgoing arc], in the order of find_outgoing_arcs
     safe_routing: Routing
+    # During a migration: the second loaded deployment, and whether the router is prepared for it.
+    other: "RouterConfig | None" = None
+    is_prepared: bool = False
 
     @property
     def slice_index(self) -> int:

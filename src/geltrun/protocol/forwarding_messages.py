@@ -8,6 +8,7 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.errors import InputError
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, Flows, FlowUpdate, SiteConditions
 from geltrun.model.messages import LinkAdvertisement
@@ -31,6 +32,7 @@ def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
         rate_gbps=pack_array(update.flows.rate_gbps, FLOAT64),
         segment=pack_array(update.flows.segment, INT32),
         min_generation=pack_array(update.min_generation, INT64),
+        site_count=len(update.min_generation),
     )
 
 
@@ -48,7 +50,9 @@ def decode_flow_update(
     is_detached = topology.arc_tail[segment] != expected_tail[:-1]
     if is_detached.any():
         raise InputError(f"segment {segment[is_detached][0]} does not continue its flow's path")
-    min_generation = unpack_array(message, "min_generation", INT64, topology.site_count)
+    min_generation = resize_with_zeros(
+        unpack_array(message, "min_generation", INT64, message.site_count), topology.site_count
+    )
     check_range(min_generation, "min_generation", MAX_GENERATION)
     return FlowUpdate(flows, min_generation)
 
@@ -76,6 +80,7 @@ def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditio
         effective_at_s=conditions.effective_at_s,
         offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
         down_links=conditions.down_links,
+        site_count=len(conditions.offered_gbps),
     )
 
 
@@ -89,7 +94,9 @@ def decode_conditions(
     is_own = (topology.link_source[down_links] == site) | (topology.link_target[down_links] == site)
     if not is_own.all():
         raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
-    offered_gbps = unpack_rates(message, "offered_gbps", topology.site_count)
+    offered_gbps = resize_with_zeros(
+        unpack_rates(message, "offered_gbps", message.site_count), topology.site_count
+    )
     return SiteConditions(
         message.effective_at_s, offered_gbps, tuple(np.unique(down_links).tolist())
     )

@@ -25,6 +25,7 @@ from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import (
+    Drain,
     Fence,
     LinkAdvertisement,
     Refusal,
@@ -32,11 +33,13 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
+from geltrun.model.migration import OperationalState, Selection
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.router import migration
 from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
-from geltrun.router.validation import RefusalError, validate_plan
+from geltrun.router.validation import RefusalError, validate_drain, validate_plan
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 POOLING_DELAY_SCENARIO_S = 1.0
@@ -49,14 +52,14 @@ BUDGET_FRACTION = 1 - 1e-12
 class PendingWrite:
     """An accepted request. The adapter saves ``record`` and then calls ``finish_request``."""
 
-    request: RouterRequest
+    request: RouterRequest | Drain
     next_record: RouterRecord
     record: bytes
 
 
 def build_initial_record(config: RouterConfig) -> bytes:
     """Return the record of a router that has never run, and so starts on its safe plan."""
-    return encode_value(RouterRecord(config.deployment_id))
+    return encode_value(RouterRecord(config.site))
 
 
 class Router:
@@ -77,20 +80,24 @@ class Router:
         self._now_s = now_s
         # The latest clock reading during the current lease; a backward step does not undo it.
         self._lease_clock_s = now_s
-        self._database = LinkStateDatabase(config.network.topology)
+        self._topology = migration.build_forwarding_config(config).network.topology
+        self._database = LinkStateDatabase(self._topology)
         self._own_down_links: frozenset[int] = frozenset()
         # No link fails before the first cycle.
         self._has_link_state = now_s <= settings.epoch_s + settings.clock_error_s
-        self._offered_gbps: FloatArray = np.zeros(config.network.topology.site_count)
+        self._offered_gbps: FloatArray = np.zeros(self._topology.site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._pool_at_s = math.inf
         self._record = self._recover_record(record)
+        self._database.merge_advertisements(self._originate_advertisement())
         self._kind = self._get_lease_state()[0]
         self.policies = NO_POLICIES
         self.allowance = NO_ALLOWANCE
         self._update_forwarding(self._kind)
 
-    def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
+    def begin_request(
+        self, request: RouterRequest | Drain, now_s: float
+    ) -> RouterReply | PendingWrite:
         """Return the reply, or the write that must precede it. One request is open at a time."""
         self.advance(now_s)
         try:
@@ -102,16 +109,26 @@ class Router:
         return PendingWrite(request, next_record, encode_value(next_record))
 
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
+        """Return the reply. After a drain, the adapter floods the advertisements in its status."""
         self.advance(now_s)
         request = pending.request
         if not is_durable:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
-        if request.election_id > self._record.election_id:
+        if isinstance(request, Fence) and request.election_id > self._record.election_id:
             self._log(events.FenceAccepted(now_s, request.election_id))
         self._record = pending.next_record
         if isinstance(request, Plan):
             self._start_lease(request)
+        elif isinstance(request, Drain):
+            self._merge_link_state((), self._has_link_state)
         return self._build_reply(request)
+
+    def set_config(self, config: RouterConfig, now_s: float) -> None:
+        """Apply a migration step that leaves the larger of the loaded topologies unchanged."""
+        self.advance(now_s)
+        self.config = config
+        is_safe = self._kind is ForwardingKind.SAFE
+        self._update_forwarding(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the pooling delay."""
@@ -174,22 +191,35 @@ class Router:
             clock_s=self._now_s,
         )
 
+    def get_operational_state(self) -> OperationalState:
+        config, plan, paths = self.config, self._get_leased_plan(), self.policies.paths
+        other_id = config.other.deployment_id if config.other else ""
+        return OperationalState(
+            selection=Selection(config.deployment_id, other_id, config.is_prepared),
+            has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
+            avoided_links=self._get_avoided_links(),
+            transit_sites=frozenset(self._topology.arc_tail[paths.arc].tolist()) - {config.site},
+        )
+
     def _recover_record(self, content: bytes | None) -> RouterRecord:
         record = decode_value(content, RouterRecord) if content else None
-        if record and record.deployment_id == self.config.deployment_id:
+        if record and record.site == self.config.site:
             digest = compute_digest(record.plan) if record.plan else ""
             self._log(events.RouterStarted(self._now_s, True, record.version, digest))
             return record
         self._log(events.RouterStarted(self._now_s, has_store=False, version=0, digest=""))
         empty_until_s = self._settings.compute_lease_bound(self._now_s)
-        return RouterRecord(self.config.deployment_id, empty_until_s=empty_until_s)
+        return RouterRecord(self.config.site, empty_until_s=empty_until_s)
 
     def _get_lease_state(self) -> tuple[ForwardingKind, float]:
         return self._record.get_lease_state(self._lease_clock_s)
 
-    def _apply_request(self, request: RouterRequest) -> RouterRecord:
+    def _apply_request(self, request: RouterRequest | Drain) -> RouterRecord:
         """Return the record after ``request``: the current object if nothing is to be written."""
         record = self._record
+        if isinstance(request, Drain):
+            validate_drain(request, self.config)
+            return record.apply_drain(request)
         self._check_recipient(request)
         if isinstance(request, Fence) and request.election_id == 0:
             return record
@@ -241,7 +271,9 @@ class Router:
         self._kind = self._get_lease_state()[0]
         self._update_forwarding(self._kind)
 
-    def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
+    def _refuse_request(
+        self, request: RouterRequest | Drain, refusal: Refusal, detail: str
+    ) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
         if isinstance(request, Plan):
             self._log(
@@ -249,11 +281,13 @@ class Router:
             )
         return reply
 
-    def _build_reply(self, request: RouterRequest) -> RouterReply:
-        status, plan = self.get_status(), self._record.plan
+    def _build_reply(self, request: RouterRequest | Drain) -> RouterReply:
+        status = self.get_status()
+        if isinstance(request, Drain):
+            return RouterReply(0, 0, status)
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
-        routing = plan.routing if plan and request.election_id else None
+        routing = self._find_plan_routing() if request.election_id else None
         return RouterReply(
             request.election_id, 0, status, request_id=request.request_id, routing=routing
         )
@@ -273,7 +307,13 @@ class Router:
         """Supersede this router's entry if it is wrong, as one from before a restart can be."""
         site = self.config.site
         entry = self._database.advertisements.get(site, LinkAdvertisement(site, 0, ()))
-        expected = LinkAdvertisement(site, entry.sequence, tuple(sorted(self._own_down_links)))
+        expected = LinkAdvertisement(
+            site,
+            entry.sequence,
+            tuple(sorted(self._own_down_links)),
+            tuple(sorted(self._record.drained_links)),
+            self._record.is_site_drained,
+        )
         if entry == expected:
             return []
         # With the clock in the sequence, the first advertisement after a restart is usually newest.
@@ -281,7 +321,8 @@ class Router:
 
     def _update_forwarding(self, kind: ForwardingKind) -> None:
         routing = self._select_routing()
-        self.allowance = routing.allowance
+        share = migration.compute_usable_share(self.config)
+        self.allowance = migration.rescale_allowance(routing.allowance, self.config.share, share)
         policies = fit_policies(routing.policies, self._compute_budget(), self._measured_gbps)
         if kind is ForwardingKind.REPAIR and (
             np.array_equal(policies.weight, self.policies.weight)
@@ -292,25 +333,37 @@ class Router:
         self._log(events.ForwardingChanged(self._now_s, kind, self._record.version, policies))
 
     def _select_routing(self) -> Routing:
-        plan, safe_routing = self._record.plan, self.config.safe_routing
-        if self._kind is ForwardingKind.EMPTY:
-            return Routing(NO_POLICIES, NO_ALLOWANCE)
-        if plan is None or self._kind is ForwardingKind.SAFE:
-            return safe_routing
+        """Return the routing of the lease state, in terms of the active deployment's share."""
+        safe_allowance = migration.compute_safe_allowance(self.config)
+        if self._kind is ForwardingKind.SAFE:
+            return Routing(self.config.safe_routing.policies, safe_allowance)
+        routing = self._find_plan_routing() or Routing(NO_POLICIES, NO_ALLOWANCE)
         if self._kind is ForwardingKind.BRIDGE:
-            allowance = plan.routing.allowance.compute_minimum(safe_routing.allowance)
-            return Routing(plan.routing.policies, allowance)
-        return plan.routing
+            return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
+        return routing
+
+    def _find_plan_routing(self) -> Routing | None:
+        """Return the last accepted plan's routing, if its deployment is loaded."""
+        plan = self._record.plan
+        if plan is None or (share := migration.find_share(self.config, plan.deployment_id)) is None:
+            return None
+        allowance = migration.rescale_allowance(plan.routing.allowance, share, self.config.share)
+        return Routing(plan.routing.policies, allowance)
+
+    def _get_leased_plan(self) -> Plan | None:
+        return None if self._kind is ForwardingKind.SAFE else self._record.plan
+
+    def _get_avoided_links(self) -> frozenset[int]:
+        """Under a lease, a drain takes effect only with the plan that reroutes the traffic."""
+        plan = self._get_leased_plan()
+        return frozenset(plan.drained_links) if plan else self._database.link_state.drained_links
 
     def _compute_budget(self) -> FloatArray:
-        topology, link_state = self.config.network.topology, self._database.link_state
-        plan = self._record.plan
-        # Under a lease, a drain takes effect with the plan that reroutes the traffic.
-        has_lease = self._kind is not ForwardingKind.SAFE
-        drained_links = plan.drained_links if plan and has_lease else link_state.drained_links
-        capacity_gbps = topology.compute_arc_capacity(link_state.down_links.union(drained_links))
+        unusable_links = self._database.link_state.down_links | self._get_avoided_links()
+        capacity_gbps = migration.compute_usable_capacity(self.config, unusable_links)
         if self._settings.mode is not Mode.BUDGETED:
             return np.where(capacity_gbps > 0, np.inf, 0.0)
         if not self._has_link_state:
-            capacity_gbps = np.minimum(capacity_gbps, topology.compute_smallest_member_capacity())
-        return self.allowance.to_dense(topology.arc_count) * capacity_gbps * BUDGET_FRACTION
+            smallest_gbps = self._topology.compute_smallest_member_capacity()
+            capacity_gbps = np.minimum(capacity_gbps, smallest_gbps)
+        return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION

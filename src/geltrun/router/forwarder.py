@@ -20,6 +20,7 @@ full. Their cost is a low reading until the replacement arrives. See journal/dat
 import itertools
 import math
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 
 import numpy as np
 
@@ -105,6 +106,10 @@ class Forwarder:
             sum_by_index(path_endpoint, path_flow_gbps, len(offered_gbps)), now_s
         )
         self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
+
+    def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
+        self._config = replace(self._config, policer_share=policer_share)
+        self._pacer.request_step(now_s, is_urgent=False)
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]

@@ -16,7 +16,7 @@ A lease only moves forward, until the next plan starts a new one::
 import math
 from dataclasses import dataclass, replace
 
-from geltrun.model.messages import Fence, Refusal
+from geltrun.model.messages import Drain, Fence, Refusal
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
@@ -27,10 +27,12 @@ MAX_INCREMENT = 2**48
 
 @dataclass(frozen=True, eq=False)
 class RouterRecord:
-    deployment_id: str
+    site: int
     election_id: int = 0
     plan: Plan | None = None
     empty_until_s: float | None = None  # set when the store was lost
+    drained_links: frozenset[int] = frozenset()
+    is_site_drained: bool = False
 
     @property
     def version(self) -> int:
@@ -49,6 +51,14 @@ class RouterRecord:
     def apply_fence(self, fence: Fence) -> "RouterRecord":
         _check_increment("election ID", fence.election_id, self.election_id)
         return replace(self, election_id=fence.election_id)
+
+    def apply_drain(self, drain: Drain) -> "RouterRecord":
+        links = self.drained_links
+        return replace(
+            self,
+            drained_links=links | drain.links if drain.is_drained else links - drain.links,
+            is_site_drained=drain.is_drained if drain.includes_site else self.is_site_drained,
+        )
 
     def apply_plan(self, plan: Plan, settings: ClusterSettings, now_s: float) -> "RouterRecord":
         if plan.version <= self.version:

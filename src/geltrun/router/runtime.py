@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import math
+import operator
 import secrets
 import time
 from collections.abc import AsyncGenerator, Iterable, Mapping
@@ -16,18 +17,21 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import NeighbourLost
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import (
+    Drain,
     LinkAdvertisement,
     RouterReply,
     RouterRequest,
     RouterState,
     RouterStatus,
 )
+from geltrun.model.migration import OperationalState, get_topology_size
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.forwarder import Forwarder
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
+from geltrun.router.migration import build_forwarding_config
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import Store, StoreError
 
@@ -37,6 +41,7 @@ MAX_SCHEDULED_CONDITIONS = 8
 # clock steps forward, since sleeps are on the monotonic clock.
 MAX_SLEEP_S = 0.5
 
+_get_watched_fields = operator.attrgetter("kind", "advertisements", "deployment_id")
 logger = logging.getLogger(__name__)
 
 
@@ -47,11 +52,14 @@ class RouterRuntime:
         self, config: RouterConfig, settings: ClusterSettings, store: Store, log: EventLogWriter
     ) -> None:
         now_s = time.time()
-        self._topology = topology = config.network.topology
+        forwarding_config = build_forwarding_config(config)
+        self._topology = topology = forwarding_config.network.topology
+        self._topology_changed = asyncio.Event()
+        self._request_lock = asyncio.Lock()
         self._store = store
         self._log = log
         self._core = Router(config, settings, store.load(), log.append, now_s, secrets.randbits(63))
-        self.forwarder = Forwarder(config, settings, log.append, now_s)
+        self.forwarder = Forwarder(forwarding_config, settings, log.append, now_s)
         self.adjacencies = {
             int(topology.arc_head[arc]): Adjacency(
                 np.flatnonzero(topology.link_bundle == arc // 2).tolist(),
@@ -60,7 +68,7 @@ class RouterRuntime:
             for arc in self.forwarder.outgoing_arc
         }
         self._own_down_links: frozenset[int] = frozenset()
-        self._requests: asyncio.Queue[tuple[RouterRequest, asyncio.Future[RouterReply]]] = (
+        self._requests: asyncio.Queue[tuple[RouterRequest | Drain, asyncio.Future[RouterReply]]] = (
             asyncio.Queue(MAX_QUEUED_REQUESTS)
         )
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
@@ -80,13 +88,32 @@ class RouterRuntime:
             tasks.create_task(self._process_requests())
 
     def submit_request(
-        self, request: RouterRequest, flow_generations: Mapping[int, int]
+        self, request: RouterRequest | Drain, flow_generations: Mapping[int, int]
     ) -> asyncio.Future[RouterReply]:
         """Raise ``asyncio.QueueFull`` past the bound. Cancelling the reply interrupts no write."""
         reply: asyncio.Future[RouterReply] = asyncio.get_running_loop().create_future()
         self._requests.put_nowait((request, reply))
         self.forwarder.receive_acknowledged_generations(flow_generations)
         return reply
+
+    def set_config(self, config: RouterConfig) -> None:
+        """Apply a migration step. One that changes the topology needs a new runtime."""
+        now_s, forwarding_config = time.time(), build_forwarding_config(config)
+        topology = forwarding_config.network.topology
+        if get_topology_size(topology) != get_topology_size(self._topology):
+            self._topology_changed.set()
+            return
+        self._core.set_config(config, now_s)
+        self.forwarder.set_policer_share(forwarding_config.policer_share, now_s)
+        self._publish_changes(now_s)
+
+    async def wait_until_replaceable(self) -> None:
+        """Return once the topology has changed and this runtime has stopped using the store."""
+        await self._topology_changed.wait()
+        await self._request_lock.acquire()
+
+    def get_operational_state(self) -> OperationalState:
+        return self._core.get_operational_state()
 
     def schedule_conditions(self, conditions: SiteConditions) -> None:
         # After a reconnection the replayer repeats itself.
@@ -154,11 +181,14 @@ class RouterRuntime:
         while True:
             request, future = await self._requests.get()
             if not future.cancelled():
-                reply = await self._execute_request(request)
+                async with self._request_lock:
+                    reply = await self._execute_request(request)
+                if isinstance(request, Drain):
+                    self._flood_advertisements(list(reply.status.advertisements))
                 if not future.cancelled():
                     future.set_result(reply)
 
-    async def _execute_request(self, request: RouterRequest) -> RouterReply:
+    async def _execute_request(self, request: RouterRequest | Drain) -> RouterReply:
         outcome = self._core.begin_request(request, time.time())
         self._publish_changes(time.time())
         if isinstance(outcome, RouterReply):
@@ -252,7 +282,7 @@ class RouterRuntime:
         expires_at_s = min(status.bridge_at_s, status.safe_at_s) if is_leased else math.inf
         offered_gbps = self._conditions.offered_gbps
         self.forwarder.set_ingress(self._core.policies, offered_gbps, expires_at_s, now_s)
-        if (status.kind, status.advertisements) != (previous.kind, previous.advertisements):
+        if _get_watched_fields(status) != _get_watched_fields(previous):
             down_links = collect_down_links(status.advertisements)
             failed_links = find_partial_failures(self._topology, down_links)
             failed_links -= collect_down_links(previous.advertisements)

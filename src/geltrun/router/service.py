@@ -31,10 +31,13 @@ from geltrun.protocol.generated import (
     control_pb2_grpc,
     forwarding_pb2,
     forwarding_pb2_grpc,
+    operations_pb2_grpc,
 )
 from geltrun.protocol.streams import SENDER_METADATA_KEY, ForwardingClient, consume_stream
+from geltrun.router.migration import build_forwarding_config
+from geltrun.router.operations_service import OperationsService
 from geltrun.router.runtime import MAX_QUEUED_REQUESTS, RouterRuntime
-from geltrun.storage.deployment import read_router_config
+from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
@@ -44,9 +47,19 @@ Call = grpc.aio.ServicerContext[Any, Any]
 
 async def serve_router(context: NodeContext) -> None:
     """Run the router until the task is cancelled."""
-    config = read_router_config(context.deployment_directory, context.node.index)
+    catalog = DeploymentCatalog(context.deployment_directory)
     store = SqliteStore(context.store_path)
-    runtime = RouterRuntime(config, context.settings, store, context.event_log)
+    while True:
+        selection = catalog.read_selection(context.node)
+        config = catalog.read_router_config(context.node.index, selection)
+        runtime = RouterRuntime(config, context.settings, store, context.event_log)
+        await _serve_topology(context.reload_inventory(), build_forwarding_config(config), runtime)
+
+
+async def _serve_topology(
+    context: NodeContext, config: RouterConfig, runtime: RouterRuntime
+) -> None:
+    """Serve until a migration adds or removes links or sites."""
     context.sample_sources.append(lambda: collect_router_samples(config, runtime.get_state()))
 
     def add_services(server: grpc.aio.Server) -> None:
@@ -56,6 +69,9 @@ async def serve_router(context: NodeContext) -> None:
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(
             ForwardingService(context, config, runtime), server
         )
+        operations_pb2_grpc.add_RouterOperationsServicer_to_server(
+            OperationsService(context, runtime), server
+        )
         GnmiService(context, config, runtime.get_state).add_to_server(server)
 
     async with (
@@ -63,13 +79,18 @@ async def serve_router(context: NodeContext) -> None:
         AsyncExitStack() as channels,
         asyncio.TaskGroup() as tasks,
     ):
-        tasks.create_task(runtime.run_forever())
+        running = [tasks.create_task(runtime.run_forever())]
         for neighbour, adjacency in runtime.adjacencies.items():
             # No packet is lost within a host, and there hellos would cost whole cores.
             adjacency.liveness.has_hellos = context.is_remote(NodeId(Role.ROUTER, neighbour))
             channel = context.open_channel(NodeId(Role.ROUTER, neighbour))
             await channels.enter_async_context(channel)
-            tasks.create_task(adjacency.run_streams(ForwardingClient(channel, context.node)))
+            client = ForwardingClient(channel, context.node)
+            running.append(tasks.create_task(adjacency.run_streams(client)))
+        await runtime.wait_until_replaceable()
+        for task in running:
+            task.cancel()
+    context.sample_sources.pop()
 
 
 class ControlService:

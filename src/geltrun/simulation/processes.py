@@ -103,7 +103,7 @@ class RouterProcess(Process):
         self.slice_index = config.slice_index
         self.status = self.core.get_status()  # as of the last step
         self._requests: deque[tuple[RouterRequest, ControllerProcess]] = deque()
-        self._is_writing = False
+        self.is_writing = False
 
     def receive_request(self, request: RouterRequest, sender: ControllerProcess) -> None:
         self.run_step(lambda _: self._requests.append((request, sender)))
@@ -132,7 +132,7 @@ class RouterProcess(Process):
     def _execute_step(self, step: Step, now_s: float) -> float:
         self.core.advance(now_s)
         step(now_s)
-        while self._requests and not self._is_writing:
+        while self._requests and not self.is_writing:
             request, sender = self._requests.popleft()
             result = self.core.begin_request(request, now_s)
             if isinstance(result, PendingWrite):
@@ -148,11 +148,11 @@ class RouterProcess(Process):
     def _start_write(self, pending: PendingWrite, sender: ControllerProcess) -> None:
         def finish_write(now_s: float) -> None:
             is_durable = self._complete_write(pending.record, outcome)
-            self._is_writing = False
+            self.is_writing = False
             self._send_reply(self.core.finish_request(pending, is_durable, now_s), sender)
 
         outcome = self.world.environment.draw_write_outcome(self.node)
-        self._is_writing = True
+        self.is_writing = True
         self.schedule_step(outcome.duration_s, finish_write)
 
     def _send_reply(self, reply: RouterReply, controller: ControllerProcess) -> None:

@@ -68,7 +68,7 @@ def write_deployment(deployment: Deployment, directory: Path) -> None:
         if directory.exists():
             directory.rename(Path(name, "previous"))
         staging_directory.rename(directory)
-        _sync_path(directory.parent)
+        sync_path(directory.parent)
 
 
 def check_replaceable(directory: Path) -> None:
@@ -208,10 +208,10 @@ def _write_files(deployment: Deployment, directory: Path) -> None:
     )
     (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
     for path in [*directory.iterdir(), directory]:
-        _sync_path(path)
+        sync_path(path)
 
 
-def _sync_path(path: Path) -> None:
+def sync_path(path: Path) -> None:
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

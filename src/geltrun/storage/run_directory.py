@@ -42,6 +42,11 @@ class RunDirectory:
         return self.root / "deployment"
 
     @property
+    def migration_directory(self) -> Path:
+        """Holds later deployments, and which of them each node runs."""
+        return self.root / "migration"
+
+    @property
     def log_directory(self) -> Path:
         return self.root / "logs"
 
@@ -141,6 +146,7 @@ class RunDirectory:
             self.process_list_path,
             self.resource_usage_path,
             self.log_directory,
+            self.migration_directory,
             self.reference.root,
             self.report_path,
             self.slice_list_path,

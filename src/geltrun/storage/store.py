@@ -1,6 +1,7 @@
 """A node's durable state: one record, replaced atomically."""
 
 import logging
+import socket
 import sqlite3
 import time
 import zlib
@@ -36,11 +37,13 @@ class SqliteStore:
     """A ``Store`` in one SQLite file. Any thread may use it, one at a time.
 
     Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
-    ``InputError`` for a file of a newer format.
+    ``InputError`` for a file of a newer format. With ``detects_copies`` the checksum also covers
+    the host name and the inode, so a copy or a restored backup counts as corrupt.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, detects_copies: bool = False) -> None:
         self._path = path
+        self._detects_copies = detects_copies
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
             self._open_or_reset()
@@ -53,7 +56,7 @@ class SqliteStore:
     def save(self, record: bytes) -> None:
         try:
             self._connection.execute(
-                "REPLACE INTO state VALUES (0, ?, ?)", (zlib.crc32(record), record)
+                "REPLACE INTO state VALUES (0, ?, ?)", (self._compute_checksum(record), record)
             )
         except sqlite3.Error as error:
             raise StoreError(f"cannot write store {self._path}: {error}") from error
@@ -61,6 +64,9 @@ class SqliteStore:
 
     def close(self) -> None:
         self._connection.close()
+
+    def _compute_checksum(self, record: bytes) -> int:
+        return zlib.crc32(self._identity, zlib.crc32(record))
 
     def _open_or_reset(self) -> None:
         try:
@@ -81,6 +87,8 @@ class SqliteStore:
     def _open_file(self) -> None:
         connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
         self._connection = connection
+        identity = f"{socket.gethostname()} {self._path.stat().st_ino}"
+        self._identity: bytes = identity.encode() if self._detects_copies else b""
         (format_version,) = connection.execute("PRAGMA user_version").fetchone()
         if format_version > FORMAT_VERSION:
             self.close()
@@ -96,6 +104,6 @@ class SqliteStore:
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
         row = connection.execute("SELECT checksum, record FROM state").fetchone()
-        if row and not (isinstance(row[1], bytes) and zlib.crc32(row[1]) == row[0]):
+        if row and not (isinstance(row[1], bytes) and self._compute_checksum(row[1]) == row[0]):
             raise _ChecksumError("the record does not match its checksum")
         self._record = row[1] if row else None

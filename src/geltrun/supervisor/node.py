@@ -21,6 +21,7 @@ from geltrun.monitoring.event_metrics import MonitoredEventLog
 from geltrun.monitoring.logs import configure_logging
 from geltrun.storage.deployment import read_controller_config, read_router_config
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 
 Serve = Callable[[NodeContext], Coroutine[None, None, None]]
@@ -68,7 +69,8 @@ def run_node(options: NodeOptions, wait_for_start: Callable[[], None] = lambda: 
     # No plan exists before cycle 0, so until then a missing store is a first start. From then on
     # it is a lost disk.
     if initial_record and time.time() < settings.epoch_s - 2 * settings.clock_error_s:
-        with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
+        store_path = options.data_directory / STORE_FILE_NAME
+        with closing(SqliteStore(store_path, options.node.role is Role.CONTROLLER)) as store:
             if store.load() is None:
                 store.save(initial_record)
     with closing(MonitoredEventLog(directory.get_event_log_path(options.node))) as event_log:
@@ -105,7 +107,8 @@ async def run_until_terminated(service: Coroutine[None, None, None]) -> None:
 
 def _load_role(options: NodeOptions) -> tuple[Serve, bytes | None]:
     """Return the role's service, and the first record of its store if it has one."""
-    deployment_directory, index = options.directory.deployment_directory, options.node.index
+    catalog, index = DeploymentCatalog(options.directory.deployment_directory), options.node.index
+    deployment_directory = catalog.get_directory(catalog.read_selection(options.node).active_id)
     match options.node.role:
         case Role.ROUTER:
             from geltrun.router import core as router_core

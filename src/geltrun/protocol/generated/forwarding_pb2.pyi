@@ -7,16 +7,18 @@ from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Map
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class FlowUpdate(_message.Message):
-    __slots__ = ("header", "rate_gbps", "segment", "min_generation")
+    __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count")
     HEADER_FIELD_NUMBER: _ClassVar[int]
     RATE_GBPS_FIELD_NUMBER: _ClassVar[int]
     SEGMENT_FIELD_NUMBER: _ClassVar[int]
     MIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
     header: bytes
     rate_gbps: bytes
     segment: bytes
     min_generation: bytes
-    def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ...) -> None: ...
+    site_count: int
+    def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ...) -> None: ...
 
 class LinkStateUpdate(_message.Message):
     __slots__ = ("advertisements",)
@@ -25,14 +27,16 @@ class LinkStateUpdate(_message.Message):
     def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ...) -> None: ...
 
 class SiteConditions(_message.Message):
-    __slots__ = ("effective_at_s", "offered_gbps", "down_links")
+    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count")
     EFFECTIVE_AT_S_FIELD_NUMBER: _ClassVar[int]
     OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
+    SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
     effective_at_s: float
     offered_gbps: bytes
     down_links: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ...) -> None: ...
+    site_count: int
+    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ...) -> None: ...
 
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")

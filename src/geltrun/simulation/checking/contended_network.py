@@ -69,6 +69,7 @@ class AdversarialPlanner:
         capacity_gbps: FloatArray,
         available_share: FloatArray,
         sites: list[int],
+        drained_sites: frozenset[int],
     ) -> SliceRouting:
         turn = estimate.cycle + self._instance_nonce
         generator = random.Random(turn)

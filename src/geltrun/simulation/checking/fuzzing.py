@@ -129,19 +129,7 @@ class FaultSchedule:
         generator = self._generator = random.Random(seed)
         self._fault_cycle_count = generator.choice(FAULT_CYCLE_COUNTS)
         self.environment = RandomEnvironment(generator, lambda: self.world.scheduler.now_s)
-        scenario, deployment = network or build_contended_network(
-            edge_count=generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
-            is_saturated=seed % 10 == 0,
-        )
-        has_all_slices = network is not None or seed % 10 == 0
-        self.world: CheckedWorld = CheckedWorld(
-            scenario,
-            deployment,
-            SETTINGS,
-            range(deployment.network.slice_count) if has_all_slices else [EDGE_SLICE],
-            self.environment,
-            Controller if network else build_adversarial_controller,
-        )
+        self.world: CheckedWorld = self._build_world(seed, network)
         self._spares = {
             index: replace(self.world.machines[NodeId(Role.CONTROLLER, index)])
             for index in self.world.controllers
@@ -169,6 +157,21 @@ class FaultSchedule:
         world.run_until(self.environment.last_fault_end_s)
         has_standby = bool(self._started_spares)
         return world.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
+
+    def _build_world(self, seed: int, network: tuple[Scenario, Deployment] | None) -> CheckedWorld:
+        scenario, deployment = network or build_contended_network(
+            edge_count=self._generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
+            is_saturated=seed % 10 == 0,
+        )
+        has_all_slices = network is not None or seed % 10 == 0
+        return CheckedWorld(
+            scenario,
+            deployment,
+            SETTINGS,
+            range(deployment.network.slice_count) if has_all_slices else [EDGE_SLICE],
+            self.environment,
+            Controller if network else build_adversarial_controller,
+        )
 
     def _schedule_fault(self, kind: str, start_fault: Callable[[], Action | None]) -> None:
         """``start_fault`` returns the action that ends the fault, if one is needed."""

@@ -1,0 +1,8 @@
+"""``geltrun freeze``: keep a slice on its current plan."""
+
+from functools import partial
+
+from geltrun.cli.operation_options import add_freeze_arguments, run_freeze
+
+add_arguments = add_freeze_arguments
+run_command = partial(run_freeze, is_frozen=True)

@@ -1,0 +1,73 @@
+"""What a router may use while it has two deployments loaded (see ``model.migration``).
+
+An allowance is read as a fraction of its slice's share in the deployment that it was computed for.
+The controller keeps these fractions at a sum of at most 1, so scaling them to another share needs
+no controller. The safe allowance is the smaller fraction of the two safe plans, which a controller
+of either deployment has reserved.
+"""
+
+from collections.abc import Collection
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.migration import get_topology_size
+from geltrun.model.plan import Allowance
+
+
+def build_forwarding_config(config: RouterConfig) -> RouterConfig:
+    """Return the larger topology, with policers that pass the traffic of either deployment."""
+    if config.other is None:
+        return config
+    small, large = sorted(
+        [config, config.other], key=lambda each: get_topology_size(each.network.topology)
+    )
+    policer_share = resize_with_zeros(small.policer_share, large.policer_share.shape[1])
+    policer_share = np.maximum(policer_share, large.policer_share)
+    return replace(config, network=large.network, policer_share=policer_share)
+
+
+def find_share(config: RouterConfig, deployment_id: str) -> FloatArray | None:
+    for each in (config, config.other):
+        if each and each.deployment_id == deployment_id:
+            return each.share
+    return None
+
+
+def rescale_allowance(allowance: Allowance, share: FloatArray, new_share: FloatArray) -> Allowance:
+    """Return the allowance that is the same fraction of ``new_share`` as it is of ``share``."""
+    if share is new_share:
+        return allowance
+    fraction = allowance.to_dense(len(share)) / np.where(share > 0, share, 1.0)
+    return Allowance.from_dense(resize_with_zeros(fraction, len(new_share)) * new_share)
+
+
+def compute_usable_share(config: RouterConfig) -> FloatArray:
+    if config.other is None or not config.is_prepared:
+        return config.share
+    share: FloatArray = np.minimum(
+        config.share, resize_with_zeros(config.other.share, len(config.share))
+    )
+    return share
+
+
+def compute_safe_allowance(config: RouterConfig) -> Allowance:
+    """Return it in terms of the active deployment's share."""
+    allowance, other = config.safe_routing.allowance, config.other
+    if other is None:
+        return allowance
+    return allowance.compute_minimum(
+        rescale_allowance(other.safe_routing.allowance, other.share, config.share)
+    )
+
+
+def compute_usable_capacity(config: RouterConfig, unusable_links: Collection[int]) -> FloatArray:
+    """Return it for each arc of the larger topology. A new link counts only after the commit."""
+    topology = build_forwarding_config(config).network.topology
+    link_count = config.network.topology.link_count
+    if config.other and config.is_prepared:
+        link_count = min(link_count, config.other.network.topology.link_count)
+    known_links = [link for link in unusable_links if link < link_count]
+    return topology.compute_arc_capacity([*known_links, *range(link_count, topology.link_count)])
