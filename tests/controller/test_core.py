@@ -1,0 +1,140 @@
+"""A controller and its routers, wired together in memory. Each event also checks the invariants."""
+
+from dataclasses import replace
+
+import pytest
+
+from geltrun.controller.planner import PlanningError
+from geltrun.model.codec import compute_digest
+from geltrun.model.events import PlanSent
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import ClusterSettings
+from geltrun.simulation.checking import contended_network
+from geltrun.simulation.checking.invariants import CheckedWorld
+from geltrun.simulation.environment import Environment, WriteOutcome
+
+SETTINGS = ClusterSettings()
+CONTROLLER = NodeId(Role.CONTROLLER, 0)
+LAST_ROUTER = NodeId(Role.ROUTER, 4)
+
+
+class ScriptedEnvironment(Environment):
+    def __init__(self):
+        self.delays_s = {}  # by node; None loses its messages
+        self.full_disks = set()
+        self.clock_offsets_s = {}
+
+    def draw_message_delays(self, sender, receiver):
+        delay_s = self.delays_s.get(sender.node, self.delays_s.get(receiver.node, 0.0))
+        return () if delay_s is None else (delay_s,)
+
+    def draw_write_outcome(self, node):
+        has_space = node not in self.full_disks
+        return replace(WriteOutcome(), is_stored=has_space, is_reported=has_space)
+
+    def draw_clock_offset(self, node):
+        return self.clock_offsets_s.get(node, 0.0)
+
+
+def start_world():
+    """Return three routers in the middle of cycle 0."""
+    world = CheckedWorld(
+        *contended_network.build_contended_network(3, True),
+        SETTINGS,
+        [0],
+        ScriptedEnvironment(),
+        contended_network.build_adversarial_controller,
+    )
+    world.start_nodes()
+    run_cycles(world, 0.5)
+    return world
+
+
+def run_cycles(world, cycle_count):
+    world.run_until(world.scheduler.now_s + cycle_count * SETTINGS.cycle_s)
+
+
+def list_bridge_cycles(world):
+    """Return the cycle at whose start each router stops using its whole plan."""
+    return [round(world.routers[site].status.bridge_at_s / SETTINGS.cycle_s) for site in (2, 3, 4)]
+
+
+def restart_controller(world):
+    world.stop_controller(world.controllers[0][0])
+    world.start_controller(world.machines[CONTROLLER])
+
+
+def test_each_cycle_from_the_first_takes_two_plans_per_router():
+    world = start_world()
+    assert list_bridge_cycles(world) == [4, 4, 4]
+    run_cycles(world, 2)
+    assert sum(isinstance(event, PlanSent) for *_, event in world.history) == 3 * 2 * 3
+
+
+@pytest.mark.parametrize("delay_s", [0.125, 3.0, 25.0])
+def test_settled_policies_do_not_depend_on_message_timing(delay_s):
+    def list_digests(world):
+        run_cycles(world, 3.45)
+        return [compute_digest(router.core.policies) for router in world.routers.values()]
+
+    delayed = start_world()
+    delayed.environment.delays_s[LAST_ROUTER] = delay_s
+    assert list_digests(delayed) == list_digests(start_world())
+
+
+def test_silent_router_does_not_shorten_the_other_leases():
+    world = start_world()
+    world.environment.delays_s[LAST_ROUTER] = None
+    run_cycles(world, 6)
+    assert list_bridge_cycles(world) == [10, 10, 4]
+
+
+def test_minority_falls_back_to_its_safe_plan():
+    world = start_world()
+    world.environment.delays_s = {NodeId(Role.ROUTER, 3): None, LAST_ROUTER: None}
+    run_cycles(world, 5)
+    assert world.routers[2].status.kind == "safe"
+
+
+def test_lost_ledger_is_rebuilt_at_once_if_every_router_answers():
+    world = start_world()
+    world.machines[CONTROLLER].record = None
+    restart_controller(world)
+    run_cycles(world, 1)
+    assert list_bridge_cycles(world) == [5, 5, 5]
+
+
+def test_full_disk_stops_no_rollout_and_a_restart_then_waits_one_lease():
+    world = start_world()
+    world.environment.full_disks.add(CONTROLLER)
+    run_cycles(world, 2)
+    assert list_bridge_cycles(world) == [6, 6, 6]
+    world.environment.delays_s[LAST_ROUTER] = None
+    restart_controller(world)
+    run_cycles(world, 3)
+    assert list_bridge_cycles(world) == [6, 6, 6]
+    run_cycles(world, 1)
+    assert list_bridge_cycles(world) == [10, 10, 6]
+
+
+def test_solver_failure_renews_no_lease(monkeypatch):
+    def fail_planning(*_):
+        raise PlanningError("planted")
+
+    world = start_world()
+    monkeypatch.setattr(contended_network.AdversarialPlanner, "compute_routings", fail_planning)
+    run_cycles(world, 4)
+    assert [router.status.kind for router in world.routers.values()] == ["safe"] * 3
+
+
+@pytest.mark.parametrize("offset_s", [-700.0, 400.0])
+def test_router_with_a_wrong_clock_is_left_out_without_overload(monkeypatch, offset_s):
+    # The lease invariant assumes a correct clock; the share invariant stays on.
+    monkeypatch.setattr(CheckedWorld, "_check_lease", lambda *_: None)
+    world = start_world()
+    run_cycles(world, 1)
+    world.environment.clock_offsets_s[LAST_ROUTER] = offset_s
+    world.crash_process(world.routers[4])
+    run_cycles(world, 7)
+    assert list_bridge_cycles(world) == [12, 12, 5]
+    assert world.routers[4].status.kind == "safe"

@@ -1,0 +1,159 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.codec import compute_digest
+from geltrun.model.messages import Drain, Fence, LinkAdvertisement, Refusal
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, ForwardingKind, Plan
+from geltrun.model.settings import ClusterSettings
+from geltrun.router.core import PendingWrite, Router, build_initial_record
+from geltrun.simulation.checking.contended_network import build_contended_network
+
+CONFIG = build_contended_network(2, False)[1].build_router_config(2)
+ROUTING = replace(CONFIG.safe_routing, allowance=Allowance.from_dense(CONFIG.share))
+FENCE = Fence(CONFIG.deployment_id, 0, 2, election_id=5)
+PLAN = Plan(CONFIG.deployment_id, 0, 2, 5, 10, 0, 1197.0, 1200.0, boot_nonce=1, routing=ROUTING)
+INITIAL_RECORD = build_initial_record(CONFIG)
+LARGE_MEMBER_DOWN = LinkAdvertisement(origin=0, sequence=1, down_links=(1,))
+
+
+def start_router(record=INITIAL_RECORD, now_s=0.0):
+    return Router(CONFIG, ClusterSettings(), record, lambda event: None, now_s, boot_nonce=1)
+
+
+def send_request(router, request, now_s=0.0, is_durable=True):
+    outcome = router.begin_request(request, now_s)
+    is_pending = isinstance(outcome, PendingWrite)
+    return router.finish_request(outcome, is_durable, now_s) if is_pending else outcome
+
+
+def start_planned_router():
+    router = start_router()
+    assert send_request(router, FENCE).refusal is None
+    assert send_request(router, PLAN).refusal is None
+    return router
+
+
+def change_policies(**fields):
+    return {"routing": replace(ROUTING, policies=replace(ROUTING.policies, **fields))}
+
+
+def change_first_path(arcs):
+    return change_policies(paths=PathSet.from_lists([[arcs, [2]], [[2, 0], [4]]]))
+
+
+def compute_hub_limit(router):
+    flow_gbps = router.policies.compute_path_flow(np.full(4, np.inf))
+    return router.policies.paths.compute_arc_load(flow_gbps, 1)[0]
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected"),
+    [
+        ({"deployment_id": "other"}, Refusal.FOREIGN),
+        ({"slice_index": 1}, Refusal.FOREIGN),
+        ({"election_id": 4}, Refusal.FENCED),
+        ({"election_id": 6}, Refusal.FENCED),
+        ({"boot_nonce": 2}, Refusal.BOOT_NONCE),
+        ({"version": 9}, Refusal.STALE),
+        ({"version": 10, "cycle": 1}, Refusal.STALE),
+        ({"version": 2**63 - 1}, Refusal.OVER_LIMIT),
+        ({"bridge_at_s": 0.0, "safe_at_s": 0.0}, Refusal.EXPIRED),
+        ({"safe_at_s": 1500.0}, Refusal.OVER_LIMIT),
+        ({"safe_at_s": np.nan}, Refusal.MALFORMED),
+        ({"drained_links": (99,)}, Refusal.MALFORMED),
+        (change_policies(endpoint=np.array([1, 0])), Refusal.MALFORMED),
+        (change_policies(endpoint=np.arange(5)), Refusal.OVER_LIMIT),
+        (change_policies(rate_limit_gbps=np.array([1.0])), Refusal.MALFORMED),
+        (change_policies(rate_limit_gbps=np.array([1.0, np.nan])), Refusal.MALFORMED),
+        (change_policies(rate_limit_gbps=np.array([1.0, np.inf])), Refusal.OVER_LIMIT),
+        (change_first_path([]), Refusal.MALFORMED),
+        (change_first_path([99]), Refusal.MALFORMED),
+        (change_first_path([1]), Refusal.MALFORMED),
+        (change_first_path([4]), Refusal.MALFORMED),
+        (change_first_path([2, 0, 1]), Refusal.MALFORMED),
+        (change_first_path([2, 0, 1, 0, 1]), Refusal.OVER_LIMIT),
+        (
+            {"routing": replace(ROUTING, allowance=Allowance.from_dense(CONFIG.share + 0.01))},
+            Refusal.OVER_LIMIT,
+        ),
+    ],
+)
+def test_invalid_plan_is_refused_whole(fields, expected):
+    router = start_planned_router()
+    policies = router.policies
+    reply = send_request(router, replace(PLAN, **{"version": 11} | fields))
+    assert (reply.refusal, reply.status.version) == (expected, PLAN.version)
+    assert router.policies is policies
+
+
+def test_retry_is_acknowledged_and_failed_write_is_not():
+    router = start_planned_router()
+    assert router.begin_request(PLAN, 0.0).refusal is None
+    reply = send_request(router, replace(PLAN, version=11), is_durable=False)
+    assert (reply.refusal, reply.status.version) == (Refusal.STORE_FAILED, PLAN.version)
+
+
+def test_fence_replaces_only_the_election_that_it_names():
+    router = start_planned_router()
+    assert send_request(router, replace(FENCE, election_id=6)).refusal is Refusal.FENCED
+    reply = send_request(router, replace(FENCE, election_id=6, previous_election_id=5))
+    assert (reply.status.election_id, reply.routing.allowance) == (6, ROUTING.allowance)
+
+
+def test_lease_passes_through_the_bridge_and_ignores_a_backward_clock_step():
+    router, kinds = start_planned_router(), []
+    for now_s in (1196.0, 1197.0, 600.0, 1200.0, 600.0):
+        router.advance(now_s)
+        kinds.append(router.get_status().kind)
+    assert kinds == ["plan", "bridge", "bridge", "safe", "safe"]
+
+
+def test_router_without_a_store_is_empty_for_one_lease():
+    router = start_router(record=None, now_s=310.0)
+    assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)
+    router.advance(1500.0)
+    assert router.get_status().kind is ForwardingKind.SAFE
+
+
+def test_restarted_router_assumes_failures_until_it_hears_a_neighbour():
+    router = start_router(now_s=100.0)
+    assert compute_hub_limit(router) <= 0.45 * 30
+    router.receive_advertisements([], 100.0)
+    assert compute_hub_limit(router) > 0.44 * 100
+
+
+def test_restarted_router_supersedes_its_earlier_advertisement():
+    earlier = LinkAdvertisement(origin=2, sequence=10**12, down_links=(2,))
+    assert start_router().receive_advertisements([earlier], 0.0) == [
+        LinkAdvertisement(origin=2, sequence=10**12 + 1, down_links=())
+    ]
+
+
+def test_settled_policies_do_not_depend_on_the_order_of_inputs():
+    first, second = start_planned_router(), start_planned_router()
+    offered_gbps = np.array([800.0, 5.0, 0.0, 0.0])
+    first.set_offered(offered_gbps, 1.0)
+    assert first.policies is ROUTING.policies
+    first.receive_advertisements([LARGE_MEMBER_DOWN], 5.0)
+    second.receive_advertisements([LARGE_MEMBER_DOWN], 1.0)
+    second.set_offered(np.full(4, 999.0), 2.0)
+    second.set_offered(offered_gbps, 4.0)
+    second.advance(second.get_next_deadline())
+    assert first.policies.rate_limit_gbps[0] >= 800
+    assert compute_digest(first.policies) == compute_digest(second.policies)
+
+
+def test_drain_waits_for_the_plan_and_a_later_shutdown_changes_nothing():
+    router = start_planned_router()
+    assert send_request(router, Drain(frozenset([0]), False, True)).refusal is Refusal.MALFORMED
+    reply = send_request(router, Drain(frozenset([2]), False, True))
+    assert reply.status.advertisements[0].drained_links == (2,)
+    assert router.policies is ROUTING.policies
+    send_request(router, replace(PLAN, version=11, drained_links=(2,)))
+    drained_policies = router.policies
+    assert compute_hub_limit(router) == 0
+    router.set_down_links([2], 1.0)
+    assert router.policies is drained_policies

@@ -1,0 +1,68 @@
+import shutil
+import sqlite3
+from contextlib import closing
+
+import pytest
+
+from geltrun.model.errors import InputError
+from geltrun.storage.store import FORMAT_VERSION, SqliteStore, StoreError
+
+RECORD = b"acknowledged plan"
+
+
+def load_record(path, **options):
+    with closing(SqliteStore(path, **options)) as store:
+        return store.load()
+
+
+@pytest.fixture
+def path(tmp_path):
+    with closing(SqliteStore(tmp_path / "store")) as store:
+        assert store.load() is None
+        store.save(b"earlier plan")
+        store.save(RECORD)
+    return tmp_path / "store"
+
+
+def test_last_record_survives_reopening(path):
+    assert load_record(path) == RECORD
+
+
+@pytest.mark.parametrize(
+    "damage_content",
+    [
+        lambda content: content.replace(RECORD, RECORD.upper()),
+        lambda content: content[:5000],
+        lambda content: b"x" * len(content),
+    ],
+)
+def test_corrupt_store_is_renamed_and_counts_as_lost(path, damage_content):
+    damaged = damage_content(path.read_bytes())
+    path.write_bytes(damaged)
+    assert load_record(path) is None
+    assert [backup.read_bytes() for backup in path.parent.glob("*.corrupt-*")] == [damaged]
+
+
+def test_newer_format_is_refused_and_kept(path):
+    with closing(sqlite3.connect(path)) as connection:
+        connection.execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")
+    content = path.read_bytes()
+    with pytest.raises(InputError, match="has format 2"):
+        SqliteStore(path)
+    assert path.read_bytes() == content
+
+
+def test_full_disk_raises_and_keeps_the_previous_record(path):
+    with closing(SqliteStore(path)) as store:
+        store._connection.execute("PRAGMA max_page_count = 4")
+        with pytest.raises(StoreError, match="full"):
+            store.save(bytes(100_000))
+    assert load_record(path) == RECORD
+
+
+def test_copied_ledger_counts_as_lost(tmp_path):
+    with closing(SqliteStore(tmp_path / "ledger", detects_copies=True)) as store:
+        store.save(RECORD)
+    shutil.copy(tmp_path / "ledger", tmp_path / "copy")
+    assert load_record(tmp_path / "ledger", detects_copies=True) == RECORD
+    assert load_record(tmp_path / "copy", detects_copies=True) is None
