@@ -53,7 +53,7 @@ class Cluster:
             readings = [self.list_events(f"router-{s}", LinkLoadChanged)[-1] for s in range(6)]
             return sum(reading.delivered_gbps for reading in readings)
 
-        wait_until(lambda: sum_delivered() > 0.99 * OFFERED_GBPS, 40)
+        wait_until(lambda: sum_delivered() > 0.99 * OFFERED_GBPS, 25)
 
     def wait_for_rollouts(self, count):
         """Return the next ``count`` complete rollouts of slice 0."""
@@ -115,17 +115,17 @@ def test_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster):
     cluster.wait_until_delivered()
     assert cluster.get_sent_rates(0)[0] == 0
     run_command("undrain", cluster.directory, "--link", 0, 6)
-    wait_until(lambda: cluster.get_sent_rates(0)[0] > 0, 40)
+    wait_until(lambda: cluster.get_sent_rates(0)[0] > 0, 25)
     assert "0 to 11" in run_command("drain", cluster.directory, "--link", 99, expected_status=2)
 
 
 def test_drained_site_sends_only_its_own_traffic(cluster):
     own_gbps = pytest.approx(OFFERED_GBPS / 6)
     run_command("drain", cluster.directory, "--site", "s2")
-    wait_until(lambda: cluster.get_sent_rates(2).sum() == own_gbps, 40)
+    wait_until(lambda: cluster.get_sent_rates(2).sum() == own_gbps, 25)
     cluster.wait_until_delivered()
     run_command("undrain", cluster.directory, "--site", "s2")
-    wait_until(lambda: cluster.get_sent_rates(2).sum() > OFFERED_GBPS / 6 + 10, 40)
+    wait_until(lambda: cluster.get_sent_rates(2).sum() > 1.2 * OFFERED_GBPS / 6, 25)
 
 
 def test_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
@@ -155,8 +155,8 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
     cluster.run_step("commit", "new")
     with start_command("node", cluster.directory, "router-6"):
         cluster.send_signal("controller-1", signal.SIGCONT)
-        wait_until(lambda: cluster.get_sent_rates(6).sum() > 0, 40)
-        wait_until(lambda: cluster.get_sent_rates(0)[2] > 0, 40)
+        wait_until(lambda: cluster.get_sent_rates(6).sum() > 0, 25)
+        wait_until(lambda: cluster.get_sent_rates(0)[2] > 0, 25)
         cluster.wait_for_rollouts(5)
         cluster.run_step("finish", "new")
         cluster.wait_until_delivered()

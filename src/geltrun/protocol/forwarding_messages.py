@@ -51,7 +51,8 @@ def decode_flow_update(
     if is_detached.any():
         raise InputError(f"segment {segment[is_detached][0]} does not continue its flow's path")
     min_generation = resize_with_zeros(
-        unpack_array(message, "min_generation", INT64, message.site_count), topology.site_count
+        unpack_array(message, "min_generation", INT64, message.site_count or topology.site_count),
+        topology.site_count,
     )
     check_range(min_generation, "min_generation", MAX_GENERATION)
     return FlowUpdate(flows, min_generation)
@@ -95,7 +96,8 @@ def decode_conditions(
     if not is_own.all():
         raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
     offered_gbps = resize_with_zeros(
-        unpack_rates(message, "offered_gbps", message.site_count), topology.site_count
+        unpack_rates(message, "offered_gbps", message.site_count or topology.site_count),
+        topology.site_count,
     )
     return SiteConditions(
         message.effective_at_s, offered_gbps, tuple(np.unique(down_links).tolist())

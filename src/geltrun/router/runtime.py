@@ -30,8 +30,8 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.forwarder import Forwarder
-from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.router.migration import build_forwarding_config
+from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import Store, StoreError
 

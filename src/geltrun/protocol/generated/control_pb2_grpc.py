@@ -64,6 +64,7 @@ class RouterServicer(object):
 
     def WatchStatus(self, request, context):
         """Sends the current status, then the latest one after each change of link state or lease state.
+        Each advertisement is sent once per call.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

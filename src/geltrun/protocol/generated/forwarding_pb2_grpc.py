@@ -69,6 +69,7 @@ class ForwardingServicer(object):
 
     def StreamLinkState(self, request_iterator, context):
         """From a neighbour. A separate stream, so that link state never queues behind flows.
+        An empty update after the first is a hello.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
