@@ -14,7 +14,7 @@ from tabulate import tabulate
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.formats.scenario import write_scenario
 from geltrun.model.arrays import FloatArray
-from geltrun.model.events import ForwardingChanged, LinkLoadChanged
+from geltrun.model.events import ForwardingChanged, LinkLoadChanged, RolloutFinished
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
@@ -27,9 +27,9 @@ FIRST_CYCLE = 2
 SAMPLES_PER_CYCLE = 1000
 
 
-def prepare_inputs(preset: str, seed: int, root: Path) -> Scenario:
+def prepare_inputs(preset: str, seed: int, load: float, root: Path) -> Scenario:
     """Write constant peak traffic, a deployment from the history, and one from recent traffic."""
-    generated = generate_scenario(preset, seed)
+    generated = generate_scenario(preset, seed, load=load)
     traffic, topology, slice_count = generated.traffic, generated.topology, generated.slice_count
     rate_gbps = np.tile(traffic.rate_gbps[traffic.rate_gbps.sum(axis=1).argmax()], (16, 1))
     peak = TrafficSeries(traffic.source, traffic.target, rate_gbps, 0.0, traffic.interval_s)
@@ -82,6 +82,11 @@ def describe_links(scenario: Scenario, directory: RunDirectory) -> str:
     return f"Worst link {utilization:.2%}; largest policer drop {drop_gbps:g} Gbps."
 
 
+def has_planned(directory: RunDirectory) -> bool:
+    path = directory.get_event_log_path("controller-0")
+    return path.exists() and bool(list(read_events(path, [RolloutFinished])))
+
+
 def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
     """Start each command a quarter into a cycle, and observe the cycle's time that follows."""
     commands, directory, rows, started_s = (
@@ -93,7 +98,7 @@ def run_commands(scenario: Scenario, root: Path, cycle_s: float) -> None:
     options = f"--cycles {FIRST_CYCLE + len(commands) + 1} --cycle-seconds {cycle_s}"
     run_command = [*GELTRUN, *f"run scenario --deployment old --output out {options}".split()]
     with subprocess.Popen(run_command, cwd=root, stdout=sys.stderr) as cluster:
-        while not directory.manifest_path.exists() and cluster.poll() is None:
+        while not has_planned(directory) and cluster.poll() is None:
             time.sleep(0.1)
         settings = directory.read_manifest().settings
         for cycle, command in enumerate(commands, FIRST_CYCLE):
@@ -113,10 +118,11 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--preset", default="demo")
     parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--load", type=float, default=1.0)
     parser.add_argument("--cycle-seconds", type=float, default=4.0)
     arguments = parser.parse_args(argv)
     with tempfile.TemporaryDirectory() as name:
-        scenario = prepare_inputs(arguments.preset, arguments.seed, Path(name))
+        scenario = prepare_inputs(arguments.preset, arguments.seed, arguments.load, Path(name))
         run_commands(scenario, Path(name), arguments.cycle_seconds)
 
 

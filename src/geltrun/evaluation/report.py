@@ -41,6 +41,7 @@ from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.selection import DeploymentCatalog
 from geltrun.verification.faults import CONTROLLER_FAULTS
 from geltrun.verification.history import History
 from geltrun.verification.node_logs import ForwardingState, NodeLog, NodeLogs, summarize_router_log
@@ -169,7 +170,9 @@ class _Evaluation:
         has_trace: bool,
     ) -> RangeResult:
         traffic, cycle_count = self.scenario.traffic, history.manifest.cycle_count
-        environment = Environment.from_history(history, self.deployment.share)
+        catalog = DeploymentCatalog(directory.deployment_directory)
+        share = catalog.compute_largest_share(self.deployment.share)
+        environment = Environment.from_history(history, share)
         if has_trace:
             directory.trace_directory.mkdir(exist_ok=True)
         sample_count = min(self.options.breakdown_cycle_count, cycle_count)

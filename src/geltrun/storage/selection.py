@@ -6,14 +6,24 @@ the right deployment. A node without a selection runs the cluster's first deploy
 
 import re
 from dataclasses import dataclass, replace
+from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Selection, check_compatible
 from geltrun.model.node import NodeId
-from geltrun.storage.deployment import read_manifest, read_router_config, sync_path
+from geltrun.storage.deployment import (
+    MANIFEST_NAME,
+    read_deployment,
+    read_manifest,
+    read_router_config,
+    sync_path,
+)
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 
@@ -27,7 +37,10 @@ class DeploymentCatalog:
     def __init__(self, first_deployment_directory: Path) -> None:
         self._first_directory = first_deployment_directory
         self._directory = RunDirectory(first_deployment_directory.parent).migration_directory
-        self._first_id = read_manifest(first_deployment_directory).deployment_id
+
+    @cached_property
+    def _first_id(self) -> str:
+        return read_manifest(self._first_directory).deployment_id
 
     def get_directory(self, deployment_id: str) -> Path:
         if deployment_id == self._first_id:
@@ -50,6 +63,14 @@ class DeploymentCatalog:
         sync_path(staging_path)
         staging_path.replace(self._directory / f"{node}.json")
         sync_path(self._directory)
+
+    def compute_largest_share(self, first_share: FloatArray) -> FloatArray:
+        """Return the maximum of ``first_share[slice, arc]`` and each later deployment's share."""
+        share = first_share
+        for manifest_path in self._directory.glob(f"*/{MANIFEST_NAME}"):
+            later_share = read_deployment(manifest_path.parent).share
+            share = np.maximum(share, resize_with_zeros(later_share, share.shape[1]))
+        return share
 
     def read_router_config(self, site: int, selection: Selection) -> RouterConfig:
         config = read_router_config(self.get_directory(selection.active_id), site)
