@@ -113,6 +113,28 @@ def test_a_live_cluster_is_inspected_over_tls_while_nodes_fail(tmp_path, capsys)
         assert link["directions"][0]["load_gbps"] is None
 
 
+def test_a_frozen_slice_and_a_migrated_topology_are_shown(tmp_path, capsys):
+    def read_controller_states():
+        return [row["controller"] for row in read_view(capsys, "status", directory)["slices"]]
+
+    def read_bottleneck_capacity():
+        return read_view(capsys, "show", directory, "link", B, C)["directions"][0]["capacity_gbps"]
+
+    with start_tls_cluster(tmp_path) as directory:
+        wait_until(lambda: read_controller_states() == ["up", "up"])
+        assert run_command("freeze", directory, "--slice", 1) == 0
+        wait_until(lambda: read_controller_states() == ["up", "frozen"])
+
+        links_path, target = tmp_path / "scenario" / "links.csv", tmp_path / "target"
+        rows = links_path.read_text().splitlines()
+        links_path.write_text("\n".join([*rows, rows[2]]))
+        run_command("provision", links_path.parent, target, "--from", directory / "deployment")
+        for step in ("prepare", "commit"):
+            assert run_command("migrate", step, directory, "--to", target) == 0
+        wait_until(lambda: read_bottleneck_capacity() == 150)
+        assert len(read_view(capsys, "show", directory, "link", B, C)["members"]) == 3
+
+
 def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
     directory = tmp_path / "run"
     scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 200)

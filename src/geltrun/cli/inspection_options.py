@@ -65,11 +65,15 @@ def choose_cycle(cluster: Cluster, arguments: argparse.Namespace) -> int | None:
 
 
 def take_snapshot(
-    cluster: Cluster, arguments: argparse.Namespace, sites: Collection[int] = ()
+    cluster: Cluster, arguments: argparse.Namespace, site_names: Collection[str] = ()
 ) -> Snapshot:
-    """Return a snapshot that covers at least ``sites``, or every node if it is empty."""
+    """Return a snapshot that covers at least ``site_names``, or every node if it is empty."""
 
     async def poll_once() -> Snapshot:
+        topology = cluster.network.topology
+        # A name that this deployment lacks may be of a site that a migration has added.
+        are_known = set(site_names) <= set(topology.site_names)
+        sites = set(map(topology.get_site_index, site_names)) if are_known else ()
         async with open_poller(cluster, arguments.timeout, sites) as poller:
             return await poller.poll_snapshot()
 

@@ -32,27 +32,28 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetail:
-    site = cluster.network.topology.get_site_index(arguments.site)
-    return describe_router(take_snapshot(cluster, arguments, [site]), site, arguments.top)
+    snapshot = take_snapshot(cluster, arguments, {arguments.site})
+    site = snapshot.cluster.network.topology.get_site_index(arguments.site)
+    return describe_router(snapshot, site, arguments.top)
 
 
 def _read_link(cluster: Cluster, arguments: argparse.Namespace) -> LinkDetail:
-    topology = cluster.network.topology
+    snapshot = take_snapshot(cluster, arguments)
+    topology = snapshot.cluster.network.topology
     source, target = map(topology.get_site_index, (arguments.source, arguments.target))
     is_selected = (topology.arc_tail == source) & (topology.arc_head == target)
     if not is_selected.any():
         raise InputError(f"no link joins {arguments.source!r} and {arguments.target!r}")
-    snapshot = take_snapshot(cluster, arguments, range(topology.site_count))
     return describe_link(snapshot, int(is_selected.argmax()), arguments.top)
 
 
 def _read_demand(cluster: Cluster, arguments: argparse.Namespace) -> DemandDetail:
-    topology = cluster.network.topology
-    source, target = map(topology.get_site_index, (arguments.source, arguments.target))
-    snapshot = take_snapshot(cluster, arguments, [source])
+    end_names = arguments.source, arguments.target
+    snapshot = take_snapshot(cluster, arguments, end_names)
+    source, target = map(snapshot.cluster.network.topology.get_site_index, end_names)
     if snapshot.is_live:
         # The headend knows the paths, and the routers along them know the links' loads.
         paths = describe_demand(snapshot, source, target).paths
-        sites = {topology.get_site_index(name) for path in paths for name in path.sites[:-1]}
-        snapshot = take_snapshot(cluster, arguments, sites | {source})
+        site_names = set(end_names).union(*(path.sites for path in paths))
+        snapshot = take_snapshot(snapshot.cluster, arguments, site_names)
     return describe_demand(snapshot, source, target)

@@ -4,7 +4,6 @@ import argparse
 import asyncio
 import ipaddress
 from collections.abc import Awaitable, Callable
-from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli import inspection_options
@@ -17,7 +16,7 @@ from geltrun.storage.run_directory import RunDirectory
 from geltrun.web.content import NamedReport, read_recorded_state, read_report
 from geltrun.web.layout import build_layout
 from geltrun.web.page import Page, write_page
-from geltrun.web.server import PageServer, poll_states
+from geltrun.web.server import PageServer, poll_pages
 
 REPORT_POLL_INTERVAL_S = 0.5
 
@@ -100,8 +99,8 @@ async def _serve_live_page(
     """Poll until the run has finished, then display its report."""
 
     async def update_page() -> None:
-        async for state in states:
-            server.page = replace(server.page, state=state)
+        async for page in pages:
+            server.page = page
         while not cluster.directory.report_path.exists():
             await asyncio.sleep(REPORT_POLL_INTERVAL_S)
         server.page = _build_recorded_page(cluster, reports, cluster.manifest.cycle_count - 1)
@@ -109,7 +108,6 @@ async def _serve_live_page(
     def has_finished() -> bool:
         return inspection_options.choose_cycle(cluster, arguments) is not None
 
-    name, layout = cluster.directory.root.resolve().name, build_layout(cluster.network)
-    states = poll_states(cluster, arguments.timeout, has_finished)
-    server = PageServer(Page(name, layout, reports, await anext(states)))
+    pages = poll_pages(cluster, reports, arguments.timeout, has_finished)
+    server = PageServer(await anext(pages))
     await _serve_page(server, arguments, update_page)

@@ -4,25 +4,28 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack, asynccontextmanager
-from dataclasses import dataclass
+from dataclasses import replace
+from functools import cache, partial
 
 import grpc
 import numpy as np
 
-from geltrun.cluster.inventory import list_nodes
 from geltrun.cluster.transport import OBSERVER, Connector
 from geltrun.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.protocol.clients import RouterClient
+from geltrun.protocol.generated.operations_pb2 import GetFreezeRequest
+from geltrun.protocol.generated.operations_pb2_grpc import ControllerOperationsStub
+from geltrun.storage.deployment import MANIFEST_NAME
+from geltrun.storage.run_directory import RunDirectory
 
 # A first call takes four round trips with TLS, and all calls share this process's CPU time.
 BASE_TIMEOUT_S = 2.0
 TIMEOUT_PER_NODE_S = 0.004
-# No node implements this method. The refusal comes from its event loop, so it proves liveness.
-PROBE_METHOD = "/geltrun.v1.Node/Probe"
 
 
 @asynccontextmanager
@@ -30,65 +33,86 @@ async def open_poller(
     cluster: Cluster, timeout_s: float | None, sites: Collection[int] = ()
 ) -> AsyncIterator["Poller"]:
     """Poll the routers of ``sites``, or every node if it is empty."""
-    nodes = [NodeId(Role.ROUTER, site) for site in sites] or list_nodes(cluster.network)
     connector = Connector.from_directory(cluster.directory, OBSERVER)
+    all_nodes = map(NodeId.from_name, connector.inventory.entries)
+    nodes = [NodeId(Role.ROUTER, site) for site in sites] or all_nodes
     async with AsyncExitStack() as stack:
         channels = {
             node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
         }
         timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
-        yield Poller(cluster, channels, timeout_s)
+        yield Poller(cluster.directory, channels, timeout_s)
 
 
-@dataclass(frozen=True)
 class Poller:
-    cluster: Cluster
-    channels: dict[NodeId, grpc.aio.Channel]
-    timeout_s: float
+    def __init__(
+        self, directory: RunDirectory, channels: dict[NodeId, grpc.aio.Channel], timeout_s: float
+    ) -> None:
+        self._directory = directory
+        self._channels = channels
+        self._timeout_s = timeout_s
+        self._read_cluster = cache(partial(Cluster.from_directory, directory))
 
     async def poll_snapshot(self) -> Snapshot:
         time_s = time.time()
-        replies = await asyncio.gather(*map(self._poll_node, self.channels))
-        node_replies = zip(self.channels, replies, strict=True)
-        node_errors = {node: reply for node, reply in node_replies if isinstance(reply, str)}
-        states = [reply for reply in replies if isinstance(reply, RouterState)]
-        return _build_snapshot(self.cluster, time_s, states, node_errors)
+        results = await asyncio.gather(*map(self._poll_node, self._channels))
+        replies = list(zip(self._channels, results, strict=True))
+        node_errors = {node: reply for node, reply in replies if isinstance(reply, str)}
+        states = {node: reply for node, reply in replies if isinstance(reply, RouterState)}
+        cluster = self._choose_cluster(states.values())
+        for node, state in list(states.items()):
+            if state.status.site != node.index or not _fits_network(state, cluster.network):
+                status = states.pop(node).status
+                node_errors[node] = (
+                    f"it answered as router-{status.site} of deployment {status.deployment_id},"
+                    f" which does not fit deployment {cluster.deployment_id}"
+                )
+        snapshot = _build_snapshot(cluster, time_s, list(states.values()), node_errors)
+        frozen_slices = frozenset(node.index for node, reply in replies if reply is True)
+        return replace(snapshot, frozen_slices=frozen_slices)
 
-    async def _poll_node(self, node: NodeId) -> RouterState | str | None:
-        """Return a router's state, None for another node that answers, or the error."""
+    def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
+        """Of the deployments whose topology fits most routers, return the one that most run."""
+        manifest_paths = sorted(self._directory.migration_directory.glob(f"[!.]*/{MANIFEST_NAME}"))
+        directories = [self._directory.deployment_directory]
+        directories += [path.parent for path in manifest_paths]
+        return max(
+            map(self._read_cluster, directories),
+            key=lambda cluster: (
+                sum(_fits_network(state, cluster.network) for state in states),
+                sum(state.status.deployment_id == cluster.deployment_id for state in states),
+            ),
+        )
+
+    async def _poll_node(self, node: NodeId) -> RouterState | bool | str:
+        """Return a router's state, whether another node is frozen, or the error."""
+        channel, timeout_s = self._channels[node], self._timeout_s
         try:
             if node.role is Role.ROUTER:
-                state = await RouterClient(self.channels[node]).get_state(self.timeout_s)
-                _check_state(self.cluster, node.index, state)
-                return state
-            await self.channels[node].unary_unary(PROBE_METHOD, str.encode)(
-                "", timeout=self.timeout_s
+                return await RouterClient(channel).get_state(timeout_s)
+            call = ControllerOperationsStub(channel).GetFreeze(
+                GetFreezeRequest(), timeout=timeout_s
             )
+            return bool((await call).is_frozen)
         except InputError as error:
             return str(error)
         except grpc.aio.AioRpcError as error:
+            # A replayer lacks the method. The refusal comes from its event loop, so it is alive.
+            if error.code() is grpc.StatusCode.UNIMPLEMENTED and node.role is Role.REPLAYER:
+                return False
             if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-                return f"no answer in {self.timeout_s:.1f} s"
-            if error.code() is not grpc.StatusCode.UNIMPLEMENTED or node.role is Role.ROUTER:
-                return str(error.details()).rpartition("last error: ")[2]
-        return None
+                return f"no answer in {timeout_s:.1f} s"
+            return str(error.details()).rpartition("last error: ")[2]
 
 
-def _check_state(cluster: Cluster, site: int, state: RouterState) -> None:
-    """Accept another deployment only if its sites and arcs are a prefix of the known ones."""
-    topology = cluster.network.topology
-    if state.status.site != site:
-        raise InputError(f"its address answered as router-{state.status.site}")
+def _fits_network(state: RouterState, network: Network) -> bool:
+    """A migration only appends sites and arcs, so indexes in range mean the same."""
     arc_arrays = state.outgoing_arc, state.policies.paths.arc, state.allowance.arc
-    if (
-        len(state.offered_gbps) > topology.site_count
-        or len(state.slice_load_gbps) != cluster.network.slice_count
-        or any(arcs.max(initial=-1) >= topology.arc_count for arcs in arc_arrays)
-    ):
-        raise InputError(
-            f"it runs deployment {state.status.deployment_id}, whose network differs from that"
-            f" of {cluster.deployment_id}"
-        )
+    return (
+        len(state.offered_gbps) <= network.topology.site_count
+        and len(state.slice_load_gbps) == network.slice_count
+        and all(arcs.max(initial=-1) < network.topology.arc_count for arcs in arc_arrays)
+    )
 
 
 def _build_snapshot(

@@ -104,6 +104,9 @@ class _LogReader:
                 version, policies = event.version, event.policies
                 if event.kind is not ForwardingKind.REPAIR:
                     lease_state = event.kind
+        topology = self.cluster.network.topology
+        if policies.paths.arc.max(initial=-1) >= topology.arc_count:
+            raise InputError(f"{path} has links that a migration added; choose an earlier --cycle")
         if policies is NO_POLICIES:
             lease_state = ForwardingKind.EMPTY
         deployment_id = self.cluster.deployment_id

@@ -2,6 +2,7 @@
 
 from dataclasses import dataclass, field
 from functools import cached_property
+from pathlib import Path
 
 import numpy as np
 
@@ -16,26 +17,32 @@ from geltrun.storage.run_directory import RunDirectory, RunManifest
 
 @dataclass(frozen=True, eq=False)
 class Cluster:
-    """What does not change between snapshots."""
+    """A cluster directory and one of its deployments."""
 
     directory: RunDirectory
     manifest: RunManifest
+    deployment_directory: Path
     deployment_id: str
     network: Network
 
     @classmethod
-    def from_directory(cls, directory: RunDirectory) -> "Cluster":
+    def from_directory(
+        cls, directory: RunDirectory, deployment_directory: Path | None = None
+    ) -> "Cluster":
+        """The default deployment is the one that the cluster started with."""
+        deployment_directory = deployment_directory or directory.deployment_directory
         return cls(
             directory,
             directory.read_manifest(),
-            read_manifest(directory.deployment_directory).deployment_id,
-            read_network(directory.deployment_directory),
+            deployment_directory,
+            read_manifest(deployment_directory).deployment_id,
+            read_network(deployment_directory),
         )
 
     @cached_property
     def share(self) -> FloatArray:
         """[slice, arc], from the configuration of each slice's first router."""
-        directory = self.directory.deployment_directory
+        directory = self.deployment_directory
         sites = np.unique(self.network.site_slice, return_index=True)[1]
         return np.stack([read_router_config(directory, site).share for site in sites])
 
@@ -83,6 +90,7 @@ class Snapshot:
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only routers that are polled measure it
+    frozen_slices: frozenset[int] = frozenset()  # the logs do not record them
 
     @property
     def cycle(self) -> int:

@@ -18,7 +18,7 @@ ROUNDING_LOSS = 1e-3
 @dataclass(frozen=True)
 class SliceRow:
     slice: int
-    controller: Literal["up", "unreachable"]
+    controller: str  # "up", "frozen" or "unreachable"
     routers: dict[str, int]  # by lease state, or "unreachable"
     plan_age_cycles: int | None  # of the oldest lease in force
     lease_remaining_s: float | None  # until the first router falls back
@@ -75,6 +75,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     """Totals cover the routers that answered."""
     network = snapshot.cluster.network
     names = network.topology.site_names
+    router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
     arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
@@ -94,7 +95,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         busiest_links=[describe_arc(snapshot, arc) for arc in arcs],
         most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
         unreachable_nodes=[
-            NodeError(str(node), names[node.index] if node.role is Role.ROUTER else None, error)
+            NodeError(str(node), router_names.get(node), error)
             for node, error in sorted(snapshot.node_errors.items())
         ],
     )
@@ -138,10 +139,12 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         plan_cycle = settings.get_cycle(min(lease_ends_s) + settings.cycle_s / 2) - LEASE_CYCLES
         age_cycles = max(snapshot.cycle - plan_cycle, 0)
         remaining_s = min(lease_ends_s) - snapshot.time_s
-    is_unreachable = NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors
+    controller_state = "frozen" if slice_index in snapshot.frozen_slices else "up"
+    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors:
+        controller_state = "unreachable"
     return SliceRow(
         slice_index,
-        "unreachable" if is_unreachable else "up",
+        controller_state,
         dict(state_counts),
         age_cycles,
         remaining_s,

@@ -36,6 +36,7 @@ class PromiseRow:
 
 @dataclass(frozen=True)
 class PageState:
+    deployment_id: str  # whose topology indexes the arcs and sites
     status: ClusterStatus
     arc_utilization: list[float]
     arc_capacity_gbps: list[float]
@@ -68,7 +69,16 @@ def build_page_state(
     ]
     utilization = snapshot.utilization.round(4).tolist()
     capacity_gbps = snapshot.capacity_gbps.tolist()
-    return PageState(status, utilization, capacity_gbps, site_states, demands, history, promises)
+    return PageState(
+        snapshot.cluster.deployment_id,
+        status,
+        utilization,
+        capacity_gbps,
+        site_states,
+        demands,
+        history,
+        promises,
+    )
 
 
 def read_recorded_state(cluster: Cluster, report: Report, cycle: int) -> PageState:

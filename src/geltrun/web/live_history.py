@@ -78,7 +78,7 @@ def _find_slice_state(row: SliceRow, cycle_s: float) -> str:
 
 
 def _check_isolation(status: ClusterStatus) -> tuple[bool, str]:
-    down_count = sum(row.controller != "up" for row in status.slices)
+    down_count = sum(row.controller == "unreachable" for row in status.slices)
     policed_count = sum(row.policer_drop_gbps > 0 for row in status.slices)
     detail = f"{down_count} controllers unreachable; {policed_count} slices above their shares"
     return down_count + policed_count == 0, detail

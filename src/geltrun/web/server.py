@@ -5,6 +5,7 @@ import re
 import time
 from collections.abc import AsyncIterator, Callable
 from dataclasses import dataclass
+from functools import cache
 from http import HTTPStatus
 
 import msgspec
@@ -12,7 +13,8 @@ import msgspec
 from geltrun.cluster.http_server import Request, Response
 from geltrun.inspection.polling import open_poller
 from geltrun.inspection.snapshot import Cluster
-from geltrun.web.content import PageState
+from geltrun.web.content import NamedReport
+from geltrun.web.layout import build_layout
 from geltrun.web.live_history import LiveHistory
 from geltrun.web.page import Page, render_page
 
@@ -41,17 +43,23 @@ class PageServer:
         return Response(b"the paths are / and /state.json", status=HTTPStatus.NOT_FOUND)
 
 
-async def poll_states(
-    cluster: Cluster, timeout_s: float | None, has_finished: Callable[[], bool]
-) -> AsyncIterator[PageState]:
-    """Yield at least one state."""
+async def poll_pages(
+    cluster: Cluster,
+    reports: list[NamedReport],
+    timeout_s: float | None,
+    has_finished: Callable[[], bool],
+) -> AsyncIterator[Page]:
+    """Yield at least one page."""
     interval_s = cluster.manifest.settings.cycle_s / POLLS_PER_CYCLE
     interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
-    history = LiveHistory()
+    name, history = cluster.directory.root.resolve().name, LiveHistory()
+    get_layout = cache(build_layout)
     async with open_poller(cluster, timeout_s) as poller:
         while True:
             start_cpu_s = time.process_time()
-            yield history.add_snapshot(await poller.poll_snapshot())
+            snapshot = await poller.poll_snapshot()
+            layout = get_layout(snapshot.cluster.network)
+            yield Page(name, layout, reports, history.add_snapshot(snapshot))
             if has_finished():
                 return
             cpu_s = time.process_time() - start_cpu_s

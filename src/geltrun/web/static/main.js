@@ -163,9 +163,10 @@ async function refreshState() {
   const state = await fetchState();
   setTimeout(refreshState, REFRESH_INTERVAL_MS);
   getElement("origin").replaceChildren(createBadge(state ? "live" : "disconnected"));
-  if (state?.status.origin === "logs") {
+  if (!state) return;
+  if (state.status.origin === "logs" || state.deployment_id !== page.state.deployment_id) {
     location.reload();
-  } else if (state && state.history.at(-1).cycle !== page.state.history.at(-1).cycle) {
+  } else if (state.history.at(-1).cycle !== page.state.history.at(-1).cycle) {
     page.state = state;
     renderState();
   }

@@ -26,7 +26,7 @@ function listReportFigures(report) {
 
 function listLiveFigures({ status, site_states: siteStates }) {
   const plannedCount = siteStates.filter((state) => state === "plan").length;
-  const upCount = status.slices.filter((slice) => slice.controller === "up").length;
+  const upCount = status.slices.filter((slice) => slice.controller !== "unreachable").length;
   const busiest = status.busiest_links[0];
   return [
     ["Delivered", formatRate(status.delivered_gbps),
