@@ -121,3 +121,10 @@ def test_the_newest_view_bypasses_the_filter():
     estimator.update(DemandView(4, build_demands(250.0)))
     estimator.update(DemandView(3, build_demands(1.0)))
     assert list(estimator.compute_estimate(4).demands.rate_gbps) == [250.0]
+
+
+def test_the_forecast_reverts_only_where_earlier_changes_reverted():
+    reverting_gbps, _ = estimate_series(np.cumsum([10, 10, 10, 15] * 6))
+    persistent_gbps, _ = estimate_series(np.cumsum([5] * 8 + [7] * 8 + [10] * 7 + [15]))
+    assert 10 < reverting_gbps[-1] < 14
+    assert persistent_gbps[-1] == pytest.approx(15, rel=0.02)
