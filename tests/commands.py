@@ -6,6 +6,9 @@ import sys
 import time
 from contextlib import contextmanager
 
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RunDirectory
+
 
 @contextmanager
 def start_command(*arguments):
@@ -26,6 +29,12 @@ def wait_until(condition, timeout_s=240):
         assert time.monotonic() < deadline_s, f"the condition was false for {timeout_s} s"
         time.sleep(0.05)
     return result
+
+
+def list_events(output_directory, writer, event_type):
+    path = RunDirectory(output_directory).get_event_log_path(writer)
+    events = read_events(path, [event_type]) if path.exists() else []
+    return [event for event in events if isinstance(event, event_type)]
 
 
 def read_process_ids(output_directory):

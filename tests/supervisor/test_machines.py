@@ -3,16 +3,18 @@
 import json
 import shutil
 import time
+from dataclasses import replace
 
 import pytest
 
 from geltrun.cli.main import main
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError
+from geltrun.model.events import PlanAccepted
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.local_run import reserve_loopback_ports
-from tests.commands import start_command, wait_until
+from tests.commands import list_events, start_command, wait_until
 
 NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
 HEADER = "node,host,port,data_directory\n"
@@ -28,7 +30,7 @@ def configure_cluster(write_ring_scenario, tmp_path):
                 for node in NODES
             ]
             (tmp_path / "inventory.csv").write_text(HEADER + "".join(rows))
-            arguments = ["configure", write_ring_scenario(10), "--output", tmp_path / "cluster"]
+            arguments = ["configure", write_ring_scenario(300), "--output", tmp_path / "cluster"]
             arguments += ["--inventory", tmp_path / "inventory.csv"]
             arguments += ["--cycle-seconds", 1.5, "--start-delay", 6]
             assert main(list(map(str, arguments))) == 0
@@ -46,17 +48,21 @@ def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_p
         start_command("start", first, "--host", "127.0.0.2") as first_machine,
         start_command("start", second, "--host", "127.0.0.3") as second_machine,
     ):
-        settings = RunDirectory(cluster).read_manifest().settings
-        wait_until(lambda: settings.get_cycle(time.time()) >= 10)
+        routers = [((first, second)[site % 2], f"router-{site}") for site in range(6)]
+        wait_until(lambda: all(list_events(*router, PlanAccepted) for router in routers))
+        manifest = RunDirectory(cluster).read_manifest()
+        cycle_count = manifest.settings.get_cycle(time.time()) + 4
+        wait_until(lambda: manifest.settings.get_cycle(time.time()) >= cycle_count)
         for machine in (first_machine, second_machine):
             machine.terminate()
             assert machine.wait() == 0, machine.stdout.read()
     for directory in (first, second):
         shutil.copytree(directory / "logs", cluster / "logs", dirs_exist_ok=True)
+    RunDirectory(cluster).write_manifest(replace(manifest, cycle_count=cycle_count))
     main(["report", str(cluster)])
     report = json.loads((cluster / "report.json").read_text())
     assert report["promises"]["overload"]["status"] == "held"
-    assert report["throughput_vs_offered"] > 0.5
+    assert report["cycles"][-1]["delivered_gbps"] == pytest.approx(300, rel=0.05)
     assert report["cycle_latency_s"]["p50"] > 0
 
 

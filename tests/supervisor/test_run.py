@@ -10,16 +10,8 @@ from geltrun.model.events import ControllerStarted, FaultChanged, PlanAccepted, 
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.deployment import read_network
-from geltrun.storage.event_log import read_events
-from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.schedule import list_fault_changes
-from tests.commands import read_process_ids, start_command, wait_until
-
-
-def list_events(output_directory, writer, event_type):
-    path = RunDirectory(output_directory).get_event_log_path(writer)
-    events = read_events(path, [event_type]) if path.exists() else []
-    return [event for event in events if isinstance(event, event_type)]
+from tests.commands import list_events, read_process_ids, start_command, wait_until
 
 
 def is_running(process):
