@@ -65,3 +65,9 @@ def test_rare_burst_of_the_history_fits_the_trained_share():
     rows = [[5.0, 20.0]] * 499 + [[70.0, 20.0]]
     share = train_two_slices(topology, [(0, 3), (1, 3)], rows, [0.2, 0.8], REPLAY)
     assert np.all(share[:, 4] >= [0.7, 0.2])
+
+
+def test_slice_without_history_gets_part_of_a_nearly_idle_arc():
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
+    history = TrafficSeries(*np.array([[0], [2]], np.int32), np.array([[5.0]]), 0.0, 300.0)
+    assert provision_deployment(topology, history, ProvisionSettings(2)).share.min() >= 0.35

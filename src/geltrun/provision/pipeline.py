@@ -20,7 +20,7 @@ from geltrun.provision.reference import (
 from geltrun.provision.safe_plans import compute_safe_routings
 from geltrun.provision.slicing import compute_affinity, partition_sites
 from geltrun.provision.stress import STRESS_MIXES, Stress, schedule_stresses
-from geltrun.provision.training import normalize_shares, train_shares
+from geltrun.provision.training import compute_initial_shares, train_shares
 from geltrun.provision.workers import start_workers
 from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution
@@ -71,7 +71,7 @@ def provision_deployment(
     sample_count = min(settings.training_sample_count, len(forecast.source))
     stresses = schedule_stresses(settings.stress_mix, sample_count, history.row_count)
     with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
-        share = normalize_shares(load_gbps)
+        share = compute_initial_shares(load_gbps, topology.compute_arc_capacity())
         share = train_shares(network, model, history, share, stresses, workers)
         safe_routings = compute_safe_routings(network, model, share, workers)
     parts = network, share, model, safe_routings

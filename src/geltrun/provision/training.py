@@ -24,6 +24,7 @@ from geltrun.solver.paths import add_priced_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
 MIN_SHARE = 0.01  # of an even share
+MAX_HEADROOM_FACTOR = 4.0  # a slice's claim on an arc, over its reference load
 BATCH_SIZE = 3  # samples per step
 STEP_SIZE = 0.35  # roughly the largest relative change of an even share
 PRICE_NOISE = 0.05  # smaller price differences do not get a full step
@@ -42,6 +43,16 @@ MIN_PATH_GAIN = 0.03
 USAGE_DECAY = 0.9
 MIN_USAGE = 0.05
 NEW_PATH_USAGE = 0.06  # an unused new path is dropped after two samples
+
+
+def compute_initial_shares(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+    """Follow ``load_gbps[slice, arc]``, but divide evenly the capacity that no slice claims.
+
+    A nearly idle arc has no price in any sample, so training would not correct its shares.
+    """
+    claim_gbps = MAX_HEADROOM_FACTOR * load_gbps
+    unclaimed_gbps = np.maximum(capacity_gbps - claim_gbps.sum(axis=0), 0.0)
+    return normalize_shares(claim_gbps + unclaimed_gbps / len(load_gbps))
 
 
 def train_shares(
