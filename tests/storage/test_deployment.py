@@ -68,7 +68,7 @@ def test_file_with_wrong_content_is_refused(directory):
 
 def test_missing_file_is_refused(directory):
     (directory / "router-0.msgpack.zst").unlink()
-    with pytest.raises(InputError, match=r"router-0.* is not readable"):
+    with pytest.raises(InputError, match=r"cannot read .*router-0"):
         read_router_config(directory, 0)
 
 

@@ -82,6 +82,9 @@ def test_listening_beyond_loopback_needs_certificates(configure_cluster, capsys)
         ("controller-1,A,1,y", "row 3.*controller-0 does not use on a"),
         ("controller-1,a,2,x/", "row 3.*controller-0 does not use on a"),
         ("controller-1,a,70000,y", "row 3.*70000"),
+        ("controller-1,,2,y", "row 3: host is ''"),
+        ("controller-1,a:80,2,y", "row 3.*without a port"),
+        ("controller-1,::1,2,", "row 3: data_directory is ''"),
     ],
 )
 def test_inventory_errors_name_the_row_and_value(tmp_path, second_row, expected):

@@ -1,18 +1,20 @@
 """``type=`` converters for argparse."""
 
 from argparse import ArgumentTypeError
-from math import inf
+
+# Above any real value, and low enough for 32-bit indexes and for dates.
+MAX_VALUE = 10**9
 
 
 def parse_positive_number(text: str) -> float:
-    if not 0 < float(text) < inf:
-        raise ArgumentTypeError(f"{text} is not a finite number above 0")
+    if not 0 < float(text) <= MAX_VALUE:
+        raise ArgumentTypeError(f"{text} is not a number above 0 and at most {MAX_VALUE:,}")
     return float(text)
 
 
 def parse_count(text: str) -> int:
-    if int(text) < 1:
-        raise ArgumentTypeError(f"{text} is not an integer of at least 1")
+    if not 1 <= int(text) <= MAX_VALUE:
+        raise ArgumentTypeError(f"{text} is not an integer from 1 to {MAX_VALUE:,}")
     return int(text)
 
 

@@ -72,7 +72,7 @@ def main(argv: Sequence[str] | None = None) -> int:
     try:
         arguments = build_parser(argv[0] if argv else None).parse_args(argv)
         return int(arguments.run_command(arguments))
-    except InputError as error:
+    except (InputError, FileExistsError, IsADirectoryError, NotADirectoryError) as error:
         print(f"geltrun: error: {error}", file=sys.stderr)
         return ExitStatus.BAD_INPUT
     except BrokenPipeError:

@@ -31,10 +31,7 @@ class PreparedRun:
 
     def write_cluster_files(self, cycle_s: float, epoch_s: float = 0.0) -> None:
         """Write the manifest and the fault list that a cluster of processes starts from."""
-        clock_error_s = min(self.settings.clock_error_s, cycle_s / 20)
-        settings = replace(
-            self.settings, epoch_s=epoch_s, cycle_s=cycle_s, clock_error_s=clock_error_s
-        )
+        settings = replace(self.settings, epoch_s=epoch_s).replace_cycle(cycle_s)
         self.run_directory.write_manifest(RunManifest(settings, self.cycle_count, False))
         self.run_directory.write_faults(self.scenario.faults)
 
@@ -77,7 +74,9 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         action="store_true",
         help="send traffic above the rate limits at the lowest priority; it can overload links",
     )
-    parser.set_defaults(gnmi_reads=False, gobgp_port=None)
+    parser.set_defaults(
+        gnmi_reads=False, gnmi_max_updates=ClusterSettings.gnmi_max_updates, gobgp_port=None
+    )
 
 
 def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
@@ -85,6 +84,12 @@ def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
         "--gnmi-reads",
         action="store_true",
         help="controllers read the routers' counters over gNMI, not the scenario's telemetry",
+    )
+    parser.add_argument(
+        "--gnmi-max-updates",
+        type=parse_count,
+        metavar="N",
+        help="updates per gNMI notification; 1 disables bundling (default: %(default)s)",
     )
     parser.add_argument(
         "--gobgp-port",
@@ -130,13 +135,15 @@ def prepare_run(
     write_slices(deployment.network, directory)
     settings = ClusterSettings(
         Mode(arguments.mode),
-        cycle_s=interval_s,
         interval_s=interval_s,
         has_scavenger_class=arguments.scavenger_class,
         has_gnmi_reads=arguments.gnmi_reads,
+        gnmi_max_updates=arguments.gnmi_max_updates,
         gobgp_port=arguments.gobgp_port,
     )
-    return PreparedRun(scenario, deployment, directory, cycle_count, settings)
+    return PreparedRun(
+        scenario, deployment, directory, cycle_count, settings.replace_cycle(interval_s)
+    )
 
 
 def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:

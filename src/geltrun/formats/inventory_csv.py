@@ -1,5 +1,7 @@
 """The inventory file that an operator writes: one row per node."""
 
+import ipaddress
+import re
 from pathlib import Path, PurePosixPath
 
 from geltrun.cluster.inventory import Inventory, InventoryEntry
@@ -22,8 +24,10 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
         del missing_names[name]
         port = _parse_port(row, "port")
         metrics_port = _parse_port(row, "metrics_port") if row.get_text("metrics_port") else None
+        if not row.get_text("data_directory") or "\0" in row.get_text("data_directory"):
+            raise row.build_error("data_directory", "a path")
         data_directory = str(PurePosixPath(row.get_text("data_directory")))
-        entry = InventoryEntry(row.get_text("host").lower(), port, data_directory, metrics_port)
+        entry = InventoryEntry(_parse_host(row), port, data_directory, metrics_port)
         for column in ("port", "metrics_port", "data_directory"):
             value = getattr(entry, column)
             owner = owners.setdefault((entry.host, value), (name, column))
@@ -37,6 +41,16 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
             f" the first being {next(iter(missing_names))}"
         )
     return Inventory(entries)
+
+
+def _parse_host(row: Row) -> str:
+    host = row.get_text("host").lower()
+    if not re.fullmatch(r"[\w.-]{1,253}", host):
+        try:
+            ipaddress.IPv6Address(host)
+        except ValueError:
+            raise row.build_error("host", "a host name or an IP address, without a port") from None
+    return host
 
 
 def _parse_port(row: Row, column: str) -> int:

@@ -48,7 +48,7 @@ def read_scenario(directory: Path | str) -> Scenario:
     topology = read_topology(directory)
     settings = _read_settings(directory / "scenario.toml", topology)
     traffic = read_traffic(directory / "traffic.npz", topology)
-    history = read_traffic(directory / "history.npz", topology)
+    history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
     return Scenario(topology, traffic, history, **settings)
 
 
@@ -75,7 +75,7 @@ def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
     """Return keyword arguments for ``Scenario``."""
     try:
         document = tomllib.loads(read_text(path)) if path.exists() else {}
-    except (tomllib.TOMLDecodeError, RecursionError) as error:
+    except (ValueError, RecursionError) as error:
         raise InputError(f"{path}: {error}") from error
     types = {
         "format_version": _build_integer_type(1, FORMAT_VERSION),

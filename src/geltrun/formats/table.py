@@ -4,14 +4,14 @@ import csv
 import io
 import math
 import re
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 from itertools import islice
 from pathlib import Path
 from unicodedata import normalize
 
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_TEXT_FILE_BYTES, check_count
+from geltrun.storage.files import read_file
 
 DELIMITERS = ",;\t|"
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
@@ -63,10 +63,7 @@ class Row:
 
 def read_text(path: Path) -> str:
     try:
-        check_count(path, "bytes", path.stat().st_size, 0, MAX_TEXT_FILE_BYTES)
-        return normalize("NFC", path.read_text(encoding="utf-8-sig"))
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error.strerror}") from error
+        return normalize("NFC", io.TextIOWrapper(io.BytesIO(read_file(path)), "utf-8-sig").read())
     except UnicodeDecodeError as error:
         raise InputError(f"{path} is not UTF-8 text; save it as UTF-8 ({error})") from error
 
@@ -116,6 +113,14 @@ def parse_rows(
                 yield Row(location, dict(zip(columns, cells, strict=False)), has_decimal_comma)
     except csv.Error as error:
         raise InputError(f"{path}, row {header_index + 1 + reader.line_num}: {error}") from error
+
+
+def limit_rows(rows: Iterable[Row], max_row_count: int) -> Iterator[Row]:
+    """Refuse an oversized table at its first excess row, before it is all in memory."""
+    for index, row in enumerate(rows):
+        if index == max_row_count:
+            raise InputError(f"{row.location}: expected at most {max_row_count:,} rows")
+        yield row
 
 
 def split_rows(path: Path, text: str, first_row: int, columns: Sequence[str]) -> Iterator[Row]:

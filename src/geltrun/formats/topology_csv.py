@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.formats.table import Row, read_table
+from geltrun.formats.table import Row, limit_rows, read_table
 from geltrun.model import limits
 from geltrun.model.topology import Topology
 
@@ -35,7 +35,7 @@ def index_names(names: Iterable[str]) -> dict[str, int]:
 
 def parse_sites(rows: Iterable[Row]) -> list[Site]:
     sites: dict[str, Site] = {}
-    for row in rows:
+    for row in limit_rows(rows, limits.MAX_SITE_COUNT):
         name = row.get_text("site")
         if not (0 < len(name) <= limits.MAX_SITE_NAME_LENGTH and name.isprintable()):
             raise row.build_error(
@@ -70,6 +70,7 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
 def read_topology(directory: Path) -> Topology:
     sites = parse_sites(read_table(directory / "sites.csv", ["site"]))
     site_index = index_names(site.name for site in sites)
+    link_rows = read_table(directory / "links.csv", LINK_COLUMNS)
     links = [
         Link(
             row.parse_site("source", site_index),
@@ -77,7 +78,7 @@ def read_topology(directory: Path) -> Topology:
             row.parse_number("capacity_gbps", 0, limits.MAX_RATE_GBPS),
             row.parse_number("latency_ms", 0, limits.MAX_LATENCY_MS),
         )
-        for row in read_table(directory / "links.csv", LINK_COLUMNS)
+        for row in limit_rows(link_rows, limits.MAX_LINK_COUNT)
     ]
     return build_topology(directory, sites, links)
 

@@ -14,11 +14,11 @@ import numpy as np
 from geltrun.formats import table
 from geltrun.formats.repetita import parse_section
 from geltrun.formats.topology_csv import index_names
-from geltrun.formats.traffic_npz import MAX_TIME_S, normalize_traffic, read_traffic
+from geltrun.formats.traffic_npz import normalize_traffic, read_traffic
 from geltrun.formats.units import GBPS_PER_UNIT, find_unit_column, resolve_unit
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
-from geltrun.model.limits import check_traffic_size
+from geltrun.model.limits import MAX_TIME_S, check_traffic_size
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 

@@ -13,13 +13,12 @@ from geltrun.formats.topology_csv import index_names
 from geltrun.model import limits
 from geltrun.model.arrays import IntArray
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys
 
 KEYS = ("source", "target", "rate_gbps", "start_time", "interval_s")
 MAX_UNCOMPRESSED_BYTES = 2**31
-MAX_TIME_S = 1e11
-MIN_INTERVAL_S = 1e-3
 # What zipfile and numpy raise for a damaged, encrypted or pickled archive.
 _ARCHIVE_ERRORS = (
     OSError,
@@ -35,7 +34,8 @@ _ARCHIVE_ERRORS = (
 _Arrays = dict[str, np.ndarray[Any, Any]]
 
 
-def read_traffic(path: Path, topology: Topology) -> TrafficSeries:
+def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> TrafficSeries:
+    """With ``may_be_empty``, a file without rows is read as one row of zero rates."""
     arrays = _load_arrays(path)
     site_index = index_names(topology.site_names)
     source = _parse_sites(path, arrays, "source", site_index)
@@ -43,6 +43,8 @@ def read_traffic(path: Path, topology: Topology) -> TrafficSeries:
     rate_gbps = arrays["rate_gbps"]
     if len(source) != len(target):
         raise InputError(f"{path}: source has {len(source)} entries, but target has {len(target)}")
+    if may_be_empty and rate_gbps.shape[:1] == (0,):
+        rate_gbps = np.zeros((1, len(source)))
     if rate_gbps.shape[1:] != source.shape or rate_gbps.dtype.kind not in "fiu":
         raise InputError(
             f"{path}: rate_gbps is {rate_gbps.dtype} of shape {rate_gbps.shape}; "

@@ -10,8 +10,10 @@ MAX_SITE_NAME_LENGTH = 128
 MAX_PATHS_PER_DEMAND = 64
 MAX_RATE_GBPS = 1e9  # of a link or a demand
 MAX_LATENCY_MS = 1e6
+MAX_TIME_S = 1e11
+MIN_INTERVAL_S = 1e-3
 MAX_LOAD = 1000
-MAX_TEXT_FILE_BYTES = 256 * 2**20
+MAX_FILE_BYTES = 256 * 2**20
 
 
 def check_count(origin: object, noun: str, count: int, minimum: int, maximum: int) -> None:

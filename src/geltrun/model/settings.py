@@ -6,11 +6,22 @@ represents ``interval_s`` scenario seconds.
 """
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
+from typing import Annotated
+
+from msgspec import Meta
+
+from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
 
 # A plan of cycle t expires at the start of cycle t + LEASE_CYCLES.
 LEASE_CYCLES = 4
+# Of a cycle. Routers leave a plan about two clock errors before it expires.
+MAX_CLOCK_ERROR_FRACTION = 0.05
+
+# The bounds are checked when a stored file is decoded.
+Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
+Interval = Annotated[float, Meta(ge=MIN_INTERVAL_S, le=MAX_TIME_S)]
 
 
 class Mode(StrEnum):
@@ -22,10 +33,10 @@ class Mode(StrEnum):
 @dataclass(frozen=True)
 class ClusterSettings:
     mode: Mode = Mode.BUDGETED
-    epoch_s: float = 0.0  # node clock at the start of cycle 0
-    cycle_s: float = 300.0
-    interval_s: float = 300.0
-    clock_error_s: float = 1.0  # the largest tolerated offset of a node clock from true time
+    epoch_s: Seconds = 0.0  # node clock at the start of cycle 0
+    cycle_s: Interval = 300.0
+    interval_s: Interval = 300.0
+    clock_error_s: Seconds = 1.0  # the largest tolerated offset of a node clock from true time
     # Send traffic above a rate limit at low priority instead of dropping it at the headend. It
     # recovers traffic that a slice's share cannot carry, but offers links more than 105%, which
     # breaks the overload promise. Enable it where every link has strict priority queues.
@@ -35,7 +46,13 @@ class ClusterSettings:
     # because the reads then lack the scenario's noise, losses and history. Enable it to exercise
     # the read path of a real network. See journal/gnmi-and-bgp.md.
     has_gnmi_reads: bool = False
+    gnmi_max_updates: Annotated[int, Meta(ge=1)] = 128  # per notification of a subscription
     gobgp_port: int | None = None  # of the API of the GoBGP on each controller's machine
+
+    def replace_cycle(self, cycle_s: float) -> "ClusterSettings":
+        """Return these settings with ``cycle_s``, and a clock error that is small beside it."""
+        clock_error_s = min(ClusterSettings.clock_error_s, MAX_CLOCK_ERROR_FRACTION * cycle_s)
+        return replace(self, cycle_s=cycle_s, clock_error_s=clock_error_s)
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor((time_s - self.epoch_s) / self.cycle_s)

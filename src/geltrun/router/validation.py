@@ -6,6 +6,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.errors import shorten_message
 from geltrun.model.messages import Drain, Refusal
 from geltrun.model.plan import Allowance, Plan, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
@@ -13,7 +14,7 @@ from geltrun.model.settings import ClusterSettings, Mode
 
 class RefusalError(Exception):
     def __init__(self, refusal: Refusal, detail: str) -> None:
-        super().__init__(detail)
+        super().__init__(shorten_message(detail))
         self.refusal = refusal
 
 

@@ -5,7 +5,6 @@ in the manifest, so a damaged file or a file of another deployment is refused.
 """
 
 import hashlib
-import os
 import tempfile
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -28,6 +27,7 @@ from geltrun.model.deployment import (
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Routing
+from geltrun.storage.files import read_file, sync_path
 
 FORMAT_VERSION = 1
 MANIFEST_NAME = "manifest.json"
@@ -90,7 +90,7 @@ def check_replaceable(directory: Path) -> None:
 def read_manifest(directory: Path) -> Manifest:
     path = directory / MANIFEST_NAME
     try:
-        content = path.read_bytes()
+        content = read_file(path)
         format_version = msgspec.json.decode(content, type=ManifestHeader).format_version
         if format_version != FORMAT_VERSION:
             raise InputError(
@@ -98,7 +98,7 @@ def read_manifest(directory: Path) -> Manifest:
                 "provision into a new directory"
             )
         return msgspec.json.decode(content, type=Manifest)
-    except (OSError, msgspec.DecodeError) as error:
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"{path} is not a deployment manifest: {error}") from error
 
 
@@ -168,10 +168,7 @@ class _PartReader:
                 f"the deployment in {self.directory} has no {part_name}; it has "
                 f"{self.manifest.site_count} sites and {self.manifest.slice_count} slices"
             )
-        try:
-            content = path.read_bytes()
-        except OSError as error:
-            raise InputError(f"{path} is not readable: {error.strerror}") from error
+        content = read_file(path)
         if hashlib.sha256(content).hexdigest() != self.manifest.file_sha256[path.name]:
             raise InputError(
                 f"{path} does not match its checksum in {MANIFEST_NAME}: "
@@ -209,11 +206,3 @@ def _write_files(deployment: Deployment, directory: Path) -> None:
     (directory / MANIFEST_NAME).write_bytes(msgspec.json.format(msgspec.json.encode(manifest)))
     for path in [*directory.iterdir(), directory]:
         sync_path(path)
-
-
-def sync_path(path: Path) -> None:
-    descriptor = os.open(path, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -14,6 +14,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 from geltrun.model.scenario import Fault
 from geltrun.model.settings import ClusterSettings
+from geltrun.storage.files import read_file
 
 # Its presence shows that the run's files in the directory were written by geltrun.
 LOCK_FILE_NAME = ".geltrun.lock"
@@ -164,6 +165,6 @@ def write_json(value: object, path: Path) -> None:
 
 def read_json(path: Path, value_type: type[Value]) -> Value:
     try:
-        return msgspec.json.decode(path.read_bytes(), type=value_type)
-    except (OSError, msgspec.DecodeError) as error:
+        return msgspec.json.decode(read_file(path), type=value_type)
+    except (InputError, msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
         raise InputError(f"{path.parent} has no valid {path.name}: {error}") from error

@@ -22,8 +22,8 @@ from geltrun.storage.deployment import (
     read_deployment,
     read_manifest,
     read_router_config,
-    sync_path,
 )
+from geltrun.storage.files import sync_path
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 

@@ -12,6 +12,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
+from geltrun.model.limits import check_load
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
@@ -48,6 +49,7 @@ def compute_least_peak_utilization(topology: Topology, demands: Demands) -> floa
 
 def scale_to_utilization(scenario: Scenario, peak_utilization: float) -> Scenario:
     """Scale traffic and history so that the median cycle has this least peak utilization."""
+    check_load(peak_utilization)
     topology, traffic, history = scenario.topology, scenario.traffic, scenario.history
     sample_count = MAX_SAMPLED_RATES // max(len(traffic.source), 1)
     sample_count = max(1, min(sample_count, MAX_SAMPLED_ROWS, traffic.row_count))

@@ -1,0 +1,107 @@
+"""Every field of every request to a router is replaced, in turn, by extreme values."""
+
+import math
+from copy import deepcopy
+
+import grpc
+import numpy as np
+
+from geltrun.cluster.transport import MAX_MESSAGE_BYTES, OPERATOR
+from geltrun.model.codec import compute_digest
+from geltrun.model.flows import FLOW_HEADER, SiteConditions
+from geltrun.model.messages import Fence, LinkAdvertisement
+from geltrun.model.plan import Plan
+from geltrun.protocol.control_messages import encode_request
+from geltrun.protocol.forwarding_messages import encode_conditions, encode_link_state
+from geltrun.protocol.generated import forwarding_pb2, operations_pb2
+from geltrun.protocol.streams import SENDER_METADATA_KEY
+from tests.router.loopback_cluster import ROUTING, LoopbackCluster, run_in_event_loop
+
+MAX_REFUSAL_BYTES = 2000
+
+
+def list_extreme_values(field, value):
+    match value:
+        case bool():
+            return []
+        case int():
+            return [-1, 2**63 - 1 if field.type == field.TYPE_INT64 else 2**31 - 1]
+        case float():
+            return [math.nan, math.inf, -1e308, 1e308]
+        case str():
+            return ["", "\0/" * 2**16]
+        case bytes():
+            return [b"", value[:-1], b"\xff" * len(value), b"\x7f" * len(value), value * 1000]
+    return [[-1], [2**31 - 1], list(range(10**5))]
+
+
+def mutate_fields(message):
+    for field in message.DESCRIPTOR.fields:
+        value = getattr(message, field.name)
+        if field.message_type is None:
+            replacements = list_extreme_values(field, value)
+        elif field.message_type.GetOptions().map_entry:
+            replacements = [{-1: 1}, {2**31 - 1: 1}, {0: -1}, {0: 2**63 - 1}]
+        elif hasattr(value, "add"):
+            replacements = ([each] for each in mutate_fields(value[0]))
+        else:
+            replacements = mutate_fields(value) if message.HasField(field.name) else []
+        for replacement in replacements:
+            mutant = deepcopy(message)
+            mutant.ClearField(field.name)
+            try:
+                mutant.MergeFrom(type(message)(**{field.name: replacement}))
+            except ValueError:  # the field is unsigned
+                continue
+            yield mutant
+
+
+def list_requests(status):
+    """The plan's version is stale, so that no mutant is a valid plan."""
+    lease_s = status.bridge_at_s, status.safe_at_s
+    plan = Plan("square", 0, 0, 1, 0, 0, *lease_s, status.boot_nonce, ROUTING)
+    flows = forwarding_pb2.FlowUpdate(
+        header=bytes(FLOW_HEADER.itemsize), rate_gbps=bytes(8), min_generation=bytes(32)
+    )
+    conditions = encode_conditions(SiteConditions(0.0, np.zeros(4), ()))
+    step = operations_pb2.MigrationStepRequest(step="prepare", deployment_id="absent")
+    link_state = encode_link_state([LinkAdvertisement(9, 1, ())])
+    return [
+        ("controller-0", "Router/SendRequest", encode_request(plan)),
+        ("controller-0", "Router/SendRequest", encode_request(Fence("square", 0, 0, 1, 1))),
+        ("router-1", "Forwarding/StreamFlows", flows),
+        ("router-1", "Forwarding/StreamLinkState", link_state),
+        ("replayer-0", "Forwarding/StreamConditions", conditions),
+        (OPERATOR, "RouterOperations/SetDrain", operations_pb2.DrainRequest(is_drained=True)),
+        (OPERATOR, "RouterOperations/ApplyMigrationStep", step),
+    ]
+
+
+async def send_bytes(channel, caller, method, content):
+    """Return the status code, and the response or the error's text."""
+    metadata = [(SENDER_METADATA_KEY, caller)]
+    try:
+        call = channel.unary_unary(f"/geltrun.v1.{method}")(content, metadata=metadata)
+        return grpc.StatusCode.OK, await call
+    except grpc.aio.AioRpcError as error:
+        return error.code(), error.details()
+
+
+@run_in_event_loop
+async def test_malformed_calls_get_short_refusals_and_leave_the_plan_in_force(tmp_path):
+    async with LoopbackCluster(tmp_path, ["router-0", "router-1", "router-2"], (), 300) as cluster:
+        await cluster.install_plan()
+        before = await cluster.wait_for_state("router-0", lambda state: len(state.policies.weight))
+        for caller, method, message in list_requests(before.status):
+            channel = await cluster.connect(caller, "router-0")
+            for mutant in mutate_fields(message):
+                code, reply = await send_bytes(channel, caller, method, mutant.SerializeToString())
+                assert code in (grpc.StatusCode.OK, grpc.StatusCode.INVALID_ARGUMENT), reply
+                assert len(reply) < MAX_REFUSAL_BYTES, method
+            code, _ = await send_bytes(channel, caller, method, message.SerializeToString()[:-1])
+            assert code is not grpc.StatusCode.OK
+        code, _ = await send_bytes(channel, caller, method, bytes(MAX_MESSAGE_BYTES + 1))
+        assert code is grpc.StatusCode.RESOURCE_EXHAUSTED
+        after = await cluster.wait_for_state("router-0", lambda state: True)
+        assert compute_digest(after.policies) == compute_digest(before.policies)
+        assert (await cluster.install_plan(version=2)).refusal is None
