@@ -1,3 +1,4 @@
+import os
 import shutil
 import sqlite3
 from contextlib import closing
@@ -66,3 +67,11 @@ def test_copied_ledger_counts_as_lost(tmp_path):
     shutil.copy(tmp_path / "ledger", tmp_path / "copy")
     assert load_record(tmp_path / "ledger", detects_copies=True) == RECORD
     assert load_record(tmp_path / "copy", detects_copies=True) is None
+
+
+def test_opening_syncs_the_write_ahead_log_and_new_directories(tmp_path, monkeypatch):
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    with closing(SqliteStore(tmp_path / "nodes/router/store")):
+        names = ("", "nodes", "nodes/router", "nodes/router/store-wal")
+        assert {(tmp_path / name).stat().st_ino for name in names} <= synced_inodes

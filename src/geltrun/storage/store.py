@@ -5,10 +5,12 @@ import socket
 import sqlite3
 import time
 import zlib
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.storage.files import sync_path
 
 FORMAT_VERSION = 1
 
@@ -47,7 +49,8 @@ class SqliteStore:
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
             self._open_or_reset()
-        except sqlite3.Error as error:
+            self._sync_files()
+        except (sqlite3.Error, OSError) as error:
             raise StoreError(f"cannot open store {path}: {error}") from error
 
     def load(self) -> bytes | None:
@@ -67,6 +70,17 @@ class SqliteStore:
 
     def _compute_checksum(self, record: bytes) -> int:
         return zlib.crc32(self._identity, zlib.crc32(record))
+
+    def _sync_files(self) -> None:
+        """Make the loaded record durable, because the node will report it as acknowledged."""
+        # A process that was killed between a commit's write and its fsync leaves it readable.
+        with suppress(FileNotFoundError):
+            sync_path(Path(f"{self._path}-wal"))
+        # SQLite syncs its own directory, but not the entries of a new directory and its ancestors.
+        # As in SQLite, a directory that cannot be synced is not an error.
+        for directory in self._path.resolve().parents:
+            with suppress(OSError):
+                sync_path(directory)
 
     def _open_or_reset(self) -> None:
         try:
