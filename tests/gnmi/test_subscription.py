@@ -17,10 +17,10 @@ async def generate_no_requests():
         yield request
 
 
-def stream_demands(state, **fields):
+def stream_demands(state, max_update_count=128, **fields):
     subscription = {"path": gnmi_path_generator("geltrun/demands"), "mode": "ON_CHANGE"} | fields
     request = gnmi_pb2.SubscriptionList(subscription=[subscription])
-    subscription = Subscription(build_columns(TOPOLOGY), lambda: state, request)
+    subscription = Subscription(build_columns(TOPOLOGY), lambda: state, request, max_update_count)
     return subscription.generate_responses(generate_no_requests())
 
 
@@ -43,3 +43,10 @@ async def test_a_stream_of_too_many_leaves_is_refused():
     with pytest.raises(RequestError, match="use mode POLL"):
         async for response in stream_demands(state):
             assert not response.sync_response
+
+
+@run_in_event_loop
+async def test_bundling_can_be_disabled():
+    state = SimpleNamespace(time_s=1.0, offered_byte_count=np.uint64([0, 5, 7]))
+    responses = stream_demands(state, max_update_count=1)
+    assert [len((await anext(responses)).update.update) for _ in range(3)] == [1, 1, 0]

@@ -32,10 +32,12 @@ class Selection:
     depth: int  # the number of the column's elements that the requested path covers
     key_filter: dict[int, str]  # the required value, by index into Keys
 
-    async def read_batches(self, state: RouterState) -> AsyncIterator[list[Row]]:
+    async def read_batches(
+        self, state: RouterState, batch_size: int = BATCH_SIZE
+    ) -> AsyncIterator[list[Row]]:
         rows = iter(self.column.read_rows(state))
-        while batch := list(islice(rows, BATCH_SIZE)):
-            is_full = len(batch) == BATCH_SIZE
+        while batch := list(islice(rows, batch_size)):
+            is_full = len(batch) == batch_size
             for index, required in self.key_filter.items():
                 batch = [row for row in batch if str(row[0][index]) == required]
             if batch:

@@ -88,7 +88,12 @@ class GnmiService:
             # Any other first message has an empty subscription list, which is refused.
             request = await anext(requests, gnmi_pb2.SubscribeRequest())
             _check_size(request)
-            subscription = Subscription(self._columns, self._get_state, request.subscribe)
+            subscription = Subscription(
+                self._columns,
+                self._get_state,
+                request.subscribe,
+                self._context.settings.gnmi_max_updates,
+            )
             async with aclosing(subscription.generate_responses(requests)) as responses:
                 async for response in responses:
                     await call.write(response)

@@ -55,12 +55,15 @@ class Subscription:
         columns: Sequence[Column],
         get_state: Callable[[], RouterState],
         request: gnmi_pb2.SubscriptionList,
+        max_update_count: int = BATCH_SIZE,
     ) -> None:
+        """Section 3.5.2.1 requires that ``max_update_count``, per notification, can be 1."""
         check_encoding(request.encoding)
         paths = [subscription.path for subscription in request.subscription]
         self._selections = select_paths(columns, request, paths)
         self._get_state = get_state
         self._request = request
+        self._batch_size = min(max_update_count, BATCH_SIZE)
 
     def generate_responses(self, requests: AsyncIterator[gnmi_pb2.SubscribeRequest]) -> Responses:
         """``requests`` are those that follow the subscription list."""
@@ -78,7 +81,7 @@ class Subscription:
         state = self._get_state()
         for selections in [] if is_initial and self._request.updates_only else self._selections:
             for selection in selections:
-                async for rows in selection.read_batches(state):
+                async for rows in selection.read_batches(state, self._batch_size):
                     yield self._build_response(state, selection.column, rows, [])
         yield gnmi_pb2.SubscribeResponse(sync_response=True)
 
@@ -123,7 +126,7 @@ class Subscription:
         for sampler in (each for each in samplers if each.get_next_deadline() <= now_s):
             is_heartbeat, column = sampler.start_sample(now_s), sampler.selection.column
             previous, sampler.values = sampler.values, {}
-            async for rows in sampler.selection.read_batches(state):
+            async for rows in sampler.selection.read_batches(state, self._batch_size):
                 sampler.values.update(rows)
                 if sum(len(each.values) for each in samplers) > MAX_STREAMED_LEAF_COUNT:
                     detail = f"the stream has over {MAX_STREAMED_LEAF_COUNT} leaves; use mode POLL"
@@ -133,8 +136,10 @@ class Subscription:
                 ]:
                     yield self._build_response(state, column, changed, [])
             deleted = [keys for keys in previous if keys not in sampler.values]
-            for start in range(0, len(deleted), BATCH_SIZE):
-                yield self._build_response(state, column, [], deleted[start : start + BATCH_SIZE])
+            for start in range(0, len(deleted), self._batch_size):
+                yield self._build_response(
+                    state, column, [], deleted[start : start + self._batch_size]
+                )
 
     def _build_response(
         self, state: RouterState, column: Column, rows: list[Row], deleted_keys: list[Keys]
