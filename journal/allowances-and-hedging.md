@@ -66,7 +66,7 @@ splits, which keeps load off tight arcs, but only the expected load is reserved.
 
 ## What is left
 
-Half load delivers about 99.9% against a target of 99.95%. At peak load a pair that bursts to 3 to 5
+Half load delivers 99.8% to 99.9% against a target of 99.95%. At peak load a pair that bursts to 3 to 5
 times its estimate got 2.1 times. On this traffic, limits of 4 times the estimate on every pair would
 still lose 0.08%, so the target needs about 5 times on every pair at once, from a network whose mean
 utilization is about 0.35. Doubling the burst paths gains nothing. The next step is a protocol change: a router

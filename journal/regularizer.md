@@ -1,0 +1,36 @@
+# The weights of the regularizer
+
+## The problem
+
+The published design reports 14 times less excess traffic from a squared-utilization penalty. Our first
+table (`python -m benchmarks.regularization`, seed 101, peak load) showed 1.5 times.
+
+| Link penalty | Split penalty | Disagreement | Excess Gbps | Stretch |
+| --- | --- | --- | --- | --- |
+| 0 | 0 | 3.09% | 12,655 | 1.022 |
+| 0.02 | 0 | 1.90% | 5,424 | 1.053 |
+| 0 | 0.1 | 1.22% | 9,869 | 1.052 |
+| 0.02 | 0.1 | 1.08% | 8,238 | 1.054 |
+| 0.1 | 0.1 | 1.04% | 5,146 | 1.073 |
+| 0.3 | 0.1 | 1.15% | 4,931 | 1.095 |
+
+## What we found
+
+Both penalties together were worse than the link penalty alone. The split term is centred on the
+lowest-latency path, so that an idle network has no stretch. At 0.1 it pulls traffic onto that path five
+times harder than the link penalty pushes it off a full link. We lowered it to 0.02. That choice used seed
+101, so [the published table](../docs/benchmarks/regularization.md) is from seed 102: the disagreement
+stays at 1.0%, and the excess is 2.2 times below the LP's.
+
+The ratio depends on the load far more than on the weights: it is 71 at half load, where the penalty
+has empty links to move traffic to. At peak load 1% of the links are above capacity under every weight
+that we tried. A link penalty of 0.1 removes another quarter of the excess for a stretch of 1.10,
+and 0.3 is no better, so the default stays at 0.02.
+
+## Inside budgets
+
+We expected the link penalty to lower peak utilization and churn in mode `budgeted`. It does neither:
+the 99th percentile link is at 91.4% with it and 90.7% without. The slice's own budget penalty already
+spreads the load. The whole-network solve takes about 40% of a planning step of 130 ms. It stays because
+all three modes then share one pipeline and the cycle is far inside its time limit. It is the first thing
+to remove if planning time ever matters.
