@@ -51,6 +51,13 @@ def test_a_history_without_rows_is_accepted(directory):
     assert read_throughput(directory) > 0.99
 
 
+def test_an_idle_headend_can_start_sending_on_an_idle_network(directory):
+    save_rates(directory / "history.npz", [[5, 0]])
+    save_rates(directory / "traffic.npz", [[5, 0], [5, 0], [5, 20]])
+    assert run_simulation(directory) == 0
+    assert read_throughput(directory) > 0.99
+
+
 def test_the_trace_omits_a_policy_that_has_no_weight(directory):
     add_event(directory, kind="link_down", link=1, start_cycle=1)
     assert run_simulation(directory) == 0

@@ -22,6 +22,8 @@ from geltrun.model.traffic import DemandEstimate, Demands
 
 # Of an entry's variance. Heavy-tailed errors favour small entries, so it is below 1/2.
 _CLAIM_EXPONENT = 0.45
+# Spare budget beyond this hedge is divided evenly, because an idle pair has no variance.
+_MAX_HEDGE_DEVIATIONS = 20.0
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 4
 
@@ -36,7 +38,7 @@ def build_routings(
 ) -> dict[int, Routing]:
     """Divide all of ``share`` among the headends that have a path on each arc.
 
-    A headend gets its expected load, and a part of the remainder in proportion to its claim.
+    A headend gets its expected load, and a part of the remainder that grows with its variance.
     """
     sites, demands = sorted(sites), estimate.demands
     arc_count = len(capacity_gbps)
@@ -49,11 +51,9 @@ def build_routings(
     expected = np.minimum(demands.rate_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0)
     flow_gbps = flow_gbps * expected[paths.path_demand]
     spare_gbps = compute_spare(paths, flow_gbps, share * capacity_gbps)
-    claim = _compute_claims(estimate, entry_paths, entry_arc, flow_gbps, spare_gbps) + EPSILON_GBPS
+    variance = _compute_variance(estimate, entry_paths, entry_arc, flow_gbps, spare_gbps)
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_key))
-    entry_gbps += (
-        spare_gbps[entry_arc] * claim / sum_by_index(entry_arc, claim, arc_count)[entry_arc]
-    )
+    entry_gbps += _divide_spare(spare_gbps, entry_arc, variance)
     fraction = entry_gbps / capacity_gbps[entry_arc]
     total = sum_by_index(entry_arc, fraction, arc_count)
     fraction *= (USABLE_FRACTION * share / (total + EPSILON_GBPS))[entry_arc]
@@ -69,14 +69,27 @@ def build_routings(
     return routings
 
 
-def _compute_claims(
+def _divide_spare(spare_gbps: FloatArray, entry_arc: IntArray, variance: FloatArray) -> FloatArray:
+    """Return each entry's part of ``spare_gbps[arc]``: a hedge, and an even part of the rest."""
+
+    def divide_by_claim(arc_gbps: FloatArray, claim: FloatArray) -> FloatArray:
+        total_claim = sum_by_index(entry_arc, claim, len(arc_gbps))
+        return arc_gbps[entry_arc] * claim / total_claim[entry_arc]
+
+    deviation_gbps = sum_by_index(entry_arc, np.sqrt(variance), len(spare_gbps))
+    hedge_gbps = np.minimum(spare_gbps, _MAX_HEDGE_DEVIATIONS * deviation_gbps)
+    entry_gbps = divide_by_claim(hedge_gbps, variance**_CLAIM_EXPONENT + EPSILON_GBPS)
+    return entry_gbps + divide_by_claim(spare_gbps - hedge_gbps, np.ones(len(entry_arc)))
+
+
+def _compute_variance(
     estimate: DemandEstimate,
     entry_paths: PathSet,
     entry_arc: IntArray,
     flow_gbps: FloatArray,
     spare_gbps: FloatArray,
 ) -> FloatArray:
-    """Return each entry's claim on ``spare_gbps[arc]``: about the standard deviation of its need.
+    """Return the variance of each entry's need, in Gbps squared.
 
     A path needs a hedge for its own flow, and for its part of a burst of its demand. A burst
     spreads over the demand's paths in proportion to their spare budget.
@@ -86,7 +99,7 @@ def _compute_claims(
     width_gbps = entry_paths.compute_path_minimum(spare_gbps[entry_arc]) + _MIN_WIDTH * rate_gbps
     burst_gbps = rate_gbps * width_gbps / entry_paths.sum_by_demand(width_gbps)[demand]
     variance = ((flow_gbps + burst_gbps) * estimate.log_deviation[demand]) ** 2
-    return entry_paths.compute_arc_load(variance, len(entry_arc)) ** _CLAIM_EXPONENT
+    return entry_paths.compute_arc_load(variance, len(entry_arc))
 
 
 def build_policies(
