@@ -1,7 +1,7 @@
 """Isolation, fallback and link failures at the backbone's peak, on the virtual clock."""
 
 import argparse
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
 from functools import cached_property
 
@@ -12,12 +12,37 @@ from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.evaluation.report import EvaluationOptions
 from geltrun.evaluation.schema import Report
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.simulation.environment import Environment, Machine
 from geltrun.verification.verdict import PromiseStatus
 
 CYCLE_COUNT = 12
 Row = dict[str, object]
+
+
+class LostLedgerEnvironment(Environment):
+    """The controller restarts with an empty disk when cycle 1 starts."""
+
+    def __init__(self, unreachable_sites: Collection[int]) -> None:
+        self._unreachable_nodes = {NodeId(Role.ROUTER, site) for site in unreachable_sites}
+        self._read_count = 0
+        self._has_crashed = False
+
+    def draw_read_delay(self, node: NodeId) -> float:
+        self._read_count += 1
+        return 0.0
+
+    def draw_crash(self, node: NodeId) -> bool:
+        return node.role is Role.CONTROLLER and self._read_count > 1 and not self._has_crashed
+
+    def draw_surviving_record(self, machine: Machine) -> None:
+        self._has_crashed = True
+
+    def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
+        is_blocked = self._has_crashed and self._unreachable_nodes & {sender.node, receiver.node}
+        return () if is_blocked else (0.0,)
 
 
 class FaultBenchmark:
@@ -68,6 +93,22 @@ class FaultBenchmark:
                 "worst cycle / no fault": f"{min(ratio):.2%}",
                 "first cycle back / no fault": f"{ratio[return_cycle]:.2%}",
                 "fallback": report.promises["fallback"].detail,
+            } | summarize_safety(report)
+
+    def measure_lost_ledgers(self) -> Iterator[Row]:
+        slices = range(self._network.slice_count)
+        for sites in [], [self._network.find_slice_sites(index)[-1] for index in slices]:
+            report = simulate_and_evaluate(
+                self._scenario,
+                self._deployment,
+                self._options,
+                cycle_count=LEASE_CYCLES + 3,
+                create_environment=lambda _, sites=sites: LostLedgerEnvironment(sites),
+            )
+            yield {
+                "unreachable routers": len(sites),
+                "start to first plan s": report.controller_start_latency_s.max,
+                "cycles / no fault": " ".join(f"{r:.1%}" for r in self._compare_throughput(report)),
             } | summarize_safety(report)
 
     def measure_safe_plans(self) -> Iterator[Row]:
@@ -152,6 +193,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     tables = {
         "isolation": FaultBenchmark.measure_isolation,
         "fallback": FaultBenchmark.measure_fallback,
+        "lost-ledgers": FaultBenchmark.measure_lost_ledgers,
         "safe-plans": FaultBenchmark.measure_safe_plans,
         "link-failures": FaultBenchmark.measure_link_failures,
     }
