@@ -1,0 +1,82 @@
+# Auditing a run on 196 machines
+
+`backbone` (seed 101) ran at commit 9a955f0 with each node on its own one-core machine: mutual TLS,
+four regions with round trips of 50 to 250 ms and 0.1% loss, and 32 peak cycles of 15 s. The auditor
+was a model that had written none of that commit. `python -m experiments.audit_record DIRECTORY`
+shares only the file readers with `geltrun verify`. Times are seconds after the epoch.
+
+| Time | Injected fault |
+| --- | --- |
+| 90.4 | power loss on 12 routers |
+| 126 to 168 | their disks capped at 20 IOPS |
+| 166.2 | power loss on the same 12 |
+| 215 to 250 | full disk on one router and one controller |
+| 260 to 290 | three routers' clocks stepped by +0.5, +10 and -10 s |
+| 305 to 375 | 45 routers, two controllers and two replayers cut off, silently |
+| 394 | one controller's machine destroyed; its log was copied at 390 |
+
+## The promises
+
+| Promise | Finding |
+| --- | --- |
+| Isolation | After the controller's loss exactly its 22 routers fell back. There is no reference run, so bit-identity was not tested here; see the last section. |
+| Durability | Held. All 23,868 acknowledged plans are in the routers' logs, in order, with the digest that was sent. Another 44 accepted plans are in no controller's log, which matches two plans for each of 22 routers between 390 and 394. |
+| Overload | Held. The highest of 63,752 readings is 99.34%, and none has a policer drop. |
+| Fallback | Held. All 57 fallbacks came 0 to 4 ms after the lease's end. |
+| Throughput | Violated. The audit did not recompute it independently, but replayed it with the true fault times. |
+
+- **Power loss.** In all 24 cases a plan had been sent and not acknowledged when the router started
+  again. 13 routers recovered that plan, and 11 the last acknowledged one. None lost an acknowledged plan.
+- **Full disks.** The router refused one plan and failed four more writes, and rejoined within its
+  lease. The controller logged no failed write, so its full-disk path was *not* exercised.
+- **Clocks.** The step of 0.5 s was within the tolerance. Controllers detected both steps of 10 s at
+  the next reply, and planned without those routers until their clocks returned. The router that was
+  behind refused one plan, whose lease seemed too long.
+
+## Slow and low cycles
+
+Delivered traffic over the central baseline:
+
+| Cycle | Reported | With true fault times | Cause |
+| --- | --- | --- | --- |
+| 5 | 96.0% | 99.1% | None. The power loss truncated six logs, and the outage was dated from their last records. |
+| 6 | 94.7% | 95.2% | Routers took 4 to 8 s to return. Idle streams did not notice, so transit traffic was not rerouted; only 7 links were ever reported down. |
+| 11 | 94.5% | 94.3% | The same, for 7 to 11 s, with 24 reports. |
+| 20 | 99.2% | 98.6% | The report missed the partition's first 20 s, and with them a mean drop of 89 Tbps, most of which the baseline loses too. |
+| 21 | 95.6% | 98.0% | The same, with 100 Tbps. The baseline was credited with links that were already cut. |
+| 25 | 93.5% | 91.9% | The heal. Links returned in 1 to 4 s, but the last rollout took until 7.8 s. Planning took up to 2 s instead of 0.25 s, while every router pushed its whole database per change to a one-core controller. |
+
+The latencies of 8 s are in cycles 6 and 21. A rollout with a silent router stayed open for half a
+cycle, and meanwhile sent healthy routers a new plan every 0.7 s, because any change of a partial
+grant counted as progress. `Rollout._is_needed` has required a minimum gain since. No promise check
+noticed this loop; reading one router's log did.
+
+The counters' difference of 66% from the replay is in cycle 5, the misdated outage. With true times,
+23 of 32 cycles agree within 0.1% of capacity on every arc. The other nine differ by 12 to 56%. Each
+has a truncated log (5), restarting routers (11), a stepped clock (17, 18), or routers cut off from
+their neighbours and replayers (20 to 24). We did not trace those arc by arc.
+
+## What changed
+
+[failure-detection.md](failure-detection.md) has the changes to the routers. In the evaluation:
+
+- Routers log when they last heard a lost neighbour, which dates a power loss (later than before) and
+  a partition (earlier). This record predates that event, so its own report is unchanged.
+- A controller that never logs again counts as killed, not paused.
+- The supervisor reports a paused router, which counts as an outage and not as a late fallback.
+- A backward clock step could delay an acknowledged shrink in the replay, or put an unacknowledged plan
+  before its sending. Both are fixed; neither changed a verdict here.
+
+A partition still ends, for the report, when routers see the links again. That favours the heal's
+cycle, here by 1.6 points.
+
+## Isolation on processes
+
+We ran `demo` (seed 101, 10 cycles of 5 s, one deployment) without a fault, and with controller 1
+killed, paused, cut off or rogue in cycles 2 to 6. By `geltrun verify FAULTY --reference FAULT_FREE`,
+the other slices' 10 routers were bit-identical in every cycle of all four runs.
+
+That was the second attempt. In the first, all four differed from cycle 4, 5 or 6 on, when we started
+180 more routers on the same saturated machine. Replies then took longer than half a cycle, in the
+reference too, and controllers planned without the silent routers. One of those starved runs also fell
+back 1.7 s late. Bit-identity needs rollouts that finish.
