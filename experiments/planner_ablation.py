@@ -82,6 +82,8 @@ def spill_excess(policies, budget_gbps, offered_gbps):
 
 
 # Name: (changes to the settings, replaced attributes under geltrun.controller).
+# Divides all spare budget in proportion to what the patched function returns.
+RAW_CLAIMS = {"allowances._CLAIM_EXPONENT": 1, "allowances._MAX_HEDGE_DEVIATIONS": 1e30}
 PLANNER_VARIANTS = {
     "default": ({}, {}),
     "no path generation": ({"path_rounds": 0, "cold_path_rounds": 0}, {}),
@@ -90,8 +92,8 @@ PLANNER_VARIANTS = {
     "no churn penalty": ({"churn_penalty": 0}, {}),
     "no burst paths": ({"burst_path_count": 0}, {}),
     "no mean reversion": ({}, {"estimator._MAX_REVERSION": 0.0}),
-    "claims by summed load": ({}, {"allowances._compute_claims": sum_claims}),
-    "claims by iteration": ({}, {"allowances._compute_claims": iterate_claims}),
+    "claims by summed load": ({}, RAW_CLAIMS | {"allowances._compute_variance": sum_claims}),
+    "claims by iteration": ({}, RAW_CLAIMS | {"allowances._compute_variance": iterate_claims}),
 }
 HEADEND_VARIANTS = {
     "headend: no fitting": keep_policies,
