@@ -81,9 +81,9 @@ def spill_excess(policies, budget_gbps, offered_gbps):
     return replace(fitted, rate_limit_gbps=limit_gbps)
 
 
-# Name: (changes to the settings, replaced attributes under geltrun.controller).
 # Divides all spare budget in proportion to what the patched function returns.
 RAW_CLAIMS = {"allowances._CLAIM_EXPONENT": 1, "allowances._MAX_HEDGE_DEVIATIONS": 1e30}
+# Name: (changes to the settings, replaced attributes under geltrun.controller).
 PLANNER_VARIANTS = {
     "default": ({}, {}),
     "no path generation": ({"path_rounds": 0, "cold_path_rounds": 0}, {}),
