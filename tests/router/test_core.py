@@ -111,6 +111,16 @@ def test_lease_passes_through_the_bridge_and_ignores_a_backward_clock_step():
     assert kinds == ["plan", "bridge", "bridge", "safe", "safe"]
 
 
+@pytest.mark.parametrize(("step_s", "expected_safe_at_s"), [(1500.0, 2700.0), (-90.0, 1200.0)])
+def test_clock_step_holds_the_bridge_until_both_clocks_end_the_lease(step_s, expected_safe_at_s):
+    router = start_planned_router()
+    router.record_clock_step(step_s)
+    router.advance(100.0 + step_s)
+    assert (router.get_status().kind, router.get_next_deadline()) == ("bridge", expected_safe_at_s)
+    router.advance(expected_safe_at_s)
+    assert router.get_status().kind == "safe"
+
+
 def test_router_without_a_store_is_empty_for_one_lease():
     router = start_router(record=None, now_s=310.0)
     assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)

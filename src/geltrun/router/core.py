@@ -80,6 +80,7 @@ class Router:
         self._now_s = now_s
         # The latest clock reading during the current lease; a backward step does not undo it.
         self._lease_clock_s = now_s
+        self._hold_bridge_until_s = -math.inf
         self._topology = migration.build_forwarding_config(config).network.topology
         self._database = LinkStateDatabase(self._topology)
         self._own_down_links: frozenset[int] = frozenset()
@@ -159,6 +160,15 @@ class Router:
         self.advance(now_s)
         return self._merge_link_state(advertisements, has_link_state=True)
 
+    def record_clock_step(self, step_s: float) -> None:
+        """Hold the bridge, which is safe at any time, until the lease has ended on both clocks.
+
+        The adapter calls this before it passes a reading of the stepped clock.
+        """
+        if plan := self._get_leased_plan():
+            safe_at_s = max(plan.safe_at_s, self._hold_bridge_until_s)
+            self._hold_bridge_until_s = safe_at_s + max(step_s, 0.0)
+
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
         self._lease_clock_s = max(self._lease_clock_s, now_s)
@@ -212,6 +222,8 @@ class Router:
         return RouterRecord(self.config.site, empty_until_s=empty_until_s)
 
     def _get_lease_state(self) -> tuple[ForwardingKind, float]:
+        if self._lease_clock_s < self._hold_bridge_until_s:
+            return ForwardingKind.BRIDGE, self._hold_bridge_until_s
         return self._record.get_lease_state(self._lease_clock_s)
 
     def _apply_request(self, request: RouterRequest | Drain) -> RouterRecord:
@@ -267,7 +279,7 @@ class Router:
                 compute_digest(plan),
             )
         )
-        self._lease_clock_s = self._now_s
+        self._lease_clock_s, self._hold_bridge_until_s = self._now_s, -math.inf
         self._kind = self._get_lease_state()[0]
         self._update_forwarding(self._kind)
 

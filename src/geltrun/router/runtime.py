@@ -56,6 +56,8 @@ class RouterRuntime:
         self._topology = topology = forwarding_config.network.topology
         self._topology_changed = asyncio.Event()
         self._request_lock = asyncio.Lock()
+        self._clock_error_s = settings.clock_error_s
+        self._clock_offset_s = time.time() - time.monotonic()
         self._store = store
         self._log = log
         self._core = Router(config, settings, store.load(), log.append, now_s, secrets.randbits(63))
@@ -98,7 +100,7 @@ class RouterRuntime:
 
     def set_config(self, config: RouterConfig) -> None:
         """Apply a migration step. One that changes the topology needs a new runtime."""
-        now_s, forwarding_config = time.time(), build_forwarding_config(config)
+        now_s, forwarding_config = self._read_clock(), build_forwarding_config(config)
         topology = forwarding_config.network.topology
         if get_topology_size(topology) != get_topology_size(self._topology):
             self._topology_changed.set()
@@ -130,7 +132,7 @@ class RouterRuntime:
             )
 
     def receive_advertisements(self, advertisements: list[LinkAdvertisement]) -> None:
-        now_s = time.time()
+        now_s = self._read_clock()
         if not self._has_link_state:
             self._has_link_state = True
             self._merge_advertisements(advertisements, now_s)
@@ -140,11 +142,11 @@ class RouterRuntime:
             self._reschedule_timers()
 
     def receive_flows(self, neighbour: int, update: FlowUpdate) -> None:
-        self.forwarder.receive_update(neighbour, update, time.time())
+        self.forwarder.receive_update(neighbour, update, self._read_clock())
         self._reschedule_timers()
 
     def withdraw_flows(self, neighbour: int) -> None:
-        self.forwarder.withdraw_flows(neighbour, time.time())
+        self.forwarder.withdraw_flows(neighbour, self._read_clock())
         self._reschedule_timers()
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
@@ -154,11 +156,11 @@ class RouterRuntime:
             status, status_changed = self._status, self._status_changed
             unsent = tuple(each for each in status.advertisements if each not in sent)
             sent = set(status.advertisements)
-            yield replace(status, advertisements=unsent, clock_s=time.time())
+            yield replace(status, advertisements=unsent, clock_s=self._read_clock())
             await status_changed.wait()
 
     def get_state(self) -> RouterState:
-        now_s = time.time()
+        now_s = self._read_clock()
         forwarder = self.forwarder
         return RouterState(
             status=replace(self._status, clock_s=now_s),
@@ -189,8 +191,8 @@ class RouterRuntime:
                     future.set_result(reply)
 
     async def _execute_request(self, request: RouterRequest | Drain) -> RouterReply:
-        outcome = self._core.begin_request(request, time.time())
-        self._publish_changes(time.time())
+        outcome = self._core.begin_request(request, self._read_clock())
+        self._publish_changes(self._read_clock())
         if isinstance(outcome, RouterReply):
             return outcome
         is_durable = True
@@ -199,15 +201,15 @@ class RouterRuntime:
         except StoreError as error:
             logger.error("%s", error)
             is_durable = False
-        reply = self._core.finish_request(outcome, is_durable, time.time())
-        self._publish_changes(time.time())
+        reply = self._core.finish_request(outcome, is_durable, self._read_clock())
+        self._publish_changes(self._read_clock())
         # The record of an acknowledged plan must survive a power loss too, to be verified.
         await asyncio.to_thread(self._log.sync)
         return reply
 
     async def _run_timers(self) -> None:
         while True:
-            now_s = time.time()
+            now_s = self._read_clock()
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self._apply_conditions(self._scheduled_conditions.pop(effective_at_s), now_s)
@@ -221,8 +223,18 @@ class RouterRuntime:
             self._wake_at_s = min(self._get_next_deadline(), now_s + MAX_SLEEP_S)
             self._deadline_moved.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(min(self._wake_at_s - time.time(), MAX_SLEEP_S)):
+                async with asyncio.timeout(min(self._wake_at_s - self._read_clock(), MAX_SLEEP_S)):
                     await self._deadline_moved.wait()
+
+    def _read_clock(self) -> float:
+        """Return the wall clock, after reporting any step of it to the core."""
+        before_s, now_s, after_s = time.monotonic(), time.time(), time.monotonic()
+        step_s = now_s - before_s - self._clock_offset_s
+        if abs(step_s) > self._clock_error_s + (after_s - before_s):
+            logger.error("the clock stepped by %+.3f s", step_s)
+            self._clock_offset_s += step_s
+            self._core.record_clock_step(step_s)
+        return now_s
 
     def _get_next_deadline(self) -> float:
         return min(
