@@ -1,0 +1,28 @@
+# Moving a running cluster to a new deployment
+
+The problem: change shares with no coordination between controllers, no overload, and a way back, even with a controller down.
+
+**An intermediate deployment**, with the minimum of both shares, needs each controller to roll its slice into it. With a controller down
+the migration waits for a lease, and every slice changes deployment twice. It was not built.
+
+**Scaling at the router** was chosen. Read as a fraction of the slice's share, an allowance stays valid under any share, so a router can
+move by itself. The cost is that a prepared slice is fitted locally instead of replanned: on `backbone` at the peak, admitted traffic fell
+from 99.8% to at worst 97.5% between `prepare` and the new plans, with no policer drop.
+
+Two drafts were wrong, both found by reasoning:
+
+- Using the minimum of the two safe allowances as absolute values. The ledger reserved a fraction of the old share, and under a smaller
+  share the same absolute value is a larger fraction. The minimum must be taken of the fractions.
+- Reporting a plan's scaled-down allowance to the new controller. After a rollback the plan scaled up again, into capacity that had been
+  granted to others. A router now reports the same fraction of the active share.
+
+`tests/operations/test_migration.py` removes each of the three remaining rules, and the fault simulation fails without each.
+
+A node's choice of deployment is kept outside its store, because a router that lost its store would otherwise return to the first
+deployment's safe plan.
+
+## Drains
+
+If routers applied a drain when they heard it, it would cost as much as a failure. Each plan instead names the drained links that it was
+computed for. A drain is still not quite hitless: on `backbone` at the peak, admitted traffic dipped by 0.1 points for a link and 0.4 for a site.
+I expected a lightly loaded ring to drain without loss. One slice lost 8%, because its share of the detour was 4 of 800 Gbps.
