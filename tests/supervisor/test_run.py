@@ -6,11 +6,11 @@ import psutil
 import pytest
 
 from geltrun.cli.main import main
+from geltrun.emulator.fault_schedule import list_fault_changes
 from geltrun.model.events import ControllerStarted, FaultChanged, PlanAccepted, RouterStarted
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.deployment import read_network
-from geltrun.supervisor.schedule import list_fault_changes
 from tests.commands import list_events, read_process_ids, start_command, wait_until
 
 

@@ -1,1 +1,1 @@
-"""The emulated environment: scenario generator, telemetry feed, replayer and supervisor."""
+"""The emulated environment: scenario generator, telemetry feed, replayer and faults."""

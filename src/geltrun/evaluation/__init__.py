@@ -1,1 +1,1 @@
-"""Baselines, traces, reports and promise checks, computed from the nodes' event logs."""
+"""Baselines, traces and reports, computed from the nodes' event logs."""

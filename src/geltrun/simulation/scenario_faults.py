@@ -2,12 +2,12 @@
 
 from functools import partial
 
+from geltrun.emulator.fault_schedule import get_fault_node, list_fault_changes
 from geltrun.emulator.rogue import RogueController
 from geltrun.model.events import FaultChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.simulation.world import World
-from geltrun.supervisor.schedule import get_fault_node, list_fault_changes
 
 
 class ScenarioFaults:

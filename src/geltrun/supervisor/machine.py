@@ -15,6 +15,7 @@ import psutil
 
 from geltrun.cluster.context import STORE_FILE_NAME
 from geltrun.cluster.inventory import get_node_slice, read_inventory
+from geltrun.emulator.fault_schedule import get_fault_node, list_fault_changes
 from geltrun.model.errors import RunError
 from geltrun.model.events import FaultChanged
 from geltrun.model.node import NodeId, Role
@@ -25,7 +26,6 @@ from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.supervisor.node import NodeOptions
 from geltrun.supervisor.partition import PartitionProxy
 from geltrun.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
-from geltrun.supervisor.schedule import get_fault_node, list_fault_changes
 
 RESTART_DELAY_S = 0.5
 PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}

@@ -9,9 +9,9 @@ from functools import partial
 from geltrun.cluster.context import NodeContext
 from geltrun.controller.core import Controller
 from geltrun.controller.service import BuildController, serve_controller
+from geltrun.emulator.fault_schedule import list_fault_changes
 from geltrun.emulator.rogue import RogueController
 from geltrun.model.scenario import Fault
-from geltrun.supervisor.schedule import list_fault_changes
 
 
 async def serve_rogue_periods(context: NodeContext, faults: Sequence[Fault]) -> None:

@@ -1,4 +1,4 @@
-"""When a supervisor starts and ends each fault of a scenario."""
+"""When a supervisor or a simulation starts and ends each fault of a scenario."""
 
 from collections import Counter
 from collections.abc import Iterable
