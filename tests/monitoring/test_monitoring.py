@@ -17,11 +17,11 @@ import pytest
 
 from benchmarks.inspection import scrape_metrics
 from geltrun.cluster.inventory import read_inventory
+from geltrun.cluster.metrics import Metric, format_metric_table
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError
 from geltrun.model.events import LinkLoadChanged
 from geltrun.monitoring.event_metrics import MonitoredEventLog
-from geltrun.monitoring.metrics import Metric, format_metric_table
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.local_run import reserve_loopback_ports
 from tests.bottleneck_network import NODES, B, C, start_tls_cluster

@@ -9,11 +9,11 @@ from typing import Any
 import grpc
 
 from geltrun.cluster.inventory import Inventory, read_inventory
+from geltrun.cluster.metrics import SampleSource
 from geltrun.cluster.transport import SERVER_OPTIONS, Connector
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
-from geltrun.monitoring.metrics import SampleSource
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory
 

@@ -12,10 +12,10 @@ from pathlib import Path
 import prometheus_client
 
 from geltrun.cluster.http_server import Request, Response, serve_http
+from geltrun.cluster.metrics import Metric, Sample, SampleSource, label_samples
 from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
-from geltrun.monitoring.metrics import Metric, Sample, SampleSource, label_samples
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

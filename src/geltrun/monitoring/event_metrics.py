@@ -7,12 +7,12 @@ from pathlib import Path
 
 import numpy as np
 
+from geltrun.cluster.metrics import Metric, Sample, label_samples
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import Refusal
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.monitoring.logs import log_event
-from geltrun.monitoring.metrics import Metric, Sample, label_samples
 from geltrun.storage.event_log import EventLogWriter
 
 

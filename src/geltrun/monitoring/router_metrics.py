@@ -4,11 +4,11 @@ from collections.abc import Iterator
 
 import numpy as np
 
+from geltrun.cluster.metrics import Metric, Sample, label_samples
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.traffic import BYTES_PER_GIGABIT
-from geltrun.monitoring.metrics import Metric, Sample, label_samples
 
 # The thresholds of Metric.ROUTER_EXHAUSTED_SHARES.
 EXHAUSTED_SHARE_USE = 0.95
