@@ -1,12 +1,11 @@
 """The line that ``geltrun run`` prints after each cycle, from what the nodes have logged."""
 
-import numpy as np
-
 from geltrun.cluster.inventory import list_nodes
 from geltrun.model.deployment import Network
 from geltrun.model.events import LinkLoadChanged, RolloutFinished
 from geltrun.model.node import Role
 from geltrun.model.scenario import Scenario
+from geltrun.model.topology import compute_utilization
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
@@ -45,9 +44,8 @@ def print_cycle_line(
 
 
 def _compute_max_utilization(load: LinkLoadChanged) -> float:
-    is_live = load.capacity_gbps > 0
     load_gbps = (load.slice_load_gbps - load.policer_drop_gbps).sum(axis=0)
-    return float(np.max(load_gbps[is_live] / load.capacity_gbps[is_live], initial=0.0))
+    return float(compute_utilization(load_gbps, load.capacity_gbps).max(initial=0.0))
 
 
 def _describe_faults(scenario: Scenario, cycle: int) -> list[str]:

@@ -107,8 +107,3 @@ def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:
                 break
             replaced_at_s = state.time_s
     return dataclasses.replace(fault, end_s=end_s)
-
-
-def compute_utilization(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
-    """Traffic sent to an arc with no capacity is loss, not overload, so its utilization is 0."""
-    return load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)

@@ -10,7 +10,7 @@ import numpy as np
 
 from geltrun.evaluation.baselines import Baselines
 from geltrun.evaluation.breakdown import LossAnalysis
-from geltrun.evaluation.conditions import Environment, compute_utilization
+from geltrun.evaluation.conditions import Environment
 from geltrun.evaluation.estimates import CycleEstimates, read_estimates
 from geltrun.evaluation.measurements import read_measurements
 from geltrun.evaluation.recovery import Recovery, compute_recovery
@@ -23,6 +23,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands, TrafficSeries, compute_pair_keys
 from geltrun.solver.paths import match_paths
 from geltrun.storage.event_log import read_events

@@ -6,10 +6,11 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.evaluation.conditions import FIRST_SECOND_S, Environment, compute_utilization
+from geltrun.evaluation.conditions import FIRST_SECOND_S, Environment
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.node import NodeId, Role
+from geltrun.model.topology import compute_utilization
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 

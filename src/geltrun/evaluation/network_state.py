@@ -5,10 +5,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.evaluation.conditions import Conditions, Environment, compute_utilization
+from geltrun.evaluation.conditions import Conditions, Environment
 from geltrun.evaluation.forwarding import PathFlows, compute_fitting_fraction, settle_traffic
 from geltrun.model.arrays import FloatArray
 from geltrun.model.plan import PolicyTable
+from geltrun.model.topology import compute_utilization
 from geltrun.router.links import police_load
 
 # Loads are sums of thousands of flows, and carry their rounding error.

@@ -8,10 +8,11 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.evaluation.conditions import Environment, compute_utilization
+from geltrun.evaluation.conditions import Environment
 from geltrun.evaluation.network_state import NetworkState, Rates
 from geltrun.model.arrays import FloatArray
 from geltrun.model.plan import PolicyTable
+from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.verification.node_logs import ForwardingState
 

@@ -11,6 +11,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
 from geltrun.model.node import NodeId
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.topology import compute_utilization
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 
@@ -104,4 +105,4 @@ class Snapshot:
     @cached_property
     def utilization(self) -> FloatArray:
         """[arc]; 0 without capacity."""
-        return self.load_gbps / np.where(self.capacity_gbps > 0, self.capacity_gbps, np.inf)
+        return compute_utilization(self.load_gbps, self.capacity_gbps)

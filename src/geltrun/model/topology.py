@@ -87,3 +87,8 @@ class Topology:
 
     def _sum_by_arc(self, link_value: FloatArray) -> FloatArray:
         return np.repeat(sum_by_index(self.link_bundle, link_value, self.arc_count // 2), 2)
+
+
+def compute_utilization(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+    """Traffic sent to an arc with no capacity is loss, not overload, so its utilization is 0."""
+    return load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)

@@ -2,12 +2,11 @@
 
 from collections.abc import Iterator
 
-import numpy as np
-
 from geltrun.cluster.metrics import Metric, Sample, label_samples
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
 from geltrun.model.plan import ForwardingKind
+from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
 # The thresholds of Metric.ROUTER_EXHAUSTED_SHARES.
@@ -36,7 +35,7 @@ def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[
     topology, capacity_gbps = config.network.topology, state.capacity_gbps
     neighbours = [topology.site_names[site] for site in topology.arc_head[state.outgoing_arc]]
     load_gbps = (state.slice_load_gbps - state.policer_drop_gbps).sum(axis=0)
-    utilization = load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
+    utilization = compute_utilization(load_gbps, capacity_gbps)
     for metric, values in (
         (Metric.LINK_CAPACITY_BYTES_PER_SECOND, capacity_gbps * BYTES_PER_GIGABIT),
         (Metric.LINK_UTILIZATION_RATIO, utilization),

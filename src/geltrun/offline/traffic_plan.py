@@ -7,7 +7,7 @@ from itertools import pairwise
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, select_rows
-from geltrun.model.topology import Topology
+from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.offline.routing import NetworkRouting
 from geltrun.solver.paths import compute_distances
@@ -83,7 +83,7 @@ def build_traffic_plan(
     topology: Topology, capacity_gbps: FloatArray, demands: Demands, routing: NetworkRouting
 ) -> TrafficPlan:
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
-    utilization = load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
+    utilization = compute_utilization(load_gbps, capacity_gbps)
     live_latency_ms = np.where(capacity_gbps > 0, topology.arc_latency_ms, np.inf)
     distance_ms = compute_distances(topology, live_latency_ms, demands.source, demands.target)
     min_delay = float(routing.flow_gbps @ distance_ms[routing.paths.path_demand])
