@@ -51,7 +51,7 @@ def _compute_max_utilization(load: LinkLoadChanged) -> float:
 def _describe_faults(scenario: Scenario, cycle: int) -> list[str]:
     descriptions = []
     for fault in scenario.faults:
-        is_site = fault.kind.startswith(Role.ROUTER)
+        is_site = fault.kind.role is Role.ROUTER
         target = scenario.topology.site_names[fault.target] if is_site else fault.target
         if cycle in (fault.start_cycle, fault.end_cycle):
             suffix = "" if cycle == fault.start_cycle else " ends"

@@ -21,8 +21,7 @@ class FaultChange:
 
 def get_fault_node(fault: Fault) -> NodeId | None:
     """Return None for a link fault, which the replayers signal to the link's routers."""
-    role = fault.kind.partition("_")[0]
-    return None if fault.kind is FaultKind.LINK_DOWN else NodeId(Role(role), fault.target)
+    return NodeId(fault.kind.role, fault.target) if fault.kind.role else None
 
 
 def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> list[FaultChange]:
@@ -30,9 +29,9 @@ def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> li
     changes = []
     for fault in faults:
         start_s, end_cycle = settings.get_cycle_start(fault.start_cycle), fault.end_cycle
-        if fault.kind.startswith(Role.CONTROLLER):
+        if fault.kind.role is Role.CONTROLLER:
             start_s -= CONTROLLER_FAULT_LEAD * settings.cycle_s
-        elif fault.kind.startswith(Role.ROUTER) and end_cycle is None:
+        elif fault.kind.role is Role.ROUTER and end_cycle is None:
             end_cycle = fault.start_cycle
         changes.append(FaultChange(start_s, fault, is_active=True))
         if end_cycle is not None:

@@ -12,7 +12,7 @@ from enum import IntEnum
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.scenario import FaultKind, Scenario, TelemetryModel
+from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, Demands, DemandView, Telemetry
 
 # The feed begins here. Until cycle 0 the traffic is that of row 0.
@@ -49,7 +49,7 @@ class TelemetryFeed:
         self._router_outages = [
             (fault.target, range(fault.start_cycle, fault.end_cycle or fault.start_cycle))
             for fault in scenario.faults
-            if fault.kind in (FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS)
+            if fault.kind in ROUTER_CRASHES
         ]
         self._recent_states: deque[_CounterState] = deque(maxlen=1 - FIRST_CYCLE)
         self._bias: FloatArray = np.zeros(0)  # [pair], in the cycle of the newest state

@@ -1,7 +1,6 @@
 """The replayer process: one slice's true traffic, link signals and telemetry feed."""
 
 import asyncio
-import math
 import time
 from collections.abc import AsyncGenerator, AsyncIterator
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -15,7 +14,7 @@ from geltrun.cluster.context import NodeContext
 from geltrun.emulator.feed import TelemetryFeed
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import FaultKind, Scenario
+from geltrun.model.scenario import ROUTER_CRASHES, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.protocol.generated import telemetry_pb2, telemetry_pb2_grpc
 from geltrun.protocol.streams import ForwardingClient
@@ -23,7 +22,6 @@ from geltrun.protocol.telemetry_messages import encode_telemetry
 from geltrun.storage.deployment import read_network
 
 MAX_CYCLES_PER_READ = 64
-ROUTER_FAULTS = (FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS)
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
@@ -75,16 +73,10 @@ def build_conditions(
     """A link has no signal while it is down, or while the router at its other end stays down."""
     source, target = scenario.topology.link_source, scenario.topology.link_target
     is_down = np.zeros(len(source), np.bool_)
+    is_down[scenario.find_failed_links(cycle)] = True
     for fault in scenario.faults:
-        is_in_period = fault.start_cycle <= cycle < (fault.end_cycle or math.inf)
-        if is_in_period and fault.kind is FaultKind.LINK_DOWN:
-            is_down[fault.target] = True
-        elif (
-            is_in_period
-            and fault.kind in ROUTER_FAULTS
-            and fault.end_cycle
-            and fault.target != site
-        ):
+        is_in_outage = fault.start_cycle <= cycle < (fault.end_cycle or fault.start_cycle)
+        if is_in_outage and fault.kind in ROUTER_CRASHES and fault.target != site:
             is_down |= (source == fault.target) | (target == fault.target)
     own_down_links = np.flatnonzero(is_down & ((source == site) | (target == site)))
     return SiteConditions(

@@ -1,6 +1,5 @@
 """Snapshots of a finished run: the true traffic of one cycle, sent along the logged policies."""
 
-import math
 from dataclasses import dataclass
 from itertools import takewhile
 
@@ -84,9 +83,9 @@ class _LogReader:
                 if isinstance(event, events.FaultChanged) and event.time_s <= self.time_s:
                     is_active[event.kind, event.target] = event.is_active
         return {
-            NodeId(Role(kind.partition("_")[0]), target): kind.value
+            NodeId(kind.role, target): kind.value
             for kind, target in filter(is_active.get, is_active)
-            if kind not in (FaultKind.LINK_DOWN, FaultKind.CONTROLLER_ROGUE)
+            if kind.role and kind is not FaultKind.CONTROLLER_ROGUE
         }
 
     def read_router(self, site: int, offered_gbps: FloatArray) -> RouterSnapshot:
@@ -118,8 +117,5 @@ class _LogReader:
 def _find_down_links(scenario: Scenario, cycle: int, live_sites: list[int]) -> frozenset[int]:
     topology = scenario.topology
     is_up = np.isin(topology.link_source, live_sites) & np.isin(topology.link_target, live_sites)
-    for fault in scenario.faults:
-        is_active = fault.start_cycle <= cycle < (fault.end_cycle or math.inf)
-        if is_active and fault.kind is FaultKind.LINK_DOWN:
-            is_up[fault.target] = False
+    is_up[scenario.find_failed_links(cycle)] = False
     return frozenset(np.flatnonzero(~is_up).tolist())

@@ -1,11 +1,13 @@
 """The input of a run. Controllers and routers never see it."""
 
+import math
 from dataclasses import dataclass
 from enum import StrEnum
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.node import Role
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 
@@ -35,7 +37,13 @@ class FaultKind(StrEnum):
     ROUTER_DISK_LOSS = "router_disk_loss"
     ROUTER_PAUSE = "router_pause"  # only observed; a scenario cannot schedule it
 
+    @property
+    def role(self) -> Role | None:
+        """The role of the node that the fault affects; None for a link fault."""
+        return None if self is FaultKind.LINK_DOWN else Role(self.partition("_")[0])
 
+
+ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
 SCHEDULABLE_FAULTS = tuple(kind for kind in FaultKind if kind is not FaultKind.ROUTER_PAUSE)
 
 
@@ -69,3 +77,12 @@ class Scenario:
         offered_gbps = np.zeros(self.topology.site_count)
         offered_gbps[traffic.target[pairs]] = traffic.rate_gbps[traffic.get_row(cycle), pairs]
         return offered_gbps
+
+    def find_failed_links(self, cycle: int) -> list[int]:
+        """Return the links that a ``link_down`` fault covers during ``cycle``."""
+        return [
+            fault.target
+            for fault in self.faults
+            if fault.kind is FaultKind.LINK_DOWN
+            and fault.start_cycle <= cycle < (fault.end_cycle or math.inf)
+        ]

@@ -50,7 +50,7 @@ def simulate_scenario(
     ``run_directory.reference``, for the check of isolation.
     """
     runs = [(scenario, run_directory)]
-    other_faults = tuple(f for f in scenario.faults if not f.kind.startswith(Role.CONTROLLER))
+    other_faults = tuple(f for f in scenario.faults if f.kind.role is not Role.CONTROLLER)
     if with_reference and other_faults != scenario.faults:
         runs.append((replace(scenario, faults=other_faults), run_directory.reference))
     manifest = RunManifest(settings, cycle_count, is_simulated=True)

@@ -135,7 +135,7 @@ class CheckedWorld(World):
                 facts = self._plan_facts[key]
                 facts.acknowledged_version = max(facts.acknowledged_version, event.version)
                 self._require(facts.accepted_version >= event.version, "durability", event, facts)
-            case events.FaultChanged() if not event.kind.startswith(Role.CONTROLLER):
+            case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
                     self._restored_sites.add(event.target)
