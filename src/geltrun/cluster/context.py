@@ -20,6 +20,8 @@ from geltrun.storage.run_directory import RunDirectory
 STORE_FILE_NAME = "store.sqlite"
 MAX_CONCURRENT_RPCS = 4096
 
+Call = grpc.aio.ServicerContext[Any, Any]
+
 
 @dataclass(frozen=True)
 class NodeContext:
@@ -69,9 +71,7 @@ class NodeContext:
         finally:
             await server.stop(grace=None)
 
-    async def authorize(
-        self, call: grpc.aio.ServicerContext[Any, Any], allowed: Collection[NodeId | str]
-    ) -> None:
+    async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> None:
         """Abort ``call`` unless its certificate names one of ``allowed``, or TLS is not in use."""
         if self.connector.credentials is None:
             return

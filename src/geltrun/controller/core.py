@@ -10,7 +10,7 @@ The parts, each with its invariants: ``planning_job`` (when to solve), ``rollout
 import logging
 import math
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from geltrun.controller.election import Election
 from geltrun.controller.estimator import Estimator
@@ -248,3 +248,8 @@ class Controller:
         if self._rollout and not self._is_rollout_logged:
             self._is_rollout_logged = True
             self._log(self._rollout.build_event(now_s))
+
+
+BuildController = Callable[
+    [ControllerConfig, ClusterSettings, Store, events.EventSink, float, int], Controller
+]

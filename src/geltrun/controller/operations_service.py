@@ -3,11 +3,10 @@
 import logging
 import time
 from collections.abc import Callable
-from typing import Any
 
 import grpc
 
-from geltrun.cluster.context import NodeContext
+from geltrun.cluster.context import Call, NodeContext
 from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.controller.core import Controller
 from geltrun.protocol.generated import operations_pb2, operations_pb2_grpc
@@ -15,7 +14,6 @@ from geltrun.storage.store import StoreError
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
-Call = grpc.aio.ServicerContext[Any, Any]
 logger = logging.getLogger(__name__)
 
 

@@ -4,14 +4,13 @@ import asyncio
 import logging
 import secrets
 import time
-from collections.abc import Callable
 from contextlib import AsyncExitStack, closing, suppress
 
 import grpc
 
 from geltrun.bgp.announcer import Announcer
 from geltrun.cluster.context import NodeContext
-from geltrun.controller.core import Controller
+from geltrun.controller.core import BuildController, Controller
 from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.planner import Planner, PlanningError
@@ -19,7 +18,6 @@ from geltrun.controller.planning_job import PlanningJob
 from geltrun.gnmi.reader import GnmiReader
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
-from geltrun.model.events import EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
@@ -29,7 +27,7 @@ from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.protocol.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.storage.store import SqliteStore, Store
+from geltrun.storage.store import SqliteStore
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
 REQUEST_TIMEOUT_S = 10.0
@@ -38,9 +36,6 @@ RETRY_DELAY_S = 0.1
 # Deadlines are on the node clock, which can step while the event loop sleeps.
 MAX_SLEEP_S = 0.5
 
-BuildController = Callable[
-    [ControllerConfig, ClusterSettings, Store, EventSink, float, int], Controller
-]
 logger = logging.getLogger(__name__)
 
 

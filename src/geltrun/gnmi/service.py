@@ -4,12 +4,11 @@ import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
-from typing import Any
 
 import grpc
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
-from geltrun.cluster.context import NodeContext
+from geltrun.cluster.context import Call, NodeContext
 from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
 from geltrun.gnmi.selection import RequestError, select_paths
@@ -25,8 +24,6 @@ GNMI_VERSION = "0.8.0"
 MAX_REQUEST_BYTES = 64 * 2**10
 MAX_GET_LEAF_COUNT = 5000
 MAX_SUBSCRIPTION_COUNT = 8
-
-Call = grpc.aio.ServicerContext[Any, Any]
 
 
 class GnmiService:

@@ -2,11 +2,10 @@
 
 import asyncio
 import logging
-from typing import Any
 
 import grpc
 
-from geltrun.cluster.context import NodeContext
+from geltrun.cluster.context import Call, NodeContext
 from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Drain, Refusal
@@ -20,7 +19,6 @@ from geltrun.storage.selection import DeploymentCatalog
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
-Call = grpc.aio.ServicerContext[Any, Any]
 logger = logging.getLogger(__name__)
 
 

@@ -4,11 +4,10 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Collection
 from contextlib import AsyncExitStack
-from typing import Any
 
 import grpc
 
-from geltrun.cluster.context import NodeContext
+from geltrun.cluster.context import Call, NodeContext
 from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.gnmi.service import GnmiService
 from geltrun.model.deployment import RouterConfig
@@ -41,8 +40,6 @@ from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
-
-Call = grpc.aio.ServicerContext[Any, Any]
 
 
 async def serve_router(context: NodeContext) -> None:

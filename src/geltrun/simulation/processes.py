@@ -13,6 +13,7 @@ from collections.abc import Callable, Sequence
 from functools import partial
 from typing import TYPE_CHECKING
 
+from geltrun.controller.core import BuildController
 from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import LinkAdvertisement, RouterReply, RouterRequest
@@ -22,7 +23,7 @@ from geltrun.simulation.environment import Machine, WriteOutcome
 from geltrun.storage.store import StoreError
 
 if TYPE_CHECKING:
-    from geltrun.simulation.world import BuildController, World
+    from geltrun.simulation.world import World
 
 # One input of a core. Its argument is the node's clock.
 Step = Callable[[float], object]

@@ -13,9 +13,9 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from geltrun.controller import core as controller_core
-from geltrun.controller.core import Controller
+from geltrun.controller.core import BuildController, Controller
 from geltrun.emulator.feed import TelemetryFeed
-from geltrun.model.deployment import ControllerConfig, Deployment
+from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink, FaultChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
@@ -26,15 +26,10 @@ from geltrun.simulation.environment import Environment, Machine
 from geltrun.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
 from geltrun.simulation.processes import ControllerProcess, Process, RouterProcess
 from geltrun.simulation.scheduler import Action, Scheduler
-from geltrun.storage.store import Store
 
 # Control traffic follows the lowest-latency route of the intact topology, within these bounds.
 MIN_CONTROL_DELAY_S = 0.0005
 MAX_CONTROL_DELAY_S = 0.25
-
-BuildController = Callable[
-    [ControllerConfig, ClusterSettings, Store, EventSink, float, int], Controller
-]
 
 
 class World:

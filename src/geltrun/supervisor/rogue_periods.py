@@ -7,8 +7,8 @@ from contextlib import suppress
 from functools import partial
 
 from geltrun.cluster.context import NodeContext
-from geltrun.controller.core import Controller
-from geltrun.controller.service import BuildController, serve_controller
+from geltrun.controller.core import BuildController, Controller
+from geltrun.controller.service import serve_controller
 from geltrun.emulator.fault_schedule import list_fault_changes
 from geltrun.emulator.rogue import RogueController
 from geltrun.model.scenario import Fault

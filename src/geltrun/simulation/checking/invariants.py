@@ -24,6 +24,7 @@ from functools import partial
 import msgspec
 import numpy as np
 
+from geltrun.controller.core import BuildController
 from geltrun.model import events
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
@@ -32,7 +33,7 @@ from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.simulation.environment import Environment
 from geltrun.simulation.processes import RouterProcess
-from geltrun.simulation.world import BuildController, World
+from geltrun.simulation.world import World
 
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
