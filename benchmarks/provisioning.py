@@ -67,8 +67,7 @@ def compute_safe_fraction(scenario: Scenario, deployment: Deployment) -> float:
     capacity_gbps = topology.compute_arc_capacity()
     admitted_gbps = offered_gbps = 0.0
     for row in np.linspace(0, traffic.row_count - 1, 12, dtype=int):
-        matrix = np.zeros((topology.site_count, topology.site_count))
-        matrix[traffic.source, traffic.target] = traffic.rate_gbps[row]
+        matrix = traffic.get_demands(row).to_dense(topology.site_count)
         offered_gbps += matrix.sum() - matrix.trace()
         for routing, rate_gbps in zip(deployment.safe_routings, matrix, strict=True):
             budget_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps

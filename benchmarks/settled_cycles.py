@@ -64,9 +64,7 @@ def plan_cycles(
             routings |= result.routings
         if cycle < FIRST_MEASURED_CYCLE:
             continue
-        demands = scenario.traffic.get_demands(cycle)
-        offered_gbps = np.zeros((topology.site_count, topology.site_count))
-        offered_gbps[demands.source, demands.target] = demands.rate_gbps
+        offered_gbps = scenario.traffic.get_demands(cycle).to_dense(topology.site_count)
         np.fill_diagonal(offered_gbps, 0.0)
         budget_gbps = np.full((topology.site_count, topology.arc_count), np.inf)
         if mode is Mode.BUDGETED:

@@ -4,7 +4,6 @@ import argparse
 from dataclasses import replace
 from pathlib import Path
 
-import numpy as np
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
@@ -75,8 +74,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def _format_slices(deployment: Deployment) -> str:
     network, forecast = deployment.network, deployment.planning_model.forecast
-    rate_gbps = np.zeros((network.topology.site_count, network.topology.site_count))
-    rate_gbps[forecast.source, forecast.target] = forecast.rate_gbps
+    rate_gbps = forecast.to_dense(network.topology.site_count)
     rows = []
     for slice_index in range(network.slice_count):
         sites = network.find_slice_sites(slice_index)

@@ -15,7 +15,7 @@ from geltrun.evaluation.baselines import GAP_TOLERANCE
 from geltrun.evaluation.conditions import Environment
 from geltrun.evaluation.estimates import CycleEstimates
 from geltrun.evaluation.network_state import NetworkState
-from geltrun.evaluation.replay import DROP_TOLERANCE, build_offered_matrix
+from geltrun.evaluation.replay import DROP_TOLERANCE
 from geltrun.evaluation.trace import concatenate_tables
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.packing import EPSILON_GBPS
@@ -43,7 +43,7 @@ class LossAnalysis:
         """Return the mean Gbps lost to each of ``CAUSES``."""
         environment, summary, demands = self.environment, self.summary, self.demands
         conditions = environment.compute_conditions(environment.compute_settled_time(summary.cycle))
-        offered_gbps = build_offered_matrix(demands, len(self.tables))
+        offered_gbps = demands.to_dense(len(self.tables))
         state = NetworkState(environment, conditions, offered_gbps, self.tables)
         state.advance_time(1.0, DROP_TOLERANCE)
         settled_gbps = state.compute_pair_gigabits()[demands.source, demands.target]

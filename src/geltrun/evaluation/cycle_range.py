@@ -14,7 +14,7 @@ from geltrun.evaluation.conditions import Environment
 from geltrun.evaluation.estimates import CycleEstimates, read_estimates
 from geltrun.evaluation.measurements import read_measurements
 from geltrun.evaluation.recovery import Recovery, compute_recovery
-from geltrun.evaluation.replay import Change, CycleReplay, build_offered_matrix, replay_cycle
+from geltrun.evaluation.replay import Change, CycleReplay, replay_cycle
 from geltrun.evaluation.trace import write_cycle_trace
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest
@@ -233,7 +233,7 @@ def compute_churn(
     previous_tables: Sequence[PolicyTable], tables: Sequence[PolicyTable], demands: Demands
 ) -> float:
     """Return the fraction of ``demands`` that the two sets of tables send on different paths."""
-    offered_gbps = build_offered_matrix(demands, len(tables))
+    offered_gbps = demands.to_dense(len(tables))
     moved_gbps = 0.0
     for site, (previous, table) in enumerate(zip(previous_tables, tables, strict=True)):
         # An unmatched path has index -1, which selects the appended split of 0.

@@ -61,7 +61,7 @@ def replay_cycle(
     condition_times_s = [*environment.list_change_times(start_s, end_s), end_s]
     boundary_s = np.unique([*condition_times_s, *changes_by_time])
     replay = _start_replay(boundary_s, len(demands.source), environment.network.topology.arc_count)
-    offered_gbps = build_offered_matrix(demands, len(tables))
+    offered_gbps = demands.to_dense(len(tables))
     for since_s, until_s in itertools.pairwise(condition_times_s):
         conditions = environment.compute_conditions(since_s)
         state = NetworkState(environment, conditions, offered_gbps, tables)
@@ -75,12 +75,6 @@ def replay_cycle(
         replay.pair_delivered_gbps += gigabits / (end_s - start_s)
         replay.max_share_excess = max(replay.max_share_excess, state.max_share_excess)
     return replay
-
-
-def build_offered_matrix(demands: Demands, site_count: int) -> FloatArray:
-    offered_gbps = np.zeros((site_count, site_count))
-    offered_gbps[demands.source, demands.target] = demands.rate_gbps
-    return offered_gbps
 
 
 def _start_replay(boundary_s: FloatArray, pair_count: int, arc_count: int) -> CycleReplay:

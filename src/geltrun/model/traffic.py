@@ -20,6 +20,12 @@ class Demands:
     target: IntArray  # [pair]
     rate_gbps: FloatArray  # [pair], float64
 
+    def to_dense(self, site_count: int) -> FloatArray:
+        """Return ``rate_gbps[source, target]``; 0 for an absent pair."""
+        rate_gbps = np.zeros((site_count, site_count))
+        rate_gbps[self.source, self.target] = self.rate_gbps
+        return rate_gbps
+
 
 @dataclass(frozen=True, eq=False)
 class TrafficSeries:
