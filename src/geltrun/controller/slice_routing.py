@@ -14,7 +14,7 @@ from geltrun.controller.pairs import complete_estimate, take_matches
 from geltrun.controller.path_finder import PathFinder
 from geltrun.controller.plan_check import verify_routings
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.deployment import Network
 from geltrun.model.packing import PROTECTED_FRACTION, fill_flows, shrink_flows
 from geltrun.model.paths import PathSet
@@ -158,9 +158,7 @@ def _select_policy_paths(
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
     arc_weight = solution.price + arc_cost + _NARROWNESS_COST * narrowness
-    idle_rank = _rank_paths(
-        paths, np.where(flow_gbps > 0, np.inf, paths.sum_along_paths(arc_weight))
-    )
+    idle_rank = paths.rank_paths(np.where(flow_gbps > 0, np.inf, paths.sum_along_paths(arc_weight)))
     is_selected = (flow_gbps > 0) | (idle_rank < settings.standby_count)
 
     # A burst is limited by the cut around its target, so each burst path has another last hop.
@@ -171,12 +169,5 @@ def _select_policy_paths(
     burst_paths = finder.find_last_hop_paths(arc_weight, budget_gbps, count.astype(np.int32))
     paths, index, _ = merge_paths(paths.select_paths(is_selected), burst_paths)
     flow_gbps = sum_by_index(index, flow_gbps[is_selected], paths.path_count)
-    is_selected = _rank_paths(paths, -flow_gbps) < MAX_PATHS_PER_POLICY
+    is_selected = paths.rank_paths(-flow_gbps) < MAX_PATHS_PER_POLICY
     return paths.select_paths(is_selected), flow_gbps[is_selected]
-
-
-def _rank_paths(paths: PathSet, sort_key: FloatArray) -> IntArray:
-    """Return each path's index among its demand's paths in ascending order of ``sort_key``."""
-    rank = np.empty(paths.path_count, np.int64)
-    rank[np.lexsort((sort_key, paths.path_demand))] = np.arange(paths.path_count)
-    return rank - paths.demand_offset[paths.path_demand]

@@ -70,6 +70,12 @@ class PathSet:
         path_key: IntArray = np.add.reduceat(arc_key[self.arc], self.path_offset[:-1])
         return path_key
 
+    def rank_paths(self, sort_key: FloatArray) -> IntArray:
+        """Return each path's index among its demand's paths, stably sorted by ``sort_key``."""
+        rank = np.empty(self.path_count, np.int64)
+        rank[np.lexsort((sort_key, self.path_demand))] = np.arange(self.path_count)
+        return rank - self.demand_offset[self.path_demand]
+
     def select_demands(self, demands: IntArray) -> "PathSet":
         demand_offset, paths = select_rows(self.demand_offset, demands)
         path_offset, hops = select_rows(self.path_offset, paths)

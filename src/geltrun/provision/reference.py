@@ -55,9 +55,7 @@ def solve_reference_routing(
 def select_candidates(reference: FlowSolution, paths_per_demand: int) -> PathSet:
     """Return each demand's paths with the most flow; idle ones rank in their original order."""
     paths = reference.problem.paths
-    order = np.lexsort((-reference.flow_gbps, paths.path_demand))
-    rank = np.argsort(order) - paths.demand_offset[paths.path_demand]
-    return paths.select_paths(rank < paths_per_demand)
+    return paths.select_paths(paths.rank_paths(-reference.flow_gbps) < paths_per_demand)
 
 
 def compute_group_load(
