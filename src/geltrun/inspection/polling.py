@@ -17,9 +17,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import RouterState
 from geltrun.model.node import NodeId, Role
-from geltrun.protocol.clients import RouterClient
-from geltrun.protocol.generated.operations_pb2 import GetFreezeRequest
-from geltrun.protocol.generated.operations_pb2_grpc import ControllerOperationsStub
+from geltrun.protocol.clients import RouterClient, fetch_freeze
 from geltrun.storage.deployment import MANIFEST_NAME
 from geltrun.storage.run_directory import RunDirectory
 
@@ -90,10 +88,7 @@ class Poller:
         try:
             if node.role is Role.ROUTER:
                 return await RouterClient(channel).get_state(timeout_s)
-            call = ControllerOperationsStub(channel).GetFreeze(
-                GetFreezeRequest(), timeout=timeout_s
-            )
-            return bool((await call).is_frozen)
+            return await fetch_freeze(channel, timeout_s)
         except InputError as error:
             return str(error)
         except grpc.aio.AioRpcError as error:

@@ -14,6 +14,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.messages import Drain
 from geltrun.model.migration import OperationalState, Step
 from geltrun.model.node import NodeId, Role
+from geltrun.protocol.clients import fetch_freeze
 from geltrun.protocol.generated import operations_pb2
 from geltrun.protocol.generated.operations_pb2_grpc import (
     ControllerOperationsStub,
@@ -82,11 +83,8 @@ class OperatorClient:
 
     async def fetch_freeze(self, slice_index: int) -> bool:
         node = NodeId(Role.CONTROLLER, slice_index)
-        stub = ControllerOperationsStub(self._get_channel(node))
-        call = stub.GetFreeze(
-            operations_pb2.GetFreezeRequest(), timeout=PROBE_TIMEOUT_S, wait_for_ready=True
-        )
-        return bool((await _await_response(node, call)).is_frozen)
+        call = fetch_freeze(self._get_channel(node), PROBE_TIMEOUT_S, wait_for_ready=True)
+        return await _await_response(node, call)
 
     async def set_freeze(self, slice_index: int, is_frozen: bool) -> None:
         node = NodeId(Role.CONTROLLER, slice_index)

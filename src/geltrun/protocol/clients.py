@@ -1,4 +1,4 @@
-"""Clients that speak model values.
+"""Clients that take and return model values.
 
 Every call raises ``grpc.aio.AioRpcError`` if it fails or times out, and ``InputError`` if the
 response is malformed.
@@ -19,6 +19,8 @@ from geltrun.protocol.control_messages import (
 from geltrun.protocol.generated import (
     control_pb2,
     control_pb2_grpc,
+    operations_pb2,
+    operations_pb2_grpc,
     telemetry_pb2,
     telemetry_pb2_grpc,
 )
@@ -77,3 +79,13 @@ class TelemetryClient:
             return [decode_telemetry(message, self._site_count) async for message in call]
         finally:
             call.cancel()
+
+
+async def fetch_freeze(
+    channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
+) -> bool:
+    """Return whether the controller on ``channel`` is frozen."""
+    stub = operations_pb2_grpc.ControllerOperationsStub(channel)
+    request = operations_pb2.GetFreezeRequest()
+    response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
+    return bool(response.is_frozen)
