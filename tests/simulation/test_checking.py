@@ -4,7 +4,8 @@ import re
 import msgspec
 import pytest
 
-from geltrun.cli.main import ExitStatus, main
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.main import main
 from geltrun.formats.scenario import write_scenario
 from geltrun.simulation.checking.exploration import Bounds, explore_executions
 from geltrun.simulation.checking.fuzzing import FaultSchedule

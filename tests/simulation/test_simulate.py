@@ -5,7 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from geltrun.cli.main import ExitStatus, main
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.main import main
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.formats.scenario import write_scenario
 from geltrun.model.codec import compute_digest

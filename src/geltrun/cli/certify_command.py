@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cluster.certificates import AUTHORITY_VALIDITY_DAYS, issue_certificates
 from geltrun.cluster.inventory import get_node_slice, list_nodes
 from geltrun.cluster.transport import OBSERVER, OPERATOR
@@ -39,4 +40,4 @@ def run_command(arguments: argparse.Namespace) -> int:
         slice_by_name, output_directory, arguments.authority_directory, arguments.days
     )
     print(f"Wrote {len(slice_by_name)} certificates to {output_directory}.")
-    return 0
+    return ExitStatus.SUCCESS

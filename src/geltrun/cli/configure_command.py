@@ -6,6 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.run_options import (
     add_integration_arguments,
     add_run_arguments,
@@ -55,4 +56,4 @@ def run_command(arguments: argparse.Namespace) -> int:
     run.write_cluster_files(arguments.cycle_seconds or run.settings.interval_s, epoch_s)
     start_time = datetime.fromtimestamp(epoch_s, UTC).isoformat(timespec="seconds")
     print(f"Wrote {arguments.output}. Cycle 0 starts at {start_time}.")
-    return 0
+    return ExitStatus.SUCCESS

@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.cli.main import ExitStatus
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.emulator.generator.presets import PRESETS, generate_scenario
 from geltrun.emulator.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
 from geltrun.formats.scenario import write_scenario

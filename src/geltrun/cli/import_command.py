@@ -6,9 +6,9 @@ from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.generate_command import print_summary
 from geltrun.cli.import_options import add_file_options, build_topology_options
-from geltrun.cli.main import ExitStatus
 from geltrun.emulator.generator.imported import synthesize_traffic
 from geltrun.emulator.generator.scaling import scale_to_utilization
 from geltrun.emulator.generator.traffic import TrafficSettings

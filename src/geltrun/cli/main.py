@@ -11,9 +11,9 @@ import os
 import sys
 import traceback
 from collections.abc import Sequence
-from enum import IntEnum
 from importlib.metadata import version
 
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.model.errors import InputError, RunError
 
 COMMAND_SUMMARIES = {
@@ -40,15 +40,6 @@ COMMAND_SUMMARIES = {
 }
 
 
-class ExitStatus(IntEnum):
-    SUCCESS = 0
-    PROMISE_VIOLATED = 1
-    BAD_INPUT = 2
-    RUN_FAILED = 3
-    INTERRUPTED = 130
-    BROKEN_PIPE = 141
-
-
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     """Return the parser, with the options of ``selected_command`` only."""
     parser = argparse.ArgumentParser(
@@ -59,7 +50,7 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     for name, summary in COMMAND_SUMMARIES.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary)
         if name == selected_command:
-            module = importlib.import_module(f"geltrun.cli.{name.replace('-', '_')}_command")
+            module = importlib.import_module(f"geltrun.cli.{name}_command")
             module.add_arguments(subparser)
             subparser.set_defaults(run_command=module.run_command)
     return parser

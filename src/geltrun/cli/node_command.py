@@ -3,6 +3,7 @@
 import argparse
 from pathlib import Path
 
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cluster.inventory import Inventory, read_inventory
 from geltrun.model.node import NodeId
 from geltrun.storage.run_directory import RunDirectory
@@ -17,7 +18,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     run_node(build_node_options(arguments, inventory, NodeId.from_name(arguments.node)))
-    return 0
+    return ExitStatus.SUCCESS
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:

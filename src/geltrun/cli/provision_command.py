@@ -7,7 +7,7 @@ from pathlib import Path
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
-from geltrun.cli.main import ExitStatus
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.formats.scenario import read_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices

@@ -7,7 +7,7 @@ from pathlib import Path
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
-from geltrun.cli.main import ExitStatus
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.evaluation.report import DEFAULT_OPTIONS, EvaluationOptions, evaluate_run
 from geltrun.evaluation.schema import Report
 from geltrun.storage.run_directory import RunDirectory

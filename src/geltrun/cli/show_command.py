@@ -3,6 +3,7 @@
 import argparse
 
 from geltrun.cli import inspection_options
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.inspection_options import take_snapshot
 from geltrun.inspection.demand import DemandDetail, describe_demand
 from geltrun.inspection.equipment import LinkDetail, RouterDetail, describe_link, describe_router
@@ -28,7 +29,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     cluster = inspection_options.read_cluster(arguments)
     inspection_options.print_view(arguments.read_view(cluster, arguments), arguments)
-    return 0
+    return ExitStatus.SUCCESS
 
 
 def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetail:

@@ -4,6 +4,7 @@ import argparse
 import asyncio
 import socket
 
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.cluster.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
@@ -30,4 +31,4 @@ def run_command(arguments: argparse.Namespace) -> int:
 
     raise_descriptor_limit()
     asyncio.run(run_until_terminated(supervise_forever()))
-    return 0
+    return ExitStatus.SUCCESS

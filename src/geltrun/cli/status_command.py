@@ -3,7 +3,7 @@
 import argparse
 
 from geltrun.cli import inspection_options
-from geltrun.cli.main import ExitStatus
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.inspection.status import describe_cluster
 
 

@@ -8,6 +8,7 @@ from pathlib import Path
 
 from geltrun.cli import inspection_options
 from geltrun.cli.argument_types import parse_index
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cluster.http_server import serve_http
 from geltrun.formats.inventory_csv import MAX_PORT
 from geltrun.inspection.snapshot import Cluster
@@ -71,7 +72,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     else:
         server = PageServer(_build_recorded_page(cluster, reports, cycle))
         asyncio.run(_serve_page(server, arguments))
-    return 0
+    return ExitStatus.SUCCESS
 
 
 def _build_recorded_page(cluster: Cluster, compared_reports: list[NamedReport], cycle: int) -> Page:
