@@ -7,7 +7,7 @@ import os
 from functools import partial
 
 from geltrun.cli.cycle_line import print_cycle_line
-from geltrun.cli.report_command import print_report
+from geltrun.cli.report_text import print_report
 from geltrun.cli.run_options import (
     add_integration_arguments,
     add_run_arguments,

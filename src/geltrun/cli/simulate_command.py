@@ -2,7 +2,7 @@
 
 import argparse
 
-from geltrun.cli.report_command import print_report
+from geltrun.cli.report_text import print_report
 from geltrun.cli.run_options import add_run_arguments, add_trace_argument, prepare_run
 from geltrun.evaluation.report import evaluate_run
 from geltrun.simulation.runner import simulate_scenario

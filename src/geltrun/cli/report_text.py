@@ -1,0 +1,78 @@
+"""A report as text, for ``run``, ``simulate``, ``report`` and ``verify``."""
+
+import textwrap
+
+from tabulate import tabulate
+
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.evaluation.schema import Report
+from geltrun.verification.traffic import compute_ratio
+from geltrun.verification.verdict import PromiseStatus
+
+
+def print_report(report: Report, show_cycles: bool = True) -> ExitStatus:
+    if show_cycles:
+        print(_format_cycles(report))
+    print(f"\n{tabulate(_list_totals(report), tablefmt='plain')}\n")
+    return print_promises(report)
+
+
+def print_promises(report: Report) -> ExitStatus:
+    rows = [(name, verdict.status, verdict.detail) for name, verdict in report.promises.items()]
+    print(tabulate(rows, ("promise", "status", "detail")))
+    if report.log_gap_counts:
+        print(f"\nRecords are missing from the logs of {', '.join(report.log_gap_counts)}.")
+    if any(verdict.status is PromiseStatus.VIOLATED for verdict in report.promises.values()):
+        return ExitStatus.PROMISE_VIOLATED
+    return ExitStatus.SUCCESS
+
+
+def _format_cycles(report: Report) -> str:
+    rows = [
+        (
+            cycle.cycle,
+            cycle.offered_gbps,
+            compute_ratio(cycle.delivered_gbps, cycle.offered_gbps),
+            cycle.throughput_vs_central,
+            cycle.max_utilization,
+            _describe_new_faults(report, cycle.cycle),
+        )
+        for cycle in report.cycles
+    ]
+    headers = "cycle", "offered Gbps", "delivered", "of central", "worst link", "new faults"
+    return tabulate(rows, headers, floatfmt=("", ",.1f", ".2%", ".2%", ".1%"), missingval="-")
+
+
+def _describe_new_faults(report: Report, cycle: int) -> str:
+    # A supervisor injects a fault slightly before its cycle starts, hence the rounding.
+    faults = [fault for fault in report.faults if round(fault.start_cycle, 1) // 1 == cycle]
+    return textwrap.shorten(", ".join(f"{fault.kind} {fault.target}" for fault in faults), 60)
+
+
+def _list_totals(report: Report) -> list[tuple[str, str]]:
+    throughput = f"{report.throughput_vs_offered:.2%} of offered"
+    if report.throughput_vs_central is not None:
+        throughput += f", {report.throughput_vs_central:.2%} of central"
+        throughput += f", {report.throughput_vs_optimum:.2%} of the optimum"
+    latency = report.cycle_latency_s
+    rows = [
+        ("throughput", throughput),
+        ("latency stretch", f"{report.latency_stretch:.3f} x the lowest-latency paths"),
+        ("cycle latency", f"p50 {latency.p50:.3f} s, p99 {latency.p99:.3f} s"),
+    ]
+    if breakdown := report.loss_breakdown:
+        losses = (
+            f"{cause} {gbps:,.1f}"
+            for cause, gbps in breakdown.lost_gbps.items()
+            if abs(gbps) >= 0.05
+        )
+        rows.append(("lost Gbps", ", ".join(losses) or "under 0.05"))
+    unservable = report.unservable
+    if unservable.largest_pairs:
+        counts = f"{unservable.self_pair_count} self pairs, {unservable.unreachable_pair_count}"
+        total_gbps = unservable.self_gbps + unservable.unreachable_gbps
+        rows.append(("unservable", f"{counts} unreachable pairs, {total_gbps:,.1f} Gbps"))
+    if measured := report.measured:
+        difference = f"within {measured.max_load_difference:.3%} of capacity from the replay"
+        rows.append(("router counters", f"worst link {measured.max_utilization:.1%}, {difference}"))
+    return rows
