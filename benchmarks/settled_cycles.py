@@ -10,11 +10,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
-from geltrun.controller.pairs import take_matches
 from geltrun.controller.planner import Planner
 from geltrun.controller.planner_settings import PlannerSettings
 from geltrun.emulator.feed import TelemetryFeed
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import Deployment
 from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario

@@ -1,11 +1,11 @@
-"""Align values and paths of one list of (source, target) pairs with another."""
+"""Extend a demand estimate to every pair that a slice's headends can source."""
 
 from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.model.traffic import DemandEstimate, Demands, compute_pair_keys
+from geltrun.model.arrays import take_matches
+from geltrun.model.traffic import DemandEstimate, Demands, match_pairs
 
 # An idle or unobserved pair is planned at this fraction of the mean rate of a pair.
 _MIN_RATE_FRACTION = 1e-3
@@ -30,16 +30,3 @@ def complete_estimate(
     # A pair's deviation rests on few samples, so it is shrunk toward the traffic-weighted mean.
     deviation = np.sqrt(deviation * np.sum(deviation * rate_gbps / rate_gbps.sum()))
     return DemandEstimate(estimate.cycle, Demands(source, target, rate_gbps), deviation)
-
-
-def take_matches(value: FloatArray, index: IntArray, default: float) -> FloatArray:
-    """Return ``value[index]``, with ``default`` where the index is -1."""
-    return np.append(value, default)[index]
-
-
-def match_pairs(source: IntArray, target: IntArray, reference: Demands) -> IntArray:
-    """Return each pair's index in ``reference``, or -1."""
-    key = compute_pair_keys(source, target)
-    reference_key = compute_pair_keys(reference.source, reference.target)
-    index = np.searchsorted(reference_key, key)
-    return np.where(np.append(reference_key, -1)[index] == key, index, -1)

@@ -5,7 +5,6 @@ from functools import cached_property
 
 import numpy as np
 
-from geltrun.controller.pairs import match_pairs
 from geltrun.model.arrays import (
     BoolArray,
     FloatArray,
@@ -16,7 +15,7 @@ from geltrun.model.arrays import (
 )
 from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
-from geltrun.model.traffic import Demands
+from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.paths import compute_demand_minimum, merge_paths, search_paths
 
 _MIN_PRICED_GAIN = 0.01

@@ -8,12 +8,12 @@ from numpy.typing import ArrayLike
 
 from geltrun.controller.allowances import build_policies
 from geltrun.controller.objective import compute_curvature, compute_relative_latency
-from geltrun.controller.pairs import complete_estimate, take_matches
+from geltrun.controller.pairs import complete_estimate
 from geltrun.controller.path_finder import PathFinder
 from geltrun.controller.plan_check import PlanningError, verify_paths
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.controller.slice_routing import SliceRouting, route_slice
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode

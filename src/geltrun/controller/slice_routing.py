@@ -10,11 +10,11 @@ from geltrun.controller.objective import (
     build_hedged_utility,
     compute_relative_latency,
 )
-from geltrun.controller.pairs import complete_estimate, take_matches
+from geltrun.controller.pairs import complete_estimate
 from geltrun.controller.path_finder import PathFinder
 from geltrun.controller.plan_check import verify_routings
 from geltrun.controller.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import FloatArray, sum_by_index, take_matches
 from geltrun.model.deployment import Network
 from geltrun.model.packing import PROTECTED_FRACTION, fill_flows, shrink_flows
 from geltrun.model.paths import PathSet

@@ -16,7 +16,7 @@ from geltrun.evaluation.measurements import read_measurements
 from geltrun.evaluation.recovery import Recovery, compute_recovery
 from geltrun.evaluation.replay import Change, CycleReplay, replay_cycle
 from geltrun.evaluation.trace import write_cycle_trace
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.node import NodeId, Role
@@ -24,7 +24,7 @@ from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import compute_utilization
-from geltrun.model.traffic import Demands, TrafficSeries, compute_pair_keys
+from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.solver.paths import match_paths
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
@@ -89,8 +89,7 @@ class CycleRange:
         arc_count = environment.network.topology.arc_count
         result = RangeResult(np.zeros(len(self.traffic.source)), np.zeros(arc_count))
         tables, pending = self._read_changes()
-        pair_keys = compute_pair_keys(self.traffic.source, self.traffic.target)
-        estimates = read_estimates(self.run_directory, environment, self.cycles, pair_keys)
+        estimates = read_estimates(self.run_directory, environment, self.cycles, self.traffic)
         baselines = Baselines(environment)
         replays = {}
         for cycle in self.cycles:
@@ -236,8 +235,7 @@ def compute_churn(
     offered_gbps = demands.to_dense(len(tables))
     moved_gbps = 0.0
     for site, (previous, table) in enumerate(zip(previous_tables, tables, strict=True)):
-        # An unmatched path has index -1, which selects the appended split of 0.
-        split = np.append(table.compute_splits(), 0.0)[match_paths(previous.paths, table.paths)]
+        split = take_matches(table.compute_splits(), match_paths(previous.paths, table.paths), 0.0)
         path_demand_gbps = offered_gbps[site, previous.endpoint[previous.paths.path_demand]]
         moved_gbps += float(path_demand_gbps @ np.maximum(previous.compute_splits() - split, 0.0))
     return moved_gbps / max(float(demands.rate_gbps.sum()), EPSILON_GBPS)

@@ -6,10 +6,10 @@ from dataclasses import dataclass
 import numpy as np
 
 from geltrun.evaluation.conditions import Environment
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.events import DemandEstimated
 from geltrun.model.node import NodeId, Role
-from geltrun.model.traffic import Demands, compute_pair_keys
+from geltrun.model.traffic import Demands, TrafficSeries, match_pairs
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
@@ -40,7 +40,7 @@ class CycleEstimates:
 
 
 def read_estimates(
-    run_directory: RunDirectory, environment: Environment, cycles: range, pair_keys: IntArray
+    run_directory: RunDirectory, environment: Environment, cycles: range, traffic: TrafficSeries
 ) -> dict[int, CycleEstimates]:
     estimates = {cycle: CycleEstimates({}) for cycle in cycles}
     since_s = environment.settings.get_cycle_start(cycles.start - 1)
@@ -51,13 +51,10 @@ def read_estimates(
                 continue
             if event.cycle >= cycles.stop:
                 break
-            estimates[event.cycle].by_slice[slice_index] = _align_rates(event.demands, pair_keys)
+            estimates[event.cycle].by_slice[slice_index] = _align_rates(event.demands, traffic)
     return estimates
 
 
-def _align_rates(demands: Demands, pair_keys: IntArray) -> FloatArray:
-    keys = compute_pair_keys(demands.source, demands.target)
-    _, pairs, entries = np.intersect1d(pair_keys, keys, assume_unique=True, return_indices=True)
-    rate_gbps = np.full(len(pair_keys), np.nan, np.float32)
-    rate_gbps[pairs] = demands.rate_gbps[entries]
-    return rate_gbps
+def _align_rates(demands: Demands, traffic: TrafficSeries) -> FloatArray:
+    index = match_pairs(traffic.source, traffic.target, demands)
+    return take_matches(demands.rate_gbps, index, np.nan).astype(np.float32)

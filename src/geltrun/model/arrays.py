@@ -41,3 +41,8 @@ def resize_with_zeros(array: np.ndarray[Any, Any], length: int) -> np.ndarray[An
     resized = np.zeros((*array.shape[:-1], length), array.dtype)
     resized[..., : array.shape[-1]] = array[..., :length]
     return resized
+
+
+def take_matches(value: FloatArray, index: IntArray, default: float) -> FloatArray:
+    """Return ``value[index]``, with ``default`` where the index is -1."""
+    return np.append(value, default)[index]

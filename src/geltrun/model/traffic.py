@@ -85,3 +85,11 @@ class DemandEstimate:
 def compute_pair_keys(source: IntArray, target: IntArray) -> IntArray:
     """Return one int64 per pair that sorts as (source, target) does."""
     return (source.astype(np.int64) << 32) | target
+
+
+def match_pairs(source: IntArray, target: IntArray, reference: Demands) -> IntArray:
+    """Return each pair's index in ``reference``, or -1."""
+    key = compute_pair_keys(source, target)
+    reference_key = compute_pair_keys(reference.source, reference.target)
+    index = np.searchsorted(reference_key, key)
+    return np.where(np.append(reference_key, -1)[index] == key, index, -1)

@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.solver import sweeps
 from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import (
@@ -204,8 +204,8 @@ def _transfer_flows(solution: FlowSolution, problem: FlowProblem) -> FloatArray:
     """Give each path of ``problem`` the fraction of its demand that it has in ``solution``."""
     old_paths = solution.problem.paths
     old_size = np.maximum(solution.problem.demand_gbps, sweeps.MIN_DIVISOR)
-    fraction = solution.flow_gbps / old_size[old_paths.path_demand]
+    fraction: FloatArray = solution.flow_gbps / old_size[old_paths.path_demand]
     if problem.paths is not old_paths:
-        fraction = np.append(fraction, 0.0)[match_paths(problem.paths, old_paths)]
+        fraction = take_matches(fraction, match_paths(problem.paths, old_paths), 0.0)
     flow_gbps: FloatArray = fraction * problem.demand_gbps[problem.paths.path_demand]
     return flow_gbps

@@ -18,7 +18,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, compute_pair_keys
+from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import (
     compute_demand_minimum,
@@ -176,13 +176,7 @@ class _ColumnGenerator:
 
 def _select_pairs(paths: PathSet, old_demands: Demands, demands: Demands) -> PathSet:
     """Return the paths of ``old_demands`` for the pairs of ``demands``; a new pair has none."""
-    _, old_index, new_index = np.intersect1d(
-        compute_pair_keys(old_demands.source, old_demands.target),
-        compute_pair_keys(demands.source, demands.target),
-        assume_unique=True,
-        return_indices=True,
-    )
-    selected = np.full(len(demands.source), paths.demand_count)
-    selected[new_index] = old_index
+    old_index = match_pairs(demands.source, demands.target, old_demands)
+    selected = np.where(old_index >= 0, old_index, paths.demand_count)
     padded_offset = np.pad(paths.demand_offset, (0, 1), mode="edge")
     return replace(paths, demand_offset=padded_offset).select_demands(selected)
