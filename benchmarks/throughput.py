@@ -18,7 +18,7 @@ PROMISED_FRACTION = 0.95
 
 
 def get_provisioning_workload(name: str) -> str:
-    """Return the workload that stands for all with the same topology and history."""
+    """Return the workload that represents all with the same topology and history."""
     workload = WORKLOADS[name]
     if not isinstance(workload, SyntheticWorkload):
         return name

@@ -112,7 +112,7 @@ class RecordedRun:
 
     def write_directory(self):
         self.directory.root.mkdir(exist_ok=True)
-        self.directory.clear()
+        self.directory.delete_results()
         write_scenario(self.scenario, self.directory.scenario_directory)
         write_deployment(self.deployment, self.directory.deployment_directory)
         self.directory.write_manifest(self.manifest)

@@ -20,7 +20,7 @@ COMPLETE_SEEDS = range(0, 1000, 10)
 
 
 @pytest.fixture(autouse=True)
-def silence_nodes(caplog):
+def silence_logging(caplog):
     caplog.set_level(logging.CRITICAL)
 
 

@@ -124,11 +124,11 @@ def prepare_run(
     input_paths = [
         path.resolve() for path in (arguments.scenario_directory, arguments.deployment) if path
     ]
-    directory.acquire(input_paths)
+    directory.acquire_lock(input_paths)
     deployment = _load_deployment(scenario, arguments.deployment)
     check_network(deployment.network)
 
-    directory.clear()
+    directory.delete_results()
     if directory.scenario_directory not in input_paths:
         write_scenario(scenario, directory.scenario_directory)
     write_deployment(deployment, directory.deployment_directory)

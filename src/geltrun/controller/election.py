@@ -93,7 +93,7 @@ class Election:
         return now_s >= self._resume_saving_at_s
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
-        """Check a believed reply for another instance. Return whether the election continues."""
+        """Check an accepted reply for another instance. Return whether the election continues."""
         session = self.sessions[status.site]
         if session.status and session.status.boot_nonce != status.boot_nonce:
             session.fenced_sequence = None

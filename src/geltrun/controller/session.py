@@ -1,7 +1,7 @@
-"""A controller's conversation with one router.
+"""A controller's session with one router.
 
 At most one request is open, and a retry repeats it unchanged. Only a reply to the open request is
-believed, so what a session knows never moves backwards, however replies are delayed or duplicated.
+accepted, so a session's state never moves backwards, however replies are delayed or duplicated.
 """
 
 import math
@@ -28,7 +28,7 @@ class Stamp(NamedTuple):
 class RouterSession:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
-        self.status: RouterStatus | None = None  # of the last believed reply
+        self.status: RouterStatus | None = None  # of the last accepted reply
         self._silent_at_s = math.inf
         self._exempt_until_s = -math.inf
         self.reset_election()

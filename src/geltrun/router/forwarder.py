@@ -126,7 +126,7 @@ class Forwarder:
         self._pacer.request_step(now_s, any(self._is_urgent(sent, now_s) for sent in self._sent))
 
     def receive_acknowledged_generations(self, generations: Mapping[int, int]) -> None:
-        """Merge a plan's vector clock. A controller speaks only for the sites of its slice."""
+        """Merge a plan's vector clock. Entries for other slices' sites are ignored."""
         self._min_generation = self._min_generation.copy()
         for site in self._config.network.find_slice_sites(self._config.slice_index):
             if self._min_generation[site] < generations.get(site, 0) < MAX_GENERATION:
@@ -229,7 +229,7 @@ class Forwarder:
         passed_gbps = schedule_by_priority(np.stack([policed_gbps, load_gbps[1]]), capacity_gbps)
         self.transmitted.set_rates(passed_gbps.sum(axis=(0, 1)), now_s)
         self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
-        # What a bundle without a live member loses is not the policer's doing.
+        # Loss on a bundle without a live member does not count as a policer drop.
         policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)
         if not (
             capacity_gbps is self.reading.capacity_gbps

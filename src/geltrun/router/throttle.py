@@ -40,7 +40,7 @@ class AdvertisementThrottle:
 
     def take_batch(self, now_s: float) -> set[LinkAdvertisement]:
         """Return the advertisements to merge now, if any."""
-        # The minimum bounds the debt of urgent merges, and the effect of a backward clock step.
+        # The minimum bounds the token deficit from urgent merges or from a backward clock step.
         self._next_token_at_s = min(self._next_token_at_s, now_s + MERGE_INTERVAL_S)
         if now_s < self.get_next_deadline() and not self._is_urgent:
             return set()

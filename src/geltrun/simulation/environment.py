@@ -20,7 +20,7 @@ class Machine:
 class WriteOutcome:
     duration_s: float = WRITE_DURATION_S
     is_stored: bool = True  # whether the record reaches the disk
-    is_reported: bool = True  # whether the writer is told that it did
+    is_reported: bool = True  # whether the write call reports success
     crashes: bool = False  # whether the writer crashes before it learns the outcome
 
 

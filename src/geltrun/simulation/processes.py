@@ -85,7 +85,7 @@ class Process(ABC):
             scheduler.call_at(timer_s, partial(self.run_step, fire_timer))
 
     def _complete_write(self, record: bytes, outcome: WriteOutcome) -> bool:
-        """Return whether the writer is told that ``record`` is durable."""
+        """Return whether the write call reports that ``record`` is durable."""
         if outcome.is_stored:
             self.machine.record = record
         if outcome.crashes:

@@ -112,7 +112,7 @@ class RunDirectory:
     def read_faults(self) -> list[Fault]:
         return read_json(self.fault_list_path, list[Fault])
 
-    def acquire(self, input_paths: Collection[Path]) -> None:
+    def acquire_lock(self, input_paths: Collection[Path]) -> None:
         """Lock the directory until this process exits, unless a run would replace other files."""
         lock_path = self.root / LOCK_FILE_NAME
         protected_paths = [self.certificate_directory]
@@ -131,7 +131,7 @@ class RunDirectory:
         except OSError as error:
             raise InputError(f"cannot use {self.root} as --output: {error}") from error
 
-    def clear(self) -> None:
+    def delete_results(self) -> None:
         """Delete the results of an earlier run."""
         for path in self._list_result_paths():
             if path.is_dir():

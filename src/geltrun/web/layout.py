@@ -28,7 +28,9 @@ def build_layout(network: Network) -> MapLayout:
     positions = np.column_stack([topology.longitude, topology.latitude])
     located_sites = np.flatnonzero(~np.isnan(positions).any(axis=1)).tolist()
     if len(located_sites) < topology.site_count:
-        positions = _place_sites(network, {site: positions[site] for site in located_sites})
+        positions = _compute_site_positions(
+            network, {site: positions[site] for site in located_sites}
+        )
     return MapLayout(
         topology.site_names,
         network.site_slice.tolist(),
@@ -39,7 +41,7 @@ def build_layout(network: Network) -> MapLayout:
     )
 
 
-def _place_sites(network: Network, fixed_positions: dict[int, FloatArray]) -> FloatArray:
+def _compute_site_positions(network: Network, fixed_positions: dict[int, FloatArray]) -> FloatArray:
     """Return a force-directed layout in which the sites that have coordinates keep them."""
     topology, site_slice = network.topology, network.site_slice
     graph = nx.empty_graph(topology.site_count)

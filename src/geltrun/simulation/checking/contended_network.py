@@ -71,13 +71,13 @@ class AdversarialPlanner:
         sites: list[int],
         drained_sites: frozenset[int],
     ) -> SliceRouting:
-        turn = estimate.cycle + self._instance_nonce
-        generator = random.Random(turn)
+        rotation = estimate.cycle + self._instance_nonce
+        generator = random.Random(rotation)
         weights = [generator.random() ** 3 for _ in sites]
         routings = {}
         for index, site in enumerate(sites):
             fraction = available_share / len(sites)
-            fraction[0] = available_share[0] * (index == turn % len(sites))
+            fraction[0] = available_share[0] * (index == rotation % len(sites))
             fraction[1] = available_share[1] * weights[index] / sum(weights)
             routings[site] = _build_routing(site, fraction, capacity_gbps)
         return SliceRouting(routings, {})

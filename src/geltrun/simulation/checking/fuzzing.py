@@ -181,7 +181,7 @@ class FaultSchedule:
             if end_fault := start_fault():
                 self.world.scheduler.call_later(self.environment.draw_duration(), end_fault)
 
-        # Half of the faults strike during a rollout, which follows the solve.
+        # Half of the faults start during a rollout, which follows the solve.
         offset_s = self._generator.uniform(0, self._generator.choice([0.8, SETTINGS.cycle_s]))
         cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(self._fault_cycle_count))
         self.world.scheduler.call_at(cycle_start_s + offset_s, inject_fault)

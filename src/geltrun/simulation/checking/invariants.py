@@ -118,7 +118,7 @@ class CheckedWorld(World):
             lines.append(f"{time_s:9.3f} {writer:13} {type(event).__name__} {' '.join(scalars)}")
         return "\n".join(lines)
 
-    def _require(self, condition: bool, invariant: str, *details: object) -> None:
+    def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
         if not condition:
             raise InvariantError(invariant, self.scheduler.now_s, " ".join(map(str, details)))
 
@@ -129,13 +129,19 @@ class CheckedWorld(World):
                 self._sent_digests.add((event.headend, event.digest))
                 self._plan_count[event.headend, self.get_cycle()] += 1
                 plan_count = self._plan_count[event.headend, self.get_cycle()]
-                self._require(plan_count <= MAX_PLANS_PER_CYCLE, "quiescence", plan_count, event)
+                self._check_invariant(
+                    plan_count <= MAX_PLANS_PER_CYCLE, "quiescence", plan_count, event
+                )
             case events.PlanAcknowledged():
                 key = event.headend, event.election_id, event.version
-                self._require(key in self._plan_facts, "durability", event, "was never accepted")
+                self._check_invariant(
+                    key in self._plan_facts, "durability", event, "was never accepted"
+                )
                 facts = self._plan_facts[key]
                 facts.acknowledged_version = max(facts.acknowledged_version, event.version)
-                self._require(facts.accepted_version >= event.version, "durability", event, facts)
+                self._check_invariant(
+                    facts.accepted_version >= event.version, "durability", event, facts
+                )
             case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
@@ -151,20 +157,24 @@ class CheckedWorld(World):
         facts = self._facts[node.index]
         details = node, event, facts
         if not isinstance(event, events.FenceAccepted) and event.version > 0:
-            self._require((node.index, event.digest) in self._sent_digests, "integrity", *details)
+            self._check_invariant(
+                (node.index, event.digest) in self._sent_digests, "integrity", *details
+            )
         if isinstance(event, events.RouterStarted):
-            self._require(event.version >= facts.acknowledged_version, "durability", *details)
+            self._check_invariant(
+                event.version >= facts.acknowledged_version, "durability", *details
+            )
             facts.accepted_version = event.version
             if not event.has_store:
                 self._restored_sites.discard(node.index)
             return
-        self._require(event.election_id >= facts.election_id, "fencing", *details)
+        self._check_invariant(event.election_id >= facts.election_id, "fencing", *details)
         facts.election_id = event.election_id
         if isinstance(event, events.PlanAccepted):
-            self._require(event.version > facts.accepted_version, "fencing", *details)
+            self._check_invariant(event.version > facts.accepted_version, "fencing", *details)
             safe_at_s = self.settings.get_cycle_start(event.cycle + LEASE_CYCLES)
             is_lease_valid = event.safe_at_s == safe_at_s and event.cycle <= self.get_cycle()
-            self._require(is_lease_valid, "lease", *details)
+            self._check_invariant(is_lease_valid, "lease", *details)
             facts.accepted_version = event.version
             self._restored_sites.discard(node.index)
             self._plan_facts[node.index, event.election_id, event.version] = facts
@@ -183,7 +193,9 @@ class CheckedWorld(World):
         status = router.status
         remaining_s = status.safe_at_s - self.scheduler.now_s
         error_s = remaining_s if status.kind is ForwardingKind.SAFE else -remaining_s
-        self._require(error_s <= self.settings.clock_error_s + TIMER_TOLERANCE_S, "lease", status)
+        self._check_invariant(
+            error_s <= self.settings.clock_error_s + TIMER_TOLERANCE_S, "lease", status
+        )
 
     def _check_share(self, slice_index: int) -> None:
         sites = self.routers.keys() & self.slice_sites[slice_index]
@@ -203,7 +215,7 @@ class CheckedWorld(World):
         if router.status.kind is ForwardingKind.SAFE:
             safe_paths = self.deployment.safe_routings[router.node.index].policies.paths
             is_safe_plan = np.array_equal(policies.paths.arc, safe_paths.arc)
-            self._require(is_safe_plan, "lease", router.node, "is not on its safe plan")
+            self._check_invariant(is_safe_plan, "lease", router.node, "is not on its safe plan")
         if policies.paths.path_count == 0:
             return
         is_settled = self.scheduler.now_s >= self._topology_changed_at_s + REPAIR_DEADLINE_S
@@ -216,4 +228,6 @@ class CheckedWorld(World):
             flow_gbps *= policies.paths.compute_path_minimum(is_live) > 0
         load_gbps = policies.paths.compute_arc_load(flow_gbps, len(capacity_gbps))
         excess_gbps = (load_gbps - allowance.to_dense(len(capacity_gbps)) * capacity_gbps).max()
-        self._require(excess_gbps <= TOLERANCE, "limits", router.node, "exceeds by", excess_gbps)
+        self._check_invariant(
+            excess_gbps <= TOLERANCE, "limits", router.node, "exceeds by", excess_gbps
+        )

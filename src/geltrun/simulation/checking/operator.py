@@ -61,11 +61,11 @@ class _OperatedWorld(CheckedWorld):
         for site in self.routers.keys() - self._restored_sites:
             allowance = self.routers[site].core.allowance
             total[self.routers[site].slice_index, allowance.arc] += allowance.fraction
-        self._require(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
+        self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
         for site, router in self.routers.items():
             policer_share = build_forwarding_config(router.core.config).policer_share
             excess = total[:, self._topology.find_outgoing_arcs(site)] - policer_share
-            self._require(excess.max() <= TOLERANCE, "policer", router.node, excess)
+            self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
 
 
 class OperatorSchedule(FaultSchedule):
