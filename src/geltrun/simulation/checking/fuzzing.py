@@ -62,6 +62,7 @@ class RandomEnvironment(Environment):
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
         self.full_disks: list[NodeId] = []
         self.backups: dict[Machine, bytes | None] = {}
+        self.restored_roles: set[Role] = set()
 
     def draw_duration(self) -> float:
         """Return a time on the scale of a round trip, a retry, a cycle or a lease."""
@@ -101,6 +102,7 @@ class RandomEnvironment(Environment):
         if self._draw_fault("empty_disk"):
             return None
         if machine in self.backups and self._draw_fault("restored_disk"):
+            self.restored_roles.add(machine.node.role)
             return self.backups[machine]
         return machine.record
 
