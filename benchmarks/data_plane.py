@@ -9,7 +9,6 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.emulator.replayer import build_conditions
 from geltrun.formats.scenario import read_scenario
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged
@@ -69,7 +68,7 @@ def compare_loads(directory: RunDirectory, scenario: Scenario) -> LoadComparison
         sample_cycle = samples // SAMPLES_PER_CYCLE
         for cycle, index in set(zip(sample_cycle, change_index, strict=True)):
             policies = history.changes[index].policies
-            offered_gbps = build_conditions(scenario, settings, site, cycle).offered_gbps
+            offered_gbps = scenario.get_offered_rates(site, cycle)
             flow_gbps = policies.compute_path_flow(offered_gbps)
             result.expected_gbps[(sample_cycle == cycle) & (change_index == index)] += (
                 policies.paths.compute_arc_load(flow_gbps, topology.arc_count)

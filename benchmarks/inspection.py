@@ -6,7 +6,6 @@ import shutil
 import ssl
 import statistics
 import subprocess
-import sys
 import time
 from collections.abc import Callable, Iterator, Sequence
 from functools import partial
@@ -17,11 +16,11 @@ from playwright.sync_api import sync_playwright
 from prometheus_client.parser import text_string_to_metric_families
 from tabulate import tabulate
 
+from benchmarks.commands import GELTRUN
 from geltrun.cluster.certificates import METRICS_SERVER_NAME
 from geltrun.cluster.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
 
-GELTRUN = [sys.executable, "-m", "geltrun"]
 SCRAPED_ROUTER_COUNT = 20
 WAIT_FOR_FRAME = "new Promise(done => requestAnimationFrame(() => requestAnimationFrame(done)))"
 # Reading a pixel forces the browser to rasterize the frame.

@@ -2,8 +2,6 @@
 
 import argparse
 import math
-import subprocess
-import sys
 import tempfile
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
@@ -12,6 +10,7 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
+from benchmarks.commands import run_geltrun
 from benchmarks.data_plane import RouterHistory
 from geltrun.formats.scenario import read_scenario, write_scenario
 from geltrun.model.plan import PolicyTable
@@ -110,9 +109,7 @@ def main(argv: Sequence[str] | None = None) -> None:
             f"--cycles={arguments.cycles}",
             *run_options,
         ]
-        run = subprocess.run([sys.executable, "-m", "geltrun", "run", *options], stdout=sys.stderr)
-    if run.returncode not in (0, 1):
-        sys.exit(run.returncode)
+        run_geltrun("run", *options)
     directory, topology = RunDirectory(arguments.output), scenario.topology
     settings = directory.read_manifest().settings
     histories = [RouterHistory.from_log(directory, site) for site in range(topology.site_count)]

@@ -5,7 +5,6 @@ import csv
 import os
 import statistics
 import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -14,6 +13,7 @@ from pathlib import Path
 
 from tabulate import tabulate
 
+from benchmarks.commands import GELTRUN
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.formats.scenario import write_scenario
 
@@ -41,7 +41,7 @@ def measure_command(command: str, directory: Path) -> tuple[float, float]:
     """Return (wall seconds, peak resident MiB)."""
     start_s = time.perf_counter()
     with subprocess.Popen(
-        [sys.executable, "-m", "geltrun", *command.split()],
+        [*GELTRUN, *command.split()],
         cwd=directory,
         stdout=subprocess.DEVNULL,
     ) as process:

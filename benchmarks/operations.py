@@ -11,6 +11,7 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
+from benchmarks.commands import GELTRUN
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.formats.scenario import write_scenario
 from geltrun.model.arrays import FloatArray
@@ -22,7 +23,6 @@ from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
-GELTRUN = [sys.executable, "-m", "geltrun"]
 FIRST_CYCLE = 2
 SAMPLES_PER_CYCLE = 1000
 

@@ -3,8 +3,6 @@
 import argparse
 import json
 import os
-import subprocess
-import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -15,6 +13,7 @@ import matplotlib.pyplot as plt
 import numpy as np
 from tabulate import tabulate
 
+from benchmarks.commands import run_geltrun
 from geltrun.emulator.generator.presets import PRESETS, Preset, generate_scenario
 from geltrun.formats.scenario import write_scenario
 
@@ -44,13 +43,6 @@ def interpolate_preset(site_count: int, slice_count: int) -> Preset:
         slice_count,
         small.traffic if shape == small.shape else large.traffic,
     )
-
-
-def run_geltrun(*arguments: object) -> None:
-    command = [sys.executable, "-m", "geltrun", *map(str, arguments)]
-    result = subprocess.run(command, stdout=sys.stderr, check=False)
-    if result.returncode != 1:  # A violated promise is a result, and appears in the table.
-        result.check_returncode()
 
 
 def measure_size(preset: Preset, seed: int, cycle_count: int, root: Path) -> dict[str, float]:

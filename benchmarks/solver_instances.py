@@ -8,6 +8,7 @@ from statistics import median
 
 import numpy as np
 
+from benchmarks.simulated_run import provision_scenario
 from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
 from geltrun.controller.planner import Planner, SliceRouting
@@ -15,7 +16,6 @@ from geltrun.controller.slice_routing import route_slice
 from geltrun.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray
 from geltrun.model.settings import Mode
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.solver.problem import FlowProblem
 from geltrun.solver.throughput import build_throughput_problem
 
@@ -25,8 +25,7 @@ class PlanningCycle:
 
     def __init__(self, workload: str, seed: int, worker_count: int) -> None:
         self.scenario = scenario = build_workload(workload, seed, cycle_count=3)
-        settings = ProvisionSettings(scenario.slice_count, worker_count=worker_count)
-        deployment = provision_deployment(scenario.topology, scenario.history, settings)
+        deployment = provision_scenario(scenario, worker_count)
         self.config = deployment.build_controller_config(0)
         self.capacity_gbps = scenario.topology.compute_arc_capacity()
         feed = TelemetryFeed(scenario, deployment.network.site_slice, 0)
