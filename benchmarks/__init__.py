@@ -1,1 +1,1 @@
-"""Benchmarks. Run one with ``uv run python -m benchmarks.NAME``."""
+"""Benchmarks. ``uv run python -m benchmarks`` lists them, and ``benchmarks.NAME`` runs one."""

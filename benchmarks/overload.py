@@ -13,7 +13,7 @@ from tabulate import tabulate
 
 from benchmarks.faults import summarize_safety
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import build_workload
+from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.evaluation.report import EvaluationOptions
 from geltrun.evaluation.schema import Report
 from geltrun.model.node import NodeId, Role
@@ -59,6 +59,7 @@ def summarize_reports(telemetry: TelemetrySettings, reports: Sequence[Report]) -
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
     parser.add_argument("--seeds", type=int, nargs="+", default=[101, 102, 103])
     parser.add_argument("--cycles", type=int, default=200, help="per seed, model and divergence")
     parser.add_argument("--models", type=TelemetryModel, nargs="+", default=list(TelemetryModel))
@@ -71,7 +72,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     variants = [TelemetrySettings(m, d) for d in arguments.divergences for m in arguments.models]
     reports = defaultdict(list)
     for seed in arguments.seeds:
-        peak_scenario = build_workload("peak", seed, arguments.cycles)
+        peak_scenario = build_workload(arguments.workload, seed, arguments.cycles)
         deployment = provision_scenario(peak_scenario, arguments.workers)
         for telemetry in variants:
             scenario = replace(peak_scenario, telemetry=telemetry)

@@ -89,14 +89,16 @@ def plot_scaling(rows: Sequence[dict[str, float]], path: Path) -> None:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--sizes", nargs="+", default=DEFAULT_SIZES, metavar="SITES:SLICES")
+    parser.add_argument(
+        "--sizes", nargs="+", default=DEFAULT_SIZES, help="SITES:SLICES, or a preset"
+    )
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int, default=4)
     parser.add_argument("--plot", type=Path, metavar="FILE")
     arguments = parser.parse_args(argv)
     rows = []
     for size in arguments.sizes:
-        preset = interpolate_preset(*map(int, size.split(":")))
+        preset = PRESETS.get(size) or interpolate_preset(*map(int, size.split(":")))
         with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
             rows.append(measure_size(preset, arguments.seed, arguments.cycles, Path(root)))
     print(tabulate(rows, "keys", "github"))

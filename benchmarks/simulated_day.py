@@ -8,7 +8,7 @@ import psutil
 from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import build_workload
+from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.evaluation.report import EvaluationOptions
 
 
@@ -20,11 +20,12 @@ def measure_cpu_time() -> float:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--workload", choices=WORKLOADS, default="ordinary-day", metavar="NAME")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int)
     parser.add_argument("--workers", type=int, default=16)
     arguments = parser.parse_args(argv)
-    scenario = build_workload("ordinary-day", arguments.seed, arguments.cycles)
+    scenario = build_workload(arguments.workload, arguments.seed, arguments.cycles)
     deployment = provision_scenario(scenario, arguments.workers)
     options = EvaluationOptions(worker_count=arguments.workers)
     started_at_s, start_cpu_s = time.perf_counter(), measure_cpu_time()

@@ -13,7 +13,7 @@ from geltrun.evaluation.report import EvaluationOptions
 from geltrun.evaluation.schema import Report
 from geltrun.model.deployment import Deployment
 
-SLOW_WORKLOADS = "growth", "kdl"
+OPTIONAL_WORKLOADS = "demo", "growth", "kdl"
 PROMISED_FRACTION = 0.95
 
 
@@ -68,12 +68,12 @@ def describe_losses(report: Report) -> dict[str, object]:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("workloads", nargs="*", help=f"default: all but {SLOW_WORKLOADS}")
+    parser.add_argument("workloads", nargs="*", help=f"default: all but {OPTIONAL_WORKLOADS}")
     parser.add_argument("--seeds", type=int, nargs="+", default=[101])
     parser.add_argument("--jobs", type=int, default=1, help="concurrent workloads")
     parser.add_argument("--workers", type=int, default=1, help="processes per workload")
     arguments = parser.parse_args(argv)
-    names = arguments.workloads or [name for name in WORKLOADS if name not in SLOW_WORKLOADS]
+    names = arguments.workloads or [name for name in WORKLOADS if name not in OPTIONAL_WORKLOADS]
     cases = {
         (name, seed): (get_provisioning_workload(name), seed)
         for name in names
