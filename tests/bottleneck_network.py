@@ -5,34 +5,21 @@
 A offers C 250 Gbps, of which at most 100 fit. D offers B 20 Gbps.
 """
 
-import json
 from contextlib import contextmanager
 from dataclasses import replace
 
 import numpy as np
 
-from geltrun.cli.main import main
 from geltrun.formats.scenario import write_scenario
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.supervisor.local_run import reserve_loopback_ports
-from tests.commands import read_process_ids, start_command, wait_until
+from tests.commands import read_process_ids, run_command, start_command, wait_until
 from tests.topologies import build_topology
 
 A, B, C, D = SITE_NAMES = ("</script><img src=x>", 'Zürich "1" \\ $data', "007", "1e3")
 NODES = [NodeId(role, index) for role in Role for index in range(4 if role is Role.ROUTER else 2)]
-
-
-def run_command(*arguments):
-    return main(list(map(str, arguments)))
-
-
-def read_view(capsys, *arguments):
-    """Return the JSON output of status or show."""
-    capsys.readouterr()
-    run_command(*arguments, "--json")
-    return json.loads(capsys.readouterr().out)
 
 
 def write_bottleneck_scenario(directory, cycle_count, faults=()):

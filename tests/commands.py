@@ -6,6 +6,7 @@ import sys
 import time
 from contextlib import contextmanager
 
+from geltrun.cli.main import main
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
@@ -41,3 +42,14 @@ def read_process_ids(output_directory):
     path = output_directory / "processes.json"
     processes = json.loads(path.read_text()) if path.exists() else []
     return {process["node"]: process["pid"] for process in processes}
+
+
+def run_command(*arguments):
+    return main(list(map(str, arguments)))
+
+
+def read_view(capsys, *arguments):
+    """Return the JSON output of status or show."""
+    capsys.readouterr()
+    run_command(*arguments, "--json")
+    return json.loads(capsys.readouterr().out)

@@ -1,3 +1,4 @@
+import logging
 import os
 from pathlib import Path
 
@@ -16,3 +17,8 @@ def public_data_directory():
     if not directory.is_dir():
         pytest.skip(f"the public data sets are not in {directory}")
     return directory
+
+
+@pytest.fixture
+def silence_logging(caplog):
+    caplog.set_level(logging.CRITICAL)

@@ -11,14 +11,8 @@ from geltrun.inspection.recording import read_snapshot
 from geltrun.inspection.snapshot import Cluster
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.storage.run_directory import RunDirectory
-from tests.bottleneck_network import (
-    SITE_NAMES,
-    read_view,
-    run_command,
-    start_tls_cluster,
-    write_bottleneck_scenario,
-)
-from tests.commands import read_process_ids, start_command, wait_until
+from tests.bottleneck_network import SITE_NAMES, start_tls_cluster, write_bottleneck_scenario
+from tests.commands import read_process_ids, read_view, run_command, start_command, wait_until
 
 A, B, C, D = SITE_NAMES
 

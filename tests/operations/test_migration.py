@@ -1,4 +1,3 @@
-import logging
 from dataclasses import replace
 
 import numpy as np
@@ -15,9 +14,7 @@ from tests.topologies import build_topology
 LINKS = [(0, 1, 100, 1), (1, 2, 100, 1)]
 
 
-@pytest.fixture(autouse=True)
-def silence_logging(caplog):
-    caplog.set_level(logging.CRITICAL)
+pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
 def run_schedules():

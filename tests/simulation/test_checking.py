@@ -1,4 +1,3 @@
-import logging
 import re
 
 import msgspec
@@ -19,9 +18,7 @@ from tests.simulation import planted_bugs
 COMPLETE_SEEDS = range(0, 1000, 10)
 
 
-@pytest.fixture(autouse=True)
-def silence_logging(caplog):
-    caplog.set_level(logging.CRITICAL)
+pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
 def find_broken_invariant(seed):

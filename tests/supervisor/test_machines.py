@@ -14,7 +14,7 @@ from geltrun.model.events import PlanAccepted
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.local_run import reserve_loopback_ports
-from tests.commands import list_events, start_command, wait_until
+from tests.commands import list_events, run_command, start_command, wait_until
 
 NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
 HEADER = "node,host,port,data_directory\n"
@@ -33,7 +33,7 @@ def configure_cluster(write_ring_scenario, tmp_path):
             arguments = ["configure", write_ring_scenario(300), "--output", tmp_path / "cluster"]
             arguments += ["--inventory", tmp_path / "inventory.csv"]
             arguments += ["--cycle-seconds", 1.5, "--start-delay", 6]
-            assert main(list(map(str, arguments))) == 0
+            assert run_command(*arguments) == 0
             return tmp_path / "cluster"
 
         yield configure_hosts

@@ -14,16 +14,9 @@ from playwright.sync_api import expect
 from geltrun.model.deployment import Network
 from geltrun.model.settings import Mode
 from geltrun.web.layout import build_layout
-from tests.bottleneck_network import (
-    A,
-    B,
-    C,
-    run_command,
-    start_tls_cluster,
-    write_bottleneck_scenario,
-)
+from tests.bottleneck_network import A, B, C, start_tls_cluster, write_bottleneck_scenario
 from tests.browser import open_page
-from tests.commands import read_process_ids, start_command, wait_until
+from tests.commands import read_process_ids, run_command, start_command, wait_until
 from tests.programs import require_program
 from tests.topologies import build_topology
 
