@@ -5,7 +5,7 @@
 Times are seconds after the epoch, on each node's own clock. See journal/real-machines.md.
 """
 
-import sys
+import argparse
 from collections import Counter, defaultdict
 from pathlib import Path
 
@@ -55,7 +55,9 @@ def audit_leases(site, log, epoch_s, fallbacks):
 
 
 def main():
-    directory = RunDirectory(Path(sys.argv[1]))
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path)
+    directory = RunDirectory(parser.parse_args().output_directory)
     network = read_network(directory.deployment_directory)
     epoch_s = directory.read_manifest().settings.epoch_s
     counts, fallbacks, refusals = Counter(), defaultdict(list), defaultdict(list)

@@ -1,5 +1,6 @@
 """Compare the estimator's learned gain with fixed gains, by the next cycle's forecast error."""
 
+import argparse
 import time
 from unittest import mock
 
@@ -38,6 +39,7 @@ def measure_forecast(scenario: Scenario) -> str:
 
 
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     rows = []
     for name, cycle_count in ("ordinary-day", 96), ("abilene-0.6", 2016), ("growth", 12):
         scenario = build_workload(name, 101, cycle_count)

@@ -1,5 +1,6 @@
 """Two rejected methods for the least peak utilization. See journal/scaling-to-a-load.md."""
 
+import argparse
 import time
 
 import numpy as np
@@ -108,6 +109,7 @@ def _mix_trees(columns: sparse.csc_array, site_count: int) -> tuple[FloatArray, 
 
 
 def main() -> None:
+    argparse.ArgumentParser(description=__doc__).parse_args()
     methods = bound_by_frank_wolfe, bound_by_column_generation, compute_least_peak_utilization
     rows = []
     for name in ("abilene-0.9", "rf1755", "rf6461", "cogentco", "interoute", "longhaul"):
