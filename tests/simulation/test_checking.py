@@ -31,7 +31,7 @@ def find_broken_invariant(seed):
 
 def write_unchecked_run(seed, root):
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(CheckedWorld, "_require", lambda *_: None)
+        monkeypatch.setattr(CheckedWorld, "_check_invariant", lambda *_: None)
         monkeypatch.setattr(CheckedWorld, "_check_state", lambda _: None)
         schedule = FaultSchedule(seed)
         schedule.run()
