@@ -1,0 +1,162 @@
+"""Checks the promises against what clients of a running cluster see. See journal/promise-audit.md.
+
+    python -m experiments.promise_audit --run OUTPUT_DIRECTORY --seed 101
+    python -m experiments.promise_audit --observe CLUSTER_DIRECTORY --seconds 120
+
+The exit status is 1 if a check fails.
+"""
+
+import argparse
+import asyncio
+import itertools
+import pickle
+import random
+import signal
+import subprocess
+import sys
+import time
+from collections import Counter
+from contextlib import suppress
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from experiments.promises.checks import CHECKS, Audit
+from experiments.promises.faults import NODE_FAULTS, FaultInjector, send_commands
+from experiments.promises.recording import Record, poll_cluster
+from geltrun.emulator.generator.network import NetworkShape
+from geltrun.emulator.generator.presets import Preset, generate_scenario
+from geltrun.formats.scenario import write_scenario
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory
+
+GELTRUN = [sys.executable, "-m", "geltrun"]
+RECORD_NAME = "audit.pickle"
+SHAPE = NetworkShape(site_count=20, bundle_count=44, link_count=150, mean_utilization=0.7)
+PRESET = Preset(SHAPE, max_pair_count=20 * 19, peak_gbps=26e3, slice_count=4)
+FAULTY_SLICES = (0, 1, 2)
+FIRST_FAULT_CYCLE = 3
+RECOVERY_CYCLES = 7
+
+
+def build_scenario(seed, cycle_count):
+    """Return peak traffic with a partition, a rogue controller, a link failure and a site cut."""
+    scenario = generate_scenario(PRESET, seed, cycle_count, hold_peak=True)
+    topology, site = scenario.topology, seed % SHAPE.site_count
+    is_site_link = (topology.link_source == site) | (topology.link_target == site)
+    faults = [
+        Fault(FaultKind.CONTROLLER_PARTITION, 0, 4, 10),
+        Fault(FaultKind.CONTROLLER_ROGUE, 1, 3, 6),
+        Fault(FaultKind.LINK_DOWN, int(np.argmin(is_site_link)), 8, 12),
+        *(Fault(FaultKind.LINK_DOWN, int(link), 14, 16) for link in np.flatnonzero(is_site_link)),
+    ]
+    return replace(scenario, faults=tuple(faults))
+
+
+async def observe_cluster(directory, record, arguments):
+    """Poll until the last cycle, ``arguments.seconds`` or SIGTERM."""
+    manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
+    remaining_s = manifest.settings.get_cycle_start(manifest.cycle_count) - time.time()
+    interval_s = max(0.1, network.topology.site_count / arguments.polls_per_second)
+    task = asyncio.create_task(poll_cluster(directory, network, record, interval_s))
+    asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+    with suppress(TimeoutError, asyncio.CancelledError):
+        await asyncio.wait_for(task, arguments.seconds or remaining_s - interval_s)
+
+
+async def exercise_cluster(directory, supervisor, record, arguments):
+    settings, generator = directory.read_manifest().settings, random.Random(arguments.seed)
+    network = read_network(directory.deployment_directory)
+    injector = FaultInjector(directory, supervisor.pid, generator)
+    faults = itertools.cycle(generator.sample(NODE_FAULTS, len(NODE_FAULTS)))
+    end_s = settings.get_cycle_start(arguments.cycles - RECOVERY_CYCLES)
+    async with asyncio.TaskGroup() as group:
+        observer = group.create_task(observe_cluster(directory, record, arguments))
+        await asyncio.sleep(settings.get_cycle_start(FIRST_FAULT_CYCLE - 1) - time.time())
+        client = send_commands(directory, network.topology, FAULTY_SLICES, generator, record, end_s)
+        tasks = [observer, group.create_task(client)]
+        await asyncio.sleep(1.5 * settings.cycle_s)
+        for index in FAULTY_SLICES:
+            injection = injector.inject_faults(network, index, faults, record, end_s)
+            tasks.append(group.create_task(injection))
+        while not observer.done() and supervisor.poll() is None:
+            await asyncio.sleep(0.1)
+        for task in tasks:
+            task.cancel()
+
+
+def run_cluster(directory, record, arguments):
+    scenario_directory = arguments.run / "scenario"
+    arguments.run.mkdir(parents=True)
+    write_scenario(build_scenario(arguments.seed, arguments.cycles), scenario_directory)
+    command = [*GELTRUN, "run", scenario_directory, "--output", directory.root]
+    command += ["--cycle-seconds", str(arguments.cycle_seconds)]
+    with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
+        try:
+            while not directory.process_list_path.exists() and supervisor.poll() is None:
+                time.sleep(0.1)
+            asyncio.run(exercise_cluster(directory, supervisor, record, arguments))
+            print(f"geltrun run exited with status {supervisor.wait()}")
+        finally:
+            supervisor.kill()
+
+
+def print_checks(audit):
+    """Print one row per check, and return the number of violations."""
+    record, violation_count = audit.record, 0
+    restart_kinds = Counter(
+        str(after.reply.status.kind)
+        for _, before, after in audit.list_transitions()
+        if before.reply.status.boot_nonce != after.reply.status.boot_nonce
+    )
+    print("Replies:", dict(Counter(str(state.status.kind) for *_, state in audit.list_states())))
+    print("Router restarts, by first state:", dict(restart_kinds))
+    print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
+    print("Commands:", dict(Counter(c.name + " failed" * bool(c.error) for c in record.commands)))
+    print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
+    for check in CHECKS:
+        cases = list(check(audit))
+        violations = sorted(case[1:] for case in cases if not case[0])
+        cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
+        first = violations[0][1] if violations else ""
+        print(f"| {check.__doc__} | {len(cases)} | {len(violations)} | {cycles or ''} | {first} |")
+        violation_count += len(violations)
+    return violation_count
+
+
+def main(argv=None):
+    parser = argparse.ArgumentParser(description=__doc__)
+    add_mode = parser.add_mutually_exclusive_group(required=True).add_argument
+    add_mode("--run", type=Path, help="start a cluster in this new directory and inject faults")
+    add_mode("--observe", type=Path, help="only record and check this running cluster")
+    add_mode("--check", type=Path, help="check the record that you saved in this cluster directory")
+    parser.add_argument("--seconds", type=float, help="to observe (default: until the last cycle)")
+    parser.add_argument("--polls-per-second", type=float, default=200, help="over all routers")
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--cycles", type=int, default=32)
+    parser.add_argument("--cycle-seconds", type=float, default=4.0)
+    arguments = parser.parse_args(argv)
+    directory = RunDirectory(arguments.observe or arguments.check or arguments.run / "cluster")
+    record, record_path = Record(is_passive=not arguments.run), directory.root / RECORD_NAME
+    if arguments.check:
+        record = pickle.loads(record_path.read_bytes())
+    else:
+        if arguments.run:
+            run_cluster(directory, record, arguments)
+        else:
+            asyncio.run(observe_cluster(directory, record, arguments))
+        record_path.write_bytes(pickle.dumps(record))
+    audit = Audit(directory, record)
+    if not audit.list_states():
+        sys.exit(f"no router of {directory.root} answered")
+    has_failed = print_checks(audit) > 0
+    if arguments.run:
+        print("\ngeltrun verify:", flush=True)
+        has_failed |= subprocess.run([*GELTRUN, "verify", directory.root]).returncode != 0
+    return int(has_failed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,1 @@
+"""The parts of ``experiments.promise_audit``. They import no verification or evaluation code."""

@@ -1,0 +1,138 @@
+"""Faults on the processes of the audit's own cluster, and concurrent operator commands."""
+
+import asyncio
+import itertools
+import json
+import resource
+import time
+from contextlib import suppress
+
+import psutil
+
+from experiments.promises.recording import Action
+from geltrun.model.errors import RunError
+from geltrun.model.node import NodeId, Role
+from geltrun.operations.client import open_client
+from geltrun.operations.drain import set_drain, wait_until_drained
+
+PROCESS_FAULTS = ("kill_process", "pause_process")
+STORE_FAULTS = ("wipe_store", "corrupt_store", "fail_writes", "restart_without_writes")
+NODE_FAULTS = [
+    *itertools.product([Role.CONTROLLER, Role.ROUTER], PROCESS_FAULTS + STORE_FAULTS),
+    *itertools.product([Role.REPLAYER], PROCESS_FAULTS),
+]
+DURATION_CYCLES = (0.5, 1.5, 4.5)  # the longest outlasts a lease
+
+
+class FaultInjector:
+    def __init__(self, directory, supervisor_id, generator):
+        self._directory, self._generator = directory, generator
+        self._supervisor = psutil.Process(supervisor_id)
+
+    async def inject_faults(self, network, slice_index, faults, record, end_s):
+        """Apply the iterator ``faults`` to one slice's nodes, one at a time, until ``end_s``."""
+        cycle_s, generator = self._directory.read_manifest().settings.cycle_s, self._generator
+        while (start_s := time.time()) < end_s - cycle_s:
+            role, name = next(faults)
+            site = generator.choice(network.find_slice_sites(slice_index))
+            node = NodeId(role, site if role is Role.ROUTER else slice_index)
+            duration_s = min(generator.choice(DURATION_CYCLES) * cycle_s, end_s - start_s)
+            await getattr(self, name)(node, duration_s)
+            record.faults.append(Action(name, node, start_s, time.time()))
+            await asyncio.sleep(generator.uniform(0.2, 1.2) * cycle_s)
+
+    async def kill_process(self, node, _duration_s):
+        process = await self._find_process(node)
+        process.kill()
+        while await self._find_process(node) == process:
+            await asyncio.sleep(0.005)
+
+    async def pause_process(self, node, duration_s):
+        process = await self._find_process(node)
+        process.suspend()
+        await asyncio.sleep(duration_s)
+        process.resume()
+
+    async def wipe_store(self, node, duration_s):
+        for path in await self._suspend_store(node):
+            path.unlink()
+        await self.kill_process(node, duration_s)
+
+    async def corrupt_store(self, node, duration_s):
+        """Overwrite each file from its start, from inside its header, or from its second page."""
+        offset = self._generator.choice((0, 60, 4096))
+        for path in await self._suspend_store(node):
+            content = path.read_bytes()
+            start = offset if path.suffix == ".sqlite" else 0
+            path.write_bytes(content[:start] + self._generator.randbytes(len(content[start:])))
+        await self.kill_process(node, duration_s)
+
+    async def fail_writes(self, node, duration_s):
+        process = await self._find_process(node)
+        limits = process.rlimit(resource.RLIMIT_FSIZE)
+        process.rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+        await asyncio.sleep(duration_s)
+        process.rlimit(resource.RLIMIT_FSIZE, limits)
+
+    async def restart_without_writes(self, node, duration_s):
+        await self.kill_process(node, duration_s)
+        end_s, limits = time.time() + duration_s, resource.getrlimit(resource.RLIMIT_FSIZE)
+        while time.time() < end_s:
+            with suppress(psutil.NoSuchProcess):
+                (await self._find_process(node)).rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+            await asyncio.sleep(0.05)
+        with suppress(psutil.NoSuchProcess):
+            (await self._find_process(node)).rlimit(resource.RLIMIT_FSIZE, limits)
+
+    async def _suspend_store(self, node):
+        (await self._find_process(node)).suspend()
+        await asyncio.sleep(0.05)
+        return sorted((self._directory.root / "nodes" / str(node)).glob("store.sqlite*"))
+
+    async def _find_process(self, node):
+        """Wait for the node's process, and accept only a descendant of the supervisor."""
+        while True:
+            for entry in json.loads(self._directory.process_list_path.read_text()):
+                with suppress(psutil.NoSuchProcess):
+                    if entry["node"] == str(node):
+                        process = psutil.Process(entry["pid"])
+                        if self._supervisor in process.parents():
+                            return process
+            await asyncio.sleep(0.005)
+
+
+async def send_commands(directory, topology, slices, generator, record, end_s):
+    """Alternately drain a link and freeze one of ``slices``, and undo both, until ``end_s``."""
+    cycle_s = directory.read_manifest().settings.cycle_s
+
+    async def execute_command(name, target):
+        if name.endswith("freeze"):
+            await client.set_freeze(target.index, name == "freeze")
+            return
+        await set_drain(client, topology, [target], [], name == "drain")
+        if name == "drain":
+            await wait_until_drained(client, topology, [target], [])
+
+    async def send_command(name, target):
+        start_s, message = time.time(), ""
+        try:
+            await execute_command(name, target)
+        except RunError as error:
+            message = str(error)
+        record.commands.append(Action(name, target, start_s, time.time(), message))
+        return not message
+
+    async def alternate_commands(name, targets):
+        while time.time() < end_s - 3 * cycle_s:
+            target = generator.choice(targets)
+            if await send_command(name, target):
+                await asyncio.sleep(3 * cycle_s)
+            while not await send_command(f"un{name}", target):
+                await asyncio.sleep(cycle_s / 4)
+            await asyncio.sleep(cycle_s / 2)
+
+    async with open_client(directory, 3 * cycle_s) as client:
+        await asyncio.gather(
+            alternate_commands("freeze", [NodeId(Role.CONTROLLER, index) for index in slices]),
+            alternate_commands("drain", range(topology.link_count)),
+        )

@@ -1,0 +1,76 @@
+"""What the audit's clients sent and received. ``sent_s`` and ``received_s`` are on their clock."""
+
+import asyncio
+import time
+from collections import defaultdict
+from dataclasses import dataclass, field, replace
+from typing import NamedTuple
+
+import grpc
+
+from geltrun.cluster.inventory import list_nodes
+from geltrun.cluster.transport import OBSERVER, Connector
+from geltrun.model.codec import compute_digest
+from geltrun.model.node import NodeId, Role
+from geltrun.protocol.clients import RouterClient, fetch_freeze
+
+POLL_TIMEOUT_S = 1.0
+INTERNED_FIELDS = ("policies", "allowance", "offered_gbps")
+UNUSED_FIELDS = ("offered_byte_count", "admitted_byte_count", "sent_byte_count")
+
+
+class Call(NamedTuple):
+    sent_s: float
+    received_s: float
+    reply: object  # None if the call failed
+
+
+class Action(NamedTuple):
+    """An injected fault, or an operator's command."""
+
+    name: str
+    target: NodeId | int
+    start_s: float
+    end_s: float
+    error: str = ""
+
+
+@dataclass
+class Record:
+    is_passive: bool  # the faults are then unknown
+    polls: dict[NodeId, list[Call]] = field(default_factory=lambda: defaultdict(list))
+    faults: list[Action] = field(default_factory=list)
+    commands: list[Action] = field(default_factory=list)
+
+
+async def poll_cluster(directory, network, record, interval_s):
+    """Append each router's state and each controller's freeze flag to ``record``, forever."""
+    connector, values = Connector.from_directory(directory, OBSERVER), {}
+
+    def intern_value(value):
+        return values.setdefault(compute_digest(value), value)
+
+    async def fetch_reply(node, channel):
+        if node.role is Role.CONTROLLER:
+            return await fetch_freeze(channel, POLL_TIMEOUT_S)
+        state = await RouterClient(channel).get_state(POLL_TIMEOUT_S)
+        return replace(
+            state,
+            status=replace(state.status, advertisements=intern_value(state.status.advertisements)),
+            **{name: intern_value(getattr(state, name)) for name in INTERNED_FIELDS},
+            **dict.fromkeys(UNUSED_FIELDS),
+        )
+
+    async def poll_node(node):
+        async with connector.open_channel(node) as channel:
+            while True:
+                sent_s = time.time()
+                try:
+                    reply = await fetch_reply(node, channel)
+                except grpc.aio.AioRpcError:
+                    reply = None
+                record.polls[node].append(Call(sent_s, time.time(), reply))
+                await asyncio.sleep(interval_s - time.time() % interval_s)
+
+    nodes = [node for node in list_nodes(network) if node.role is not Role.REPLAYER]
+    await asyncio.gather(*map(poll_node, nodes))
