@@ -1,4 +1,5 @@
 import os
+import resource
 import shutil
 import sqlite3
 from contextlib import closing
@@ -35,6 +36,7 @@ def test_last_record_survives_reopening(path):
         lambda content: content.replace(RECORD, RECORD.upper()),
         lambda content: content[:5000],
         lambda content: b"x" * len(content),
+        lambda content: content[:60].ljust(len(content), b"x"),  # from the format version on
     ],
 )
 def test_corrupt_store_is_renamed_and_counts_as_lost(path, damage_content):
@@ -59,6 +61,21 @@ def test_full_disk_raises_and_keeps_the_previous_record(path):
         with pytest.raises(StoreError, match="full"):
             store.save(bytes(100_000))
     assert load_record(path) == RECORD
+
+
+def test_record_is_loaded_while_no_file_can_be_written(path):
+    limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
+    try:
+        store = SqliteStore(path)
+        with pytest.raises(StoreError):
+            store.save(b"refused plan")
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+    with closing(store):
+        assert store.load() == RECORD
+        store.save(b"later plan")
+    assert load_record(path) == b"later plan"
 
 
 def test_copied_ledger_counts_as_lost(tmp_path):

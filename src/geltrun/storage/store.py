@@ -31,8 +31,8 @@ class Store(Protocol):
         """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
 
 
-class _ChecksumError(Exception):
-    """The stored record does not match its CRC-32."""
+class _CorruptionError(Exception):
+    """The stored record does not match its CRC-32, or the file is inconsistent."""
 
 
 class SqliteStore:
@@ -85,7 +85,7 @@ class SqliteStore:
     def _open_or_reset(self) -> None:
         try:
             self._open_file()
-        except (sqlite3.DatabaseError, UnicodeDecodeError, _ChecksumError) as error:
+        except (sqlite3.DatabaseError, UnicodeDecodeError, _CorruptionError) as error:
             # The low byte of an extended result code is the primary code.
             code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
             if code not in _CORRUPTION_CODES:
@@ -99,12 +99,16 @@ class SqliteStore:
             self._open_file()
 
     def _open_file(self) -> None:
-        connection = sqlite3.connect(self._path, isolation_level=None, check_same_thread=False)
+        # This VFS keeps the WAL index in memory, so a node can load its record from a full disk.
+        uri = f"{self._path.resolve().as_uri()}?vfs=unix-excl"
+        connection = sqlite3.connect(uri, isolation_level=None, check_same_thread=False, uri=True)
         self._connection = connection
         identity = f"{socket.gethostname()} {self._path.stat().st_ino}"
         self._identity: bytes = identity.encode() if self._detects_copies else b""
         (format_version,) = connection.execute("PRAGMA user_version").fetchone()
         if format_version > FORMAT_VERSION:
+            if connection.execute("PRAGMA quick_check").fetchone() != ("ok",):
+                raise _CorruptionError("the file fails SQLite's integrity check")
             self.close()
             raise InputError(
                 f"store {self._path} has format {format_version}; expected at most {FORMAT_VERSION}"
@@ -119,5 +123,5 @@ class SqliteStore:
             )
         row = connection.execute("SELECT checksum, record FROM state").fetchone()
         if row and not (isinstance(row[1], bytes) and self._compute_checksum(row[1]) == row[0]):
-            raise _ChecksumError("the record does not match its checksum")
+            raise _CorruptionError("the record does not match its checksum")
         self._record = row[1] if row else None
