@@ -5,16 +5,18 @@ import shutil
 import time
 from dataclasses import replace
 
+import psutil
 import pytest
 
 from geltrun.cli.main import main
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError
-from geltrun.model.events import PlanAccepted
+from geltrun.model.events import FaultChanged, PlanAccepted, RouterStarted
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.local_run import reserve_loopback_ports
-from tests.commands import list_events, run_command, start_command, wait_until
+from geltrun.supervisor.machine import MAX_FAILED_STARTS
+from tests.commands import list_events, read_process_ids, run_command, start_command, wait_until
 
 NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
 HEADER = "node,host,port,data_directory\n"
@@ -64,6 +66,27 @@ def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_p
     assert report["promises"]["overload"]["status"] == "held"
     assert report["cycles"][-1]["delivered_gbps"] == pytest.approx(300, rel=0.05)
     assert report["cycle_latency_s"]["p50"] > 0
+
+
+def test_node_that_cannot_restart_stops_no_other_node(configure_cluster):
+    cluster = configure_cluster(["127.0.0.2", "127.0.0.2"])
+    with start_command("start", cluster, "--host", "127.0.0.2") as machine:
+        wait_until(lambda: list_events(cluster, "router-0", RouterStarted))
+        process_ids = wait_until(lambda: read_process_ids(cluster))
+        store_path = cluster / "data/router-0/store.sqlite"
+        store_path.unlink()
+        store_path.mkdir()
+        psutil.Process(process_ids.pop("router-0")).kill()
+
+        def count_exits():
+            events = list_events(cluster, "supervisor-controller-0", FaultChanged)
+            return sum(event.is_active for event in events)
+
+        wait_until(lambda: count_exits() > MAX_FAILED_STARTS or machine.poll() is not None)
+        assert machine.poll() is None
+        store_path.rmdir()
+        wait_until(lambda: len(list_events(cluster, "router-0", RouterStarted)) == 2)
+        assert process_ids.items() <= read_process_ids(cluster).items()
 
 
 def test_listening_beyond_loopback_needs_certificates(configure_cluster, capsys):

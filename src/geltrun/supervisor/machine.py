@@ -27,9 +27,10 @@ from geltrun.supervisor.node import NodeOptions
 from geltrun.supervisor.partition import PartitionProxy
 from geltrun.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
 
-RESTART_DELAY_S = 0.5
+RESTART_DELAY_S = 0.5  # doubled by each of up to MAX_FAILED_STARTS consecutive failed starts
 PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}
-# A node that fails by itself this often in a row, each time soon after its start, ends the run.
+# This many failed starts in a row end the run if they began before cycle 0. Later the node is
+# retried without limit, because ending the run would stop the nodes of other slices too.
 MAX_FAILED_STARTS = 3
 MIN_UPTIME_S = 30.0
 KILLING_FAULTS = {FaultKind.CONTROLLER_KILL, FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS}
@@ -148,6 +149,7 @@ class Supervisor:
 
     async def _restart_on_exit(self, child: _Child) -> None:
         node, failed_start_count = child.options.node, 0
+        is_first_start = time.time() < self._directory.read_manifest().settings.epoch_s
         while process := child.process:
             started_at_s = time.monotonic()
             await wait_until_readable(process.sentinel)
@@ -159,9 +161,11 @@ class Supervisor:
                 logger.warning("%s exited with code %d; restarting it", node, exit_code)
                 has_failed = exit_code > 0 and time.monotonic() - started_at_s < MIN_UPTIME_S
                 failed_start_count = failed_start_count + 1 if has_failed else 0
-                if failed_start_count == MAX_FAILED_STARTS:
+                is_first_start &= has_failed
+                if is_first_start and failed_start_count == MAX_FAILED_STARTS:
                     raise _build_start_error(child.options)
-                await self._delay_restart(node)
+                await self._delay_restart(node, failed_start_count)
+            is_first_start &= is_external
             while child.active_faults & KILLING_FAULTS:
                 child.is_restartable.clear()
                 await child.is_restartable.wait()
@@ -170,11 +174,11 @@ class Supervisor:
                 _set_paused(child, is_paused=True)
             self._write_process_list()
 
-    async def _delay_restart(self, node: NodeId) -> None:
+    async def _delay_restart(self, node: NodeId, failed_start_count: int) -> None:
         kind = EXIT_FAULTS.get(node.role)
         if kind:
             self._log_fault(kind, node, is_active=True, is_external=True)
-        await asyncio.sleep(RESTART_DELAY_S)
+        await asyncio.sleep(RESTART_DELAY_S * 2 ** min(failed_start_count, MAX_FAILED_STARTS))
         if kind:
             self._log_fault(kind, node, is_active=False, is_external=True)
 
