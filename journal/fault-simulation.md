@@ -1,0 +1,59 @@
+# Checking the protocol by simulation
+
+## Problem
+
+The rollout rules were argued on paper, and a cluster of processes reaches a few interleavings a
+minute, none of them repeatable. A separate formal model would check the rules and not the code.
+
+## Design
+
+One engine drives the real cores for `geltrun simulate`, the overload benchmark, random schedules and
+exhaustive exploration. They differ only in an `Environment`, which draws each delay, loss and crash.
+
+- **One world per slice.** Slices exchange only link state, so the other slices' sites are relays of
+  advertisements. Workers share nothing, which makes the trace independent of their number. The cost
+  is that a backbone run keeps only 8 cores busy: 114 s of a simulated day's 161 s on 16 cores.
+- **An adversarial planner.** A schedule costs 0.11 CPU-seconds with it and 2.2 with the solver on the
+  demo network. It also moves the whole share in every cycle, which the solver avoids.
+- **Exploration by replay.** Hashing states would need snapshots of the cores and an abstraction of
+  time. Replaying with a bound on the number of faults needs neither, at 21 ms an execution. It does
+  not scale: 404 executions for one fault, 100,480 for two.
+
+## What it found
+
+| Finding | How | Outcome |
+| --- | --- | --- |
+| A partial grant alternated between two values one ulp apart, so a router got a new plan every round trip. | No invariant failed. One schedule had 19,638 events against a mean of 1,260. | Fixed. The new quiescence invariant failed 88 of 5,000 schedules before the fix. |
+| Each slow router's acknowledgment sent a new plan to every other router. | A profile of the overload benchmark: 31 plans per router and cycle, where 2 are needed. | Fixed. In a trial, a minimum gain per grant gave 3.8, and a silence timeout of 45 s instead of 10 s then gave 2.3. |
+| With clocks at opposite extremes, one router went safe in the instant that another began its bridge. | Share, 3 of 2,000 schedules. Offsets are drawn at the extremes two times in three. | Fixed by a margin for timer lateness. |
+| A deposed instance regained a quorum through a router that lost its disk, and its successor ignored the lower election ID. | Share, seed 53963: 1 of 100,000 schedules, after 20,000 had passed. | Open. A tested fix: after recovery, any unrecorded election ID invalidates the ledger. |
+| A router restored from a backup forwards by its old plan. | Share, 6 of the first 500 schedules. | A limit. The router cannot tell this from a restart, after which it must forward. |
+| A second instance on a copy of a live ledger trusts it. | Share, 2 of 3,000 schedules. | The store now detects a copied file. A block-level clone is a limit, and is no longer injected. |
+| A controller and a quorum of its routers roll back together. | Share, seeds 61107 and 69920. | A limit. Distrusting the ledger at each restart would close it, but one unreachable router would then cost every restart a whole lease. |
+
+Exhaustive exploration found nothing that the random schedules had not. Seed 53963 needs a second
+instance, a pause, a partition and a lost disk over nine cycles, far beyond a bound of two faults.
+
+## Is the checker sensitive?
+
+Schedules, of the first 200, in which each planted bug broke its invariant, under the first version of
+the generator:
+
+| Planted bug | Schedules |
+| --- | --- |
+| no shrink phase | 181 |
+| no fencing | 103 |
+| allowance released before the acknowledgment | 80 |
+| no bridge | 50 |
+| acknowledgment before fsync | 43 |
+| safe plan at once after a lost disk | 31 |
+| lost ledger trusted | 13 |
+| clock error ignored | 12 |
+| no quorum | 0 |
+
+The guess that independent partitions and second instances would combine into a split brain was
+wrong. With a dedicated fault that divides the routers between two instances, the last bug is caught.
+
+`geltrun verify` was also run on schedules without a planted bug. With equal clocks it agreed with the
+invariants on 299 of 300. With clocks 1 s off it reported a violation in 13 of 100: logs carry node
+time, so an offset can move a repair out of a link failure's first second.
