@@ -68,14 +68,7 @@ class FaultInjector:
         await self.kill_process(node, duration_s)
 
     async def fail_writes(self, node, duration_s):
-        process = await self._find_process(node)
-        limits = process.rlimit(resource.RLIMIT_FSIZE)
-        process.rlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
-        await asyncio.sleep(duration_s)
-        process.rlimit(resource.RLIMIT_FSIZE, limits)
-
-    async def restart_without_writes(self, node, duration_s):
-        await self.kill_process(node, duration_s)
+        """Set RLIMIT_FSIZE to 0, also for each process that replaces the node's current one."""
         end_s, limits = time.time() + duration_s, resource.getrlimit(resource.RLIMIT_FSIZE)
         while time.time() < end_s:
             with suppress(psutil.NoSuchProcess):
@@ -83,6 +76,10 @@ class FaultInjector:
             await asyncio.sleep(0.05)
         with suppress(psutil.NoSuchProcess):
             (await self._find_process(node)).rlimit(resource.RLIMIT_FSIZE, limits)
+
+    async def restart_without_writes(self, node, duration_s):
+        await self.kill_process(node, duration_s)
+        await self.fail_writes(node, duration_s)
 
     async def _suspend_store(self, node):
         (await self._find_process(node)).suspend()
