@@ -3,7 +3,6 @@
 import json
 import shutil
 import time
-from dataclasses import replace
 
 import psutil
 import pytest
@@ -60,11 +59,15 @@ def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_p
             assert machine.wait() == 0, machine.stdout.read()
     for directory in (first, second):
         shutil.copytree(directory / "logs", cluster / "logs", dirs_exist_ok=True)
-    RunDirectory(cluster).write_manifest(replace(manifest, cycle_count=cycle_count))
     main(["report", str(cluster)])
     report = json.loads((cluster / "report.json").read_text())
-    assert report["promises"]["overload"]["status"] == "held"
-    assert report["cycles"][-1]["delivered_gbps"] == pytest.approx(300, rel=0.05)
+    assert cycle_count <= report["cycle_count"] <= manifest.settings.get_cycle(time.time())
+    for name in ("durability", "overload"):
+        assert report["promises"][name]["status"] == "held"
+    assert report["promises"]["fallback"]["status"] != "violated"
+    planned_cycles = report["cycles"][cycle_count - 3 : cycle_count]
+    assert min(cycle["delivered_gbps"] for cycle in planned_cycles) > 150
+    assert planned_cycles[-1]["delivered_gbps"] == pytest.approx(300, rel=0.05)
     assert report["cycle_latency_s"]["p50"] > 0
 
 

@@ -11,6 +11,7 @@ from geltrun.model.events import ControllerStarted, FaultChanged, PlanAccepted, 
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.deployment import read_network
+from geltrun.verification.traffic import UTILIZATION_TOLERANCE
 from tests.commands import list_events, read_process_ids, start_command, wait_until
 
 
@@ -37,9 +38,10 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
         text = run.communicate()[0]
     assert run.returncode in (0, 1), text  # Throughput depends on this machine's speed.
     assert sum(line.startswith("cycle ") for line in text.splitlines()) >= 14
-    promises = json.loads((output / "report.json").read_text())["promises"]
+    report = json.loads((output / "report.json").read_text())
     for name in ("durability", "overload", "fallback"):
-        assert promises[name]["status"] == "held", text
+        assert report["promises"][name]["status"] == "held", text
+    assert report["max_share_excess"] <= UTILIZATION_TOLERANCE, text
 
     network = read_network(output / "deployment")
     for slice_index, silent_cycles in ((0, {2, 3, 4, 5, 6}), (1, {2, 6})):

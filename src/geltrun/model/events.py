@@ -129,6 +129,10 @@ class FaultChanged(Event, frozen=True):
     is_external: bool = False
 
 
+class NodesStopped(Event, frozen=True):
+    """A supervisor ended all of its nodes."""
+
+
 class LogGap(Event, frozen=True):
     """Records between ``since_s`` and ``time_s`` were lost to a full disk or a torn write."""
 

@@ -17,7 +17,7 @@ from geltrun.cluster.context import STORE_FILE_NAME
 from geltrun.cluster.inventory import get_node_slice, read_inventory
 from geltrun.emulator.fault_schedule import get_fault_node, list_fault_changes
 from geltrun.model.errors import RunError
-from geltrun.model.events import FaultChanged
+from geltrun.model.events import FaultChanged, NodesStopped
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.storage.deployment import read_network
@@ -127,8 +127,10 @@ class Supervisor:
         processes = [child.process for child in self._children if child.process]
         for process in processes:
             process.kill()
+        stopped_at_s = time.time()
         for process in processes:
             process.join()
+        self._event_log.append(NodesStopped(stopped_at_s))
         for child in self._children:
             child.proxy.close()
         self._children.clear()

@@ -2,10 +2,11 @@
 
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from geltrun.model.deployment import Deployment, Network
-from geltrun.model.events import Event, LogGap, PlanAcknowledged
+from geltrun.model.errors import InputError
+from geltrun.model.events import Event, LogGap, NodesStopped, PlanAcknowledged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault
 from geltrun.storage.run_directory import RunManifest
@@ -30,6 +31,7 @@ class History:
         logs: NodeLogs,
         scheduled_faults: Iterable[Fault] = (),
     ) -> "History":
+        manifest = _remove_cycles_after_stop(manifest, logs)
         logs = _mark_truncated_logs(network, manifest, logs)
         states: dict[int, list[ForwardingState]] = {}
         for index in range(network.slice_count):
@@ -64,6 +66,20 @@ class History:
     def describe_router(self, site: int, time_s: float) -> str:
         site_name = self.network.topology.site_names[site]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
+
+
+def _remove_cycles_after_stop(manifest: RunManifest, logs: NodeLogs) -> RunManifest:
+    """Keep only the complete cycles if the nodes were stopped and none logged a later cycle."""
+    last_events = [log.events[-1] for log in logs.by_writer.values() if log.events]
+    stop_times_s = [event.time_s for event in last_events if isinstance(event, NodesStopped)]
+    if not stop_times_s:
+        return manifest
+    stop_cycle = manifest.settings.get_cycle(max(stop_times_s))
+    if any(manifest.settings.get_cycle(event.time_s) > stop_cycle for event in last_events):
+        return manifest
+    if stop_cycle < 1:
+        raise InputError("the run was stopped before the end of cycle 0")
+    return replace(manifest, cycle_count=min(manifest.cycle_count, stop_cycle))
 
 
 def _mark_truncated_logs(network: Network, manifest: RunManifest, logs: NodeLogs) -> NodeLogs:
