@@ -26,7 +26,7 @@ exhaustive exploration. They differ only in an `Environment`, which draws each d
 | A partial grant alternated between two values one ulp apart, so a router got a new plan every round trip. | No invariant failed. One schedule had 19,638 events against a mean of 1,260. | Fixed. The new quiescence invariant failed 88 of 5,000 schedules before the fix. |
 | Each slow router's acknowledgment sent a new plan to every other router. | A profile of the overload benchmark: 31 plans per router and cycle, where 2 are needed. | Fixed. In a trial, a minimum gain per grant gave 3.8, and a silence timeout of 45 s instead of 10 s then gave 2.3. |
 | With clocks at opposite extremes, one router went safe in the instant that another began its bridge. | Share, 3 of 2,000 schedules. Offsets are drawn at the extremes two times in three. | Fixed by a margin for timer lateness. |
-| A deposed instance regained a quorum through a router that lost its disk, and its successor ignored the lower election ID. | Share, seed 53963: 1 of 100,000 schedules, after 20,000 had passed. | Open. A tested fix: after recovery, any unrecorded election ID invalidates the ledger. |
+| A deposed instance regained a quorum through a router that lost its disk, and its successor ignored the lower election ID. | Share, seed 53963: 1 of 100,000 schedules, after 20,000 had passed. | Fixed: after recovery, any unrecorded election ID invalidates the ledger. If another router is still unreachable then, the slice waits one more lease. |
 | A router restored from a backup forwards by its old plan. | Share, 6 of the first 500 schedules. | A limit. The router cannot tell this from a restart, after which it must forward. |
 | A second instance on a copy of a live ledger trusts it. | Share, 2 of 3,000 schedules. | The store now detects a copied file. A block-level clone is a limit, and is no longer injected. |
 | A controller and a quorum of its routers roll back together. | Share, seeds 61107 and 69920. | A limit. Distrusting the ledger at each restart would close it, but one unreachable router would then cost every restart a whole lease. |

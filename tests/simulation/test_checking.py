@@ -58,6 +58,10 @@ def test_random_fault_schedules_keep_every_invariant(first_seed):
     assert {seed: name for seed in seeds if (name := find_broken_invariant(seed))} == {}
 
 
+def test_a_deposed_instance_that_regains_a_quorum_is_noticed():
+    assert find_broken_invariant(53963) is None
+
+
 def test_a_seed_replays_its_schedule():
     first, second = FaultSchedule(7), FaultSchedule(7)
     assert first.run() == second.run()

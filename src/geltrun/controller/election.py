@@ -186,7 +186,9 @@ class Election:
         was_fenced = status.site in record.fenced_sites
         if status.election_id in (0, *record.election_ids):
             return was_fenced and status.version > record.version
-        return was_fenced or status.election_id > record.election_ids[0]
+        # A lower ID counts too once recovery has ended: a deposed instance regains its quorum when
+        # a router that this one fenced loses its store.
+        return was_fenced or not record.is_lost or status.election_id > record.election_ids[0]
 
     def _enter_standby(self, now_s: float) -> None:
         self.election_id = 0
