@@ -1,10 +1,12 @@
-"""Every field of every request to a router is replaced, in turn, by extreme values."""
+"""Every field of every request to a router or a replayer is replaced by extreme values."""
 
 import math
+from contextlib import suppress
 from copy import deepcopy
 
 import grpc
 import numpy as np
+from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.cluster.transport import MAX_MESSAGE_BYTES, OPERATOR
 from geltrun.model.codec import compute_digest
@@ -13,7 +15,7 @@ from geltrun.model.messages import Fence, LinkAdvertisement
 from geltrun.model.plan import Plan
 from geltrun.protocol.control_messages import encode_request
 from geltrun.protocol.forwarding_messages import encode_conditions, encode_link_state
-from geltrun.protocol.generated import forwarding_pb2, operations_pb2
+from geltrun.protocol.generated import forwarding_pb2, operations_pb2, telemetry_pb2
 from geltrun.protocol.streams import SENDER_METADATA_KEY
 from tests.router.loopback_cluster import ROUTING, LoopbackCluster, run_in_event_loop
 
@@ -32,6 +34,8 @@ def list_extreme_values(field, value):
             return ["", "\0/" * 2**16]
         case bytes():
             return [b"", value[:-1], b"\xff" * len(value), b"\x7f" * len(value), value * 1000]
+    if field.type == field.TYPE_STRING:
+        return [[""], ["\0/" * 2**10]]
     return [[-1], [2**31 - 1], list(range(10**5))]
 
 
@@ -40,10 +44,12 @@ def mutate_fields(message):
         value = getattr(message, field.name)
         if field.message_type is None:
             replacements = list_extreme_values(field, value)
+        elif field.full_name == "gnmi.PathElem.key":
+            replacements = [{"": ""}, {"name": "\0/" * 2**10}, {"\0/" * 2**10: ""}]
         elif field.message_type.GetOptions().map_entry:
             replacements = [{-1: 1}, {2**31 - 1: 1}, {0: -1}, {0: 2**63 - 1}]
         elif hasattr(value, "add"):
-            replacements = ([each] for each in mutate_fields(value[0]))
+            replacements = ([each] for first in value[:1] for each in mutate_fields(first))
         else:
             replacements = mutate_fields(value) if message.HasField(field.name) else []
         for replacement in replacements:
@@ -99,9 +105,68 @@ async def test_malformed_calls_get_short_refusals_and_leave_the_plan_in_force(tm
                 assert code in (grpc.StatusCode.OK, grpc.StatusCode.INVALID_ARGUMENT), reply
                 assert len(reply) < MAX_REFUSAL_BYTES, method
             code, _ = await send_bytes(channel, caller, method, message.SerializeToString()[:-1])
-            assert code is not grpc.StatusCode.OK
+            assert code is grpc.StatusCode.INVALID_ARGUMENT
         code, _ = await send_bytes(channel, caller, method, bytes(MAX_MESSAGE_BYTES + 1))
         assert code is grpc.StatusCode.RESOURCE_EXHAUSTED
         after = await cluster.wait_for_state("router-0", lambda state: True)
         assert compute_digest(after.policies) == compute_digest(before.policies)
         assert (await cluster.install_plan(version=2)).refusal is None
+
+
+async def read_stream_status(channel, method, *contents, timeout_s=None):
+    """Return the status code and its text, after any responses."""
+    call = channel.stream_stream(method)(iter(contents), timeout=timeout_s)
+    with suppress(grpc.aio.AioRpcError):
+        async for _ in call:
+            pass
+    return await call.code(), await call.details()
+
+
+@run_in_event_loop
+async def test_malformed_gnmi_calls_get_short_refusals(tmp_path, caplog):
+    path, encoding = gnmi_pb2.Path(elem=[{"name": "interfaces"}]), gnmi_pb2.JSON_IETF
+    subscription = {"subscription": [{"path": path}], "encoding": encoding}
+    requests = {
+        "/gnmi.gNMI/Get": gnmi_pb2.GetRequest(path=[path], encoding=encoding),
+        "/gnmi.gNMI/Subscribe": gnmi_pb2.SubscribeRequest(
+            subscribe=subscription | {"mode": "ONCE"}
+        ),
+    }
+    expected_codes = "OK", "INVALID_ARGUMENT", "UNIMPLEMENTED", "NOT_FOUND", "RESOURCE_EXHAUSTED"
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        channel = await cluster.connect(OPERATOR, "router-0")
+        for method, message in requests.items():
+            for mutant in mutate_fields(message):
+                code, text = await read_stream_status(channel, method, mutant.SerializeToString())
+                assert code.name in expected_codes, text
+                assert len(text) < MAX_REFUSAL_BYTES
+            code, _ = await read_stream_status(channel, method, b"\xff")
+            assert code is grpc.StatusCode.INVALID_ARGUMENT
+        for mode in "STREAM", "POLL":
+            first = gnmi_pb2.SubscribeRequest(subscribe=subscription | {"mode": mode})
+            code, _ = await read_stream_status(channel, method, first.SerializeToString(), b"\xff")
+            assert code is grpc.StatusCode.INVALID_ARGUMENT
+        code, _ = await read_stream_status(channel, "/gnmi.gNMI/Absent")
+        assert code is grpc.StatusCode.UNIMPLEMENTED
+    assert "Traceback" not in caplog.text
+
+
+@run_in_event_loop
+async def test_malformed_telemetry_reads_are_refused(tmp_path, caplog):
+    method = "/geltrun.v1.Telemetry/Read"
+    async with LoopbackCluster(tmp_path, ["replayer-0"]) as cluster:
+        channel = await cluster.connect("controller-0", "replayer-0")
+        code, _ = await read_stream_status(channel, method, b"\xff")
+        assert code is grpc.StatusCode.INVALID_ARGUMENT
+        for first_cycle, last_cycle, timeout_s, expected_code in [
+            (1, 0, None, "INVALID_ARGUMENT"),
+            (-(2**63), 2**63 - 1, None, "INVALID_ARGUMENT"),
+            (2**63 - 1, 2**63 - 1, 0.2, "DEADLINE_EXCEEDED"),
+            (-(2**63), -(2**63), None, "OK"),
+            (0, 0, None, "OK"),
+        ]:
+            request = telemetry_pb2.ReadRequest(first_cycle=first_cycle, last_cycle=last_cycle)
+            content = request.SerializeToString()
+            code, text = await read_stream_status(channel, method, content, timeout_s=timeout_s)
+            assert code.name == expected_code, text
+    assert "Traceback" not in caplog.text

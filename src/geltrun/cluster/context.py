@@ -8,6 +8,7 @@ from typing import Any
 
 import grpc
 
+from geltrun.cluster.decoding import DecodingInterceptor
 from geltrun.cluster.inventory import Inventory, read_inventory
 from geltrun.cluster.metrics import SampleSource
 from geltrun.cluster.transport import SERVER_OPTIONS, Connector
@@ -58,7 +59,9 @@ class NodeContext:
     async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""
         server = grpc.aio.server(
-            options=list(SERVER_OPTIONS.items()), maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS
+            interceptors=[DecodingInterceptor()],
+            options=list(SERVER_OPTIONS.items()),
+            maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
         )
         add_services(server)
         try:

@@ -1,0 +1,58 @@
+"""Answer INVALID_ARGUMENT to a request that is not a protobuf message.
+
+gRPC decodes outside the handler, where an error becomes status UNKNOWN and a logged traceback.
+"""
+
+import inspect
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import aclosing
+from typing import Any
+
+import grpc
+from google.protobuf.message import DecodeError
+
+
+class DecodingInterceptor(grpc.aio.ServerInterceptor):
+    """Moves each method's deserializer into its handler, which can set the status."""
+
+    async def intercept_service(
+        self,
+        continuation: Callable[[grpc.HandlerCallDetails], Awaitable[Any]],
+        handler_call_details: grpc.HandlerCallDetails,
+    ) -> Any:
+        handler = await continuation(handler_call_details)
+        return handler and _wrap_handler(handler)
+
+
+def _wrap_handler(handler: Any) -> Any:
+    is_streaming = handler.request_streaming, handler.response_streaming
+    cardinality = "_".join("stream" if each else "unary" for each in is_streaming)
+    method = getattr(handler, cardinality)
+
+    async def decode_message(content: bytes, call: Any) -> Any:
+        try:
+            return handler.request_deserializer(content)
+        except DecodeError as error:
+            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+
+    async def decode_stream(contents: AsyncIterator[bytes], call: Any) -> AsyncIterator[Any]:
+        async for content in contents:
+            yield await decode_message(content, call)
+
+    async def decode_request(request: Any, call: Any) -> Any:
+        if handler.request_streaming:
+            return decode_stream(request, call)
+        return await decode_message(request, call)
+
+    async def return_response(request: Any, call: Any) -> Any:
+        return await method(await decode_request(request, call), call)
+
+    async def yield_responses(request: Any, call: Any) -> AsyncIterator[Any]:
+        async with aclosing(method(await decode_request(request, call), call)) as responses:
+            async for response in responses:
+                yield response
+
+    return getattr(grpc, f"{cardinality}_rpc_method_handler")(
+        yield_responses if inspect.isasyncgenfunction(method) else return_response,
+        response_serializer=handler.response_serializer,
+    )
