@@ -120,6 +120,8 @@ def test_unsafe_options_are_refused(mode_runs, tmp_path, capsys):
     path.write_text("notes")
     assert run_command("web", mode_runs[0], "--output", path) == 2
     assert path.read_text() == "notes"
+    assert run_command("web", mode_runs[0], "--output", tmp_path / "absent" / "page.html") == 2
+    assert "absent is not a directory" in capsys.readouterr().err
 
 
 def test_a_site_without_coordinates_is_placed_between_its_neighbours():

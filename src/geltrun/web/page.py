@@ -40,6 +40,8 @@ def render_page(page: Page) -> bytes:
 
 def write_page(page: Page, path: Path) -> None:
     """Replace ``path`` only if it is an earlier page."""
+    if not path.parent.is_dir():
+        raise InputError(f"cannot write {path}: {path.parent} is not a directory")
     if path.exists():
         with path.open("rb") as file:
             if GENERATOR_TAG not in file.read(256):
