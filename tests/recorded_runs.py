@@ -25,9 +25,8 @@ from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.topologies import build_topology
 
-TOPOLOGY = build_topology(
-    [(0, 2, 400, 1), (1, 2, 400, 1), (2, 3, 50, 1), (2, 3, 50, 1), (0, 3, 40, 6)]
-)
+LINKS = [(0, 2, 400, 1), (1, 2, 400, 1), (2, 3, 50, 1), (2, 3, 50, 1), (0, 3, 40, 6)]
+TOPOLOGY = build_topology(LINKS)
 SOURCE, TARGET = np.array([0, 1], np.int32), np.array([3, 3], np.int32)
 CYCLE_S = 100.0
 

@@ -14,7 +14,9 @@ from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import TrafficSeries
-from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
+from geltrun.storage.deployment import write_deployment
+from tests.recorded_runs import LINKS, SAFE_TABLES, RecordedRun, build_table
+from tests.topologies import build_topology
 
 
 def test_throughput_is_weighted_by_time(tmp_path):
@@ -252,3 +254,30 @@ def test_a_missing_router_log_is_bad_input(tmp_path, capsys):
     RecordedRun(tmp_path, [[1, 1]]).write_directory().get_event_log_path("router-2").unlink()
     assert main(["verify", str(tmp_path)]) == 2
     assert "router-2.events is missing" in capsys.readouterr().err
+
+
+def write_later_deployment(run, **changes):
+    deployment = replace(run.deployment, deployment_id="f" * 16, **changes)
+    write_deployment(deployment, run.directory.migration_directory / deployment.deployment_id)
+
+
+def test_fallback_may_use_the_safe_plan_of_a_later_deployment(tmp_path, capsys):
+    run, later_table = RecordedRun(tmp_path, [[20, 20]] * 5), build_table(20, (0, 3))
+    run.install_plan(0, 10, 30)
+    run.change_table(0, 400, later_table, ForwardingKind.SAFE)
+    run.write_directory()
+    assert main(["verify", str(tmp_path)]) == 1
+    assert "not in its safe plan" in " ".join(capsys.readouterr().out.split())
+    first, *others = run.deployment.safe_routings
+    write_later_deployment(run, safe_routings=(replace(first, policies=later_table), *others))
+    assert main(["verify", str(tmp_path)]) == 0
+
+
+def test_a_run_that_added_a_link_is_refused(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[1, 1]])
+    run.write_directory()
+    topology = build_topology([*LINKS, (2, 3, 50, 1)])
+    write_later_deployment(run, network=replace(run.deployment.network, topology=topology))
+    assert main(["report", str(tmp_path)]) == 2
+    assert "changes the links or sites" in capsys.readouterr().err
+    assert not (tmp_path / "report.json").exists()

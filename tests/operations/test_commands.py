@@ -1,14 +1,16 @@
 """The operator's commands against a cluster of processes."""
 
 import os
+import shutil
 import signal
 from contextlib import ExitStack
 
+import grpc
 import numpy as np
 import pytest
 
 from geltrun.cli.main import main
-from geltrun.cluster.inventory import list_nodes
+from geltrun.cluster.inventory import list_nodes, read_inventory
 from geltrun.formats.scenario import write_scenario
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged, RolloutFinished, RouterStarted
 from geltrun.model.scenario import Scenario
@@ -104,6 +106,59 @@ def cluster(tmp_path_factory):
         stack.enter_context(start_command("start", cluster.directory, "--host", "127.0.0.1"))
         cluster.wait_for_rollouts(1)
         yield cluster
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_text"),
+    [
+        ("drain cluster --link 0 12", "expected 0 to 11"),
+        ("drain cluster --link -1", "-1 is not an integer"),
+        ("drain cluster --link 0 --site s0", "not allowed with"),
+        ("drain cluster --link 0 --timeout nan", "nan is not a number"),
+        ("undrain cluster --site s0 absent", "'absent'"),
+        ("drain absent --link 0", "absent"),
+        ("freeze cluster --slice 2", "controller-2"),
+        (f"unfreeze cluster --slice {2**62}", str(2**62)),
+        ("freeze old.csv --slice 0", "old.csv"),
+        ("migrate prepare cluster", "needs --to"),
+        ("migrate prepare cluster --to old-scenario", "manifest.json"),
+        ("migrate prepare cluster --to new --inventory old.csv", "router-6"),
+        ("migrate prepare cluster --to new --inventory new.csv --slice 2", "expected 0 to 1"),
+        ("migrate commit cluster --to new --inventory new.csv", "not prepared"),
+    ],
+)
+def test_bad_options_are_refused_and_change_nothing(
+    cluster, monkeypatch, capsys, command, expected_text
+):
+    monkeypatch.chdir(cluster.root)
+    directory = RunDirectory(cluster.directory)
+    inventory = directory.inventory_path.read_bytes()
+    with pytest.raises(SystemExit, match=r"^2$"):
+        raise SystemExit(int(main(command.split())))
+    assert expected_text in capsys.readouterr().err
+    assert directory.inventory_path.read_bytes() == inventory
+    assert not directory.migration_directory.exists()
+
+
+@pytest.mark.parametrize("method", ["GetFreeze", "SetFreeze"])
+def test_controller_refuses_bytes_that_are_not_protobuf(cluster, method):
+    entry = read_inventory(RunDirectory(cluster.directory).inventory_path).entries["controller-0"]
+    with (
+        grpc.insecure_channel(entry.address, [("grpc.enable_http_proxy", 0)]) as channel,
+        pytest.raises(grpc.RpcError) as error,
+    ):
+        channel.unary_unary(f"/geltrun.v1.ControllerOperations/{method}")(b"\xff", timeout=60)
+    assert error.value.code() is grpc.StatusCode.INVALID_ARGUMENT
+
+
+def test_certify_includes_the_router_that_a_migration_adds(cluster, tmp_path):
+    directory = RunDirectory(tmp_path / "cluster")
+    new_id = read_manifest(cluster.root / "new").deployment_id
+    shutil.copytree(cluster.root / "old", directory.deployment_directory)
+    shutil.copytree(cluster.root / "new", directory.migration_directory / new_id)
+    assert main(["certify", str(directory.root), str(tmp_path / "authority")]) == 0
+    names = {path.stem for path in directory.certificate_directory.glob("router-*.pem")}
+    assert names == {f"router-{site}" for site in range(7)}
 
 
 def test_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster):

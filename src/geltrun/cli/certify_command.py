@@ -11,6 +11,7 @@ from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.errors import InputError
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -32,9 +33,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
     if arguments.days > AUTHORITY_VALIDITY_DAYS:
         raise InputError(f"--days is {arguments.days}; the maximum is {AUTHORITY_VALIDITY_DAYS}")
-    network = read_network(directory.deployment_directory)
+    later_directories = DeploymentCatalog(directory.deployment_directory).list_later_directories()
     slice_by_name: dict[str, int | None] = {OBSERVER: None, OPERATOR: None}
-    slice_by_name |= {str(node): get_node_slice(network, node) for node in list_nodes(network)}
+    for network in map(read_network, [directory.deployment_directory, *later_directories]):
+        slice_by_name |= {str(node): get_node_slice(network, node) for node in list_nodes(network)}
     output_directory = directory.certificate_directory
     issue_certificates(
         slice_by_name, output_directory, arguments.authority_directory, arguments.days

@@ -7,14 +7,13 @@ from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_index
 from geltrun.cli.operation_options import add_cluster_arguments, run_operation
-from geltrun.cluster.inventory import Inventory, list_nodes, read_inventory
+from geltrun.cluster.inventory import list_nodes
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.migration import OperationalState, Step, check_compatible
+from geltrun.model.migration import OperationalState, Step
 from geltrun.operations.client import PROBE_TIMEOUT_S, OperatorClient
 from geltrun.operations.migrate import migrate_slices
 from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import RunDirectory, write_json
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -28,19 +27,16 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     async def apply_step(client: OperatorClient) -> None:
-        await migrate_slices(client, Step(arguments.step), arguments.to, arguments.slice)
+        await migrate_slices(client, Step(arguments.step), arguments.to, arguments.slice, inventory)
         await _print_slices(client)
 
     if arguments.step == "status":
         return run_operation(arguments, _print_slices)
     if arguments.to is None:
         raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
+    inventory = None
     if arguments.inventory:
-        directory, network = RunDirectory(arguments.cluster_directory), read_network(arguments.to)
-        check_compatible(read_network(directory.deployment_directory), network)
-        entries = read_inventory_csv(arguments.inventory, list_nodes(network)).entries
-        entries |= read_inventory(directory.inventory_path).entries
-        write_json(Inventory(entries), directory.inventory_path)
+        inventory = read_inventory_csv(arguments.inventory, list_nodes(read_network(arguments.to)))
     return run_operation(arguments, apply_step)
 
 

@@ -32,6 +32,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import DemandEstimated, Event, LinkLoadChanged
 from geltrun.model.limits import check_count
+from geltrun.model.migration import get_topology_size
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.scenario import Scenario, TelemetryModel
@@ -90,7 +91,8 @@ def compute_report(
 ) -> Report:
     cycle_count = run_directory.read_manifest().cycle_count
     scenario = read_scenario(run_directory.scenario_directory)
-    deployment = read_deployment(run_directory.deployment_directory)
+    deployments = _read_deployments(run_directory)
+    deployment = deployments[0]
     traffic, topology = scenario.traffic, scenario.topology
     check_count(run_directory.manifest_path, "cycles", cycle_count, 1, traffic.row_count)
     if compute_digest(topology) != compute_digest(deployment.network.topology):
@@ -99,7 +101,7 @@ def compute_report(
     pair_latency_ms = compute_distances(topology, arc_latency_ms, traffic.source, traffic.target)
     pair_latency_ms[traffic.source == traffic.target] = np.inf
     worker_count = options.worker_count or _choose_worker_count(len(traffic.source), cycle_count)
-    evaluation = _Evaluation(scenario, deployment, options, worker_count)
+    evaluation = _Evaluation(scenario, deployments, options, worker_count)
     history = evaluation.read_history(run_directory)
     mean_gbps = traffic.rate_gbps[:cycle_count].mean(axis=0, dtype=np.float64)
     return RunSummary(
@@ -110,6 +112,22 @@ def compute_report(
         mean_demands=Demands(traffic.source, traffic.target, mean_gbps),
         is_servable=np.isfinite(pair_latency_ms),
     ).build_report()
+
+
+def _read_deployments(directory: RunDirectory) -> list[Deployment]:
+    """Return the run's first deployment, followed by the targets of its migrations."""
+    deployments = [read_deployment(directory.deployment_directory)]
+    expected_size = get_topology_size(deployments[0].network.topology)
+    for later_directory in DeploymentCatalog(
+        directory.deployment_directory
+    ).list_later_directories():
+        deployments.append(read_deployment(later_directory))
+        if get_topology_size(deployments[-1].network.topology) != expected_size:
+            raise InputError(
+                f"cannot evaluate {directory.root}: the migration to {later_directory} changes"
+                " the links or sites, and a report covers one topology"
+            )
+    return deployments
 
 
 def _choose_worker_count(pair_count: int, cycle_count: int) -> int:
@@ -123,21 +141,22 @@ def _choose_worker_count(pair_count: int, cycle_count: int) -> int:
 @dataclass(frozen=True, eq=False)
 class _Evaluation:
     scenario: Scenario
-    deployment: Deployment
+    deployments: Sequence[Deployment]  # the first, then the targets of migrations
     options: EvaluationOptions
     worker_count: int
 
     def read_history(self, directory: RunDirectory) -> History:
-        manifest, network = directory.read_manifest(), self.deployment.network
+        manifest, network = directory.read_manifest(), self.deployments[0].network
         jobs = {
             path: functools.partial(_read_log, path)
             for path in sorted(directory.log_directory.glob("*.events"))
         }
-        for site, routing in enumerate(self.deployment.safe_routings):
+        for site in range(network.topology.site_count):
             path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
             if path not in jobs:
                 raise InputError(f"{path} is missing; create it empty if its machine was lost")
-            arguments = path, network.topology, site, routing.policies
+            safe_tables = [each.safe_routings[site].policies for each in self.deployments]
+            arguments = path, network.topology, site, safe_tables
             jobs[path] = functools.partial(_read_router_log, *arguments)
         logs = self._run_jobs(list(jobs.values()), "Reading logs")
         by_writer = {path.stem: log for path, log in zip(jobs, logs, strict=True)}
@@ -149,7 +168,7 @@ class _Evaluation:
             return None
         if directory.deployment_directory.exists():
             found_id = read_manifest(directory.deployment_directory).deployment_id
-            if found_id != (expected_id := self.deployment.deployment_id):
+            if found_id != (expected_id := self.deployments[0].deployment_id):
                 raise InputError(
                     f"{directory.root} has deployment {found_id}, expected {expected_id}"
                 )
@@ -170,8 +189,7 @@ class _Evaluation:
         has_trace: bool,
     ) -> RangeResult:
         traffic, cycle_count = self.scenario.traffic, history.manifest.cycle_count
-        catalog = DeploymentCatalog(directory.deployment_directory)
-        share = catalog.compute_largest_share(self.deployment.share)
+        share = np.max([each.share for each in self.deployments], axis=0)
         environment = Environment.from_history(history, share)
         if has_trace:
             directory.trace_directory.mkdir(exist_ok=True)
@@ -242,8 +260,10 @@ def _read_log(path: Path) -> NodeLog:
     return NodeLog(list(_read_history_events(path)))
 
 
-def _read_router_log(path: Path, topology: Topology, site: int, safe: PolicyTable) -> NodeLog:
+def _read_router_log(
+    path: Path, topology: Topology, site: int, safe_tables: Sequence[PolicyTable]
+) -> NodeLog:
     try:
-        return summarize_router_log(_read_history_events(path), topology, site, safe)
+        return summarize_router_log(_read_history_events(path), topology, site, safe_tables)
     except IndexError as error:
         raise InputError(f"{path} has policies for another topology: {error}") from error

@@ -8,6 +8,7 @@ from typing import TypeVar
 
 import grpc
 
+from geltrun.cluster.inventory import Inventory
 from geltrun.cluster.transport import OPERATOR, Connector
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
@@ -22,7 +23,7 @@ from geltrun.protocol.generated.operations_pb2_grpc import (
 )
 from geltrun.protocol.operations_messages import decode_operational_state
 from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 RETRY_DELAY_S = 0.1
@@ -36,6 +37,7 @@ class OperatorClient:
 
     def __init__(self, directory: RunDirectory, timeout_s: float) -> None:
         self.timeout_s = timeout_s
+        self._inventory_path = directory.inventory_path
         self._connector = Connector.from_directory(directory, OPERATOR)
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, grpc.aio.Channel] = {}
@@ -44,6 +46,12 @@ class OperatorClient:
     def read_network(self) -> Network:
         selection = self.catalog.read_selection(NodeId(Role.ROUTER, 0))
         return read_network(self.catalog.get_directory(selection.active_id))
+
+    def extend_inventory(self, inventory: Inventory) -> None:
+        """Add the nodes that the cluster's inventory lacks. Existing entries do not change."""
+        inventory = Inventory(inventory.entries | self._connector.inventory.entries)
+        write_json(inventory, self._inventory_path)
+        self._connector = Connector(inventory, self._connector.credentials)
 
     async def fetch_state(self, site: int, timeout_s: float | None = None) -> OperationalState:
         request = operations_pb2.GetOperationalStateRequest()

@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Collection
 from pathlib import Path
 
+from geltrun.cluster.inventory import Inventory
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.migration import Selection, Step, check_compatible, check_step
@@ -13,9 +14,16 @@ from geltrun.storage.deployment import read_deployment, read_network, write_depl
 
 
 async def migrate_slices(
-    client: OperatorClient, step: Step, target_directory: Path, slices: Collection[int]
+    client: OperatorClient,
+    step: Step,
+    target_directory: Path,
+    slices: Collection[int],
+    inventory: Inventory | None = None,
 ) -> None:
-    """Apply ``step`` to ``slices``, or to all if it is empty, one slice at a time."""
+    """Apply ``step`` to ``slices``, or to all if it is empty, one slice at a time.
+
+    ``inventory`` has the addresses of the routers that the target adds.
+    """
     catalog, target = client.catalog, read_deployment(target_directory)
     target_id, slice_count = target.deployment_id, target.network.slice_count
     if max(slices, default=0) >= slice_count:
@@ -24,6 +32,8 @@ async def migrate_slices(
     check_compatible(source, target.network)
     common_site_count = min(source.topology.site_count, target.network.topology.site_count)
     await _check_cluster(client, step, target_id, common_site_count, source.topology.site_count)
+    if inventory:
+        client.extend_inventory(inventory)
     if not catalog.get_directory(target_id).exists():
         write_deployment(target, catalog.get_directory(target_id))
 

@@ -10,16 +10,12 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
-import numpy as np
-
-from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Selection, check_compatible
 from geltrun.model.node import NodeId
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
-    read_deployment,
     read_manifest,
     read_router_config,
 )
@@ -64,13 +60,9 @@ class DeploymentCatalog:
         staging_path.replace(self._directory / f"{node}.json")
         sync_path(self._directory)
 
-    def compute_largest_share(self, first_share: FloatArray) -> FloatArray:
-        """Return the maximum of ``first_share[slice, arc]`` and each later deployment's share."""
-        share = first_share
-        for manifest_path in self._directory.glob(f"*/{MANIFEST_NAME}"):
-            later_share = read_deployment(manifest_path.parent).share
-            share = np.maximum(share, resize_with_zeros(later_share, share.shape[1]))
-        return share
+    def list_later_directories(self) -> list[Path]:
+        """Return the directory of each deployment that a migration has added."""
+        return sorted(path.parent for path in self._directory.glob(f"*/{MANIFEST_NAME}"))
 
     def read_router_config(self, site: int, selection: Selection) -> RouterConfig:
         config = read_router_config(self.get_directory(selection.active_id), site)

@@ -49,7 +49,7 @@ class History:
         for site, routing in enumerate(deployment.safe_routings):
             writer = str(NodeId(Role.ROUTER, site))
             logs[writer] = summarize_router_log(
-                events.get(writer, []), deployment.network.topology, site, routing.policies
+                events.get(writer, []), deployment.network.topology, site, [routing.policies]
             )
         return cls.from_logs(deployment.network, manifest, NodeLogs(logs))
 

@@ -6,6 +6,7 @@ from typing import TypeVar
 
 import numpy as np
 
+from geltrun.model.arrays import IntArray
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import Event, ForwardingChanged
 from geltrun.model.node import NodeId, Role
@@ -46,11 +47,14 @@ class NodeLogs:
 
 
 def summarize_router_log(
-    events: Iterable[Event], topology: Topology, site: int, safe_policies: PolicyTable
+    events: Iterable[Event], topology: Topology, site: int, safe_tables: Iterable[PolicyTable]
 ) -> NodeLog:
-    """Replace each ``ForwardingChanged`` by a ``ForwardingState``."""
+    """Replace each ``ForwardingChanged`` by a ``ForwardingState``.
+
+    ``safe_tables`` holds the router's safe policies in each deployment of the run.
+    """
     log = NodeLog()
-    safe_path_keys = safe_policies.paths.compute_path_keys()
+    safe_path_keys = [table.paths.compute_path_keys() for table in safe_tables]
     lease_state = ForwardingKind.EMPTY
     for event in events:
         if isinstance(event, ForwardingChanged):
@@ -64,10 +68,15 @@ def summarize_router_log(
                 compute_digest(event.policies),
                 _has_valid_paths(event.policies, topology, site),
                 lease_state is ForwardingKind.SAFE
-                and bool(np.isin(event.policies.paths.compute_path_keys(), safe_path_keys).all()),
+                and _has_only_safe_paths(event.policies, safe_path_keys),
             )
         log.events.append(event)
     return log
+
+
+def _has_only_safe_paths(policies: PolicyTable, safe_path_keys: Iterable[IntArray]) -> bool:
+    path_keys = policies.paths.compute_path_keys()
+    return any(np.isin(path_keys, keys).all() for keys in safe_path_keys)
 
 
 def _has_valid_paths(policies: PolicyTable, topology: Topology, headend: int) -> bool:
