@@ -3,9 +3,11 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from geltrun.controller.slice_routing import route_slice
 from geltrun.emulator.generator.presets import generate_scenario
 from geltrun.emulator.generator.traffic import HEAVY_DRIFT
-from geltrun.model.traffic import TrafficSeries
+from geltrun.evaluation.cycle_range import STARVED_FRACTION
+from geltrun.model.traffic import DemandEstimate, TrafficSeries
 from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.provision.stress import FAILURES, REPLAY
 from geltrun.provision.training import train_shares
@@ -71,3 +73,19 @@ def test_slice_without_history_gets_part_of_a_nearly_idle_arc():
     topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
     history = TrafficSeries(*np.array([[0], [2]], np.int32), np.array([[5.0]]), 0.0, 300.0)
     assert provision_deployment(topology, history, ProvisionSettings(2)).share.min() >= 0.35
+
+
+def test_pair_does_not_starve_on_a_detour_that_no_sample_trained():
+    topology = build_topology([(0, 1, 1000, 1), (0, 2, 100, 50), (2, 1, 100, 1)])
+    history = TrafficSeries(np.int32([0, 2]), np.int32([1, 1]), np.array([[100.0, 50.0]]), 0, 300)
+    settings = ProvisionSettings(2, site_slice=(0, 1, 1), training_sample_count=0)
+    deployment = provision_deployment(topology, history, settings)
+    result = route_slice(
+        deployment.network,
+        DemandEstimate(0, history.get_demands(0), np.full(2, 0.1)),
+        deployment.planning_model.paths,
+        topology.compute_arc_capacity([0]),
+        deployment.share[0],
+        sites=[0],
+    )
+    assert result.routings[0].policies.rate_limit_gbps[0] > STARVED_FRACTION * 100.0

@@ -23,7 +23,8 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 
-MIN_SHARE = 0.01  # of an even share
+# Of an even share. It is all that a slice has of a detour that no sampled failure used.
+MIN_SHARE = 0.03
 MAX_HEADROOM_FACTOR = 4.0  # a slice's claim on an arc, over its reference load
 BATCH_SIZE = 3  # samples per step
 STEP_SIZE = 0.35  # roughly the largest relative change of an even share
