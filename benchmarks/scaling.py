@@ -3,6 +3,7 @@
 import argparse
 import json
 import os
+import sys
 import tempfile
 import time
 from collections.abc import Sequence
@@ -101,6 +102,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         preset = PRESETS.get(size) or interpolate_preset(*map(int, size.split(":")))
         with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
             rows.append(measure_size(preset, arguments.seed, arguments.cycles, Path(root)))
+        print(rows[-1], file=sys.stderr, flush=True)
     print(tabulate(rows, "keys", "github"))
     if arguments.plot:
         plot_scaling(rows, arguments.plot)
