@@ -73,8 +73,9 @@ utilization is about 0.35. Doubling the burst paths gains nothing. The next step
 that is dropping traffic asks its controller for a new division inside the cycle. The run with true
 demand bounds that gain at 0.7 points at peak load and 2.4 under overload.
 
-A pair can still get under 1% of its demand, though not zero. With three large bundles down on
+A pair could get under 1% of its demand, though not zero. With three large bundles down on
 `longhaul` (seed 103), over a hundred pairs of one slice got less than their protected tenth, and the
 worst got 0.5%. In a replay without the protocol, a second tier (the first 2% at slope 10) lowered the
 count under 1% from 78 to 37 at no cost in throughput, but left the minimum unchanged. We did not keep
-it. The likely cause is the slice's very small share of the arcs that remain across the cut.
+it. The cause was the slice's very small share of the arcs that remain across the cut; see
+[minimum-share.md](minimum-share.md).
