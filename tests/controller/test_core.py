@@ -8,6 +8,7 @@ from geltrun.controller.planner import PlanningError
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import PlanSent
 from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.simulation.checking import contended_network
 from geltrun.simulation.checking.invariants import CheckedWorld
@@ -102,6 +103,22 @@ def test_lost_ledger_is_rebuilt_at_once_if_every_router_answers():
     restart_controller(world)
     run_cycles(world, 1)
     assert list_bridge_cycles(world) == [5, 5, 5]
+
+
+def test_versions_do_not_repeat_after_a_slice_loses_every_store():
+    world = start_world()
+    last_version = max(router.status.version for router in world.routers.values())
+    world.machines[CONTROLLER].record = None
+    for site in (2, 3, 4):
+        world.stop_router(site)
+        world.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
+        world.machines[NodeId(Role.ROUTER, site)].record = None
+        world.start_router(site)
+    restart_controller(world)
+    history_length = len(world.history)
+    run_cycles(world, 1)
+    events = [event for *_, event in world.history[history_length:]]
+    assert min(event.version for event in events if isinstance(event, PlanSent)) > last_version
 
 
 def test_full_disk_stops_no_rollout_and_a_restart_then_waits_one_lease():

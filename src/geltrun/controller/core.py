@@ -37,6 +37,9 @@ from geltrun.storage.store import Store, StoreError
 # Replies are acted on together: after the last one, or once none has arrived for this long. So a
 # rollout takes a few ledger writes and passes over the routers, whatever their number.
 BATCH_DELAY_S = 0.5
+# Above the rate of waves. Without a ledger, versions start at this rate times the cluster's age, so
+# that none repeats even if the routers that held the highest ones have lost their stores too.
+MAX_VERSIONS_PER_S = 1000
 
 logger = logging.getLogger(__name__)
 
@@ -80,7 +83,8 @@ class Controller:
         content = store.load()
         record = decode_value(content, LedgerRecord) if content else None
         if record is None or record.deployment_id != config.deployment_id:
-            record = LedgerRecord(config.deployment_id)
+            version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
+            record = LedgerRecord(config.deployment_id, version=version)
         log(events.ControllerStarted(now_s, has_ledger=not record.is_lost))
         self._ledger = Ledger(config, settings, record)
         self._election = Election(config, settings, store, self._ledger, instance_nonce)
