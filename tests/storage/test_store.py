@@ -46,6 +46,24 @@ def test_corrupt_store_is_renamed_and_counts_as_lost(path, damage_content):
     assert [backup.read_bytes() for backup in path.parent.glob("*.corrupt-*")] == [damaged]
 
 
+@pytest.mark.parametrize("intact_bytes", [0, -100])
+def test_damaged_write_ahead_log_does_not_restore_an_earlier_record(path, tmp_path, intact_bytes):
+    with closing(SqliteStore(path)) as store:
+        store.save(b"later plan")
+        store.save(b"latest plan")
+        crashed_directory = shutil.copytree(tmp_path, tmp_path / "crashed")
+    log_path = crashed_directory / "store-wal"
+    content = log_path.read_bytes()
+    log_path.write_bytes(content[:intact_bytes].ljust(len(content), b"x"))
+    assert load_record(crashed_directory / "store") is None
+
+
+@pytest.mark.parametrize("content", [b"", bytes(8), (1).to_bytes(8, "little")])
+def test_record_survives_the_loss_of_its_unsynced_write_count(path, content):
+    path.with_name("store-count").write_bytes(content)
+    assert load_record(path) == RECORD
+
+
 def test_newer_format_is_refused_and_kept(path):
     with closing(sqlite3.connect(path)) as connection:
         connection.execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")

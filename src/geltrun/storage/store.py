@@ -40,11 +40,15 @@ class SqliteStore:
 
     Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
     ``InputError`` for a file of a newer format. With ``detects_copies`` the checksum also covers
-    the host name and the inode, so a copy or a restored backup counts as corrupt.
+    the host name and the inode, so a copy that changes either counts as corrupt.
+
+    SQLite silently discards the damaged end of a write-ahead log, which restores an earlier record.
+    The row's ``id`` therefore counts the writes, and ``NAME-count`` holds a lower bound of it.
     """
 
     def __init__(self, path: Path, detects_copies: bool = False) -> None:
         self._path = path
+        self._count_path = Path(f"{path}-count")
         self._detects_copies = detects_copies
         path.parent.mkdir(parents=True, exist_ok=True)
         try:
@@ -57,13 +61,21 @@ class SqliteStore:
         return self._record
 
     def save(self, record: bytes) -> None:
+        statement = "UPDATE state SET id = ?, checksum = ?, record = ?"
+        if self._record is None:
+            statement = "REPLACE INTO state VALUES (?, ?, ?)"
+        write_count = self._write_count + 1
         try:
             self._connection.execute(
-                "REPLACE INTO state VALUES (0, ?, ?)", (self._compute_checksum(record), record)
+                statement, (write_count, self._compute_checksum(record), record)
             )
         except sqlite3.Error as error:
             raise StoreError(f"cannot write store {self._path}: {error}") from error
         self._record: bytes | None = record
+        self._write_count: int = write_count
+        # The file is not synced: after a failed or lost write it is still a lower bound.
+        with suppress(OSError), self._count_path.open("r+b") as file:
+            file.write(write_count.to_bytes(8, "little"))
 
     def close(self) -> None:
         self._connection.close()
@@ -95,6 +107,7 @@ class SqliteStore:
             for suffix in ("-wal", "-shm", ""):
                 if (file := Path(f"{self._path}{suffix}")).exists():
                     file.rename(f"{backup_name}{suffix}")
+            self._count_path.unlink(missing_ok=True)
             logger.error("store %s is corrupt (%s); renamed to %s", self._path, error, backup_name)
             self._open_file()
 
@@ -121,7 +134,11 @@ class SqliteStore:
                 "BEGIN; CREATE TABLE state (id INTEGER PRIMARY KEY, checksum INTEGER, record BLOB);"
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
-        row = connection.execute("SELECT checksum, record FROM state").fetchone()
+        row = connection.execute("SELECT checksum, record, id FROM state").fetchone()
         if row and not (isinstance(row[1], bytes) and self._compute_checksum(row[1]) == row[0]):
             raise _CorruptionError("the record does not match its checksum")
-        self._record = row[1] if row else None
+        self._record, self._write_count = row[1:] if row else (None, 0)
+        self._count_path.touch()
+        expected_count = int.from_bytes(self._count_path.read_bytes()[:8], "little")
+        if self._write_count < expected_count:
+            raise _CorruptionError(f"it holds write {self._write_count} of {expected_count}")
