@@ -111,6 +111,7 @@ def print_checks(audit):
         for _, before, after in audit.list_transitions()
         if before.reply.status.boot_nonce != after.reply.status.boot_nonce
     )
+    print("Routers per slice:", np.bincount(audit.site_slice))
     print("Replies:", dict(Counter(str(state.status.kind) for *_, state in audit.list_states())))
     print("Router restarts, by first state:", dict(restart_kinds))
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))

@@ -141,7 +141,7 @@ def check_versions(audit):
     for site, before, after in audit.list_transitions():
         old, new = before.reply.status, after.reply.status
         is_held = new.version >= old.version and new.election_id >= old.election_id
-        if not is_held and new.boot_nonce != old.boot_nonce and new.version == 0:
+        if not is_held and new.boot_nonce != old.boot_nonce and not 0 < new.version <= old.version:
             is_held = audit.record.is_passive or audit.has_fault(
                 [NodeId(Role.ROUTER, site)], before.sent_s, after.received_s, STORE_LOSSES
             )
@@ -264,20 +264,26 @@ def check_safe_plans(audit):
 
 
 def check_throughput(audit):
-    """5: with every router on this cycle's plan, 95% of the optimum is delivered"""
+    """5: with every router up and on this cycle's plan, 95% of the optimum is delivered"""
     settings, topology, cycles = audit.settings, audit.topology, defaultdict(dict)
     for site, _, state in audit.list_states():
         cycle, phase = divmod((state.time_s - settings.epoch_s) / settings.cycle_s, 1)
         if 0.7 < phase < 0.95 and state.status.kind == "plan":
             is_current = settings.get_cycle(state.status.safe_at_s + 1e-3) == cycle + LEASE_CYCLES
             cycles[int(cycle)] |= {site: state} if is_current else {}
+    outage_cycles = {
+        settings.get_cycle(call.received_s)
+        for node, calls in audit.record.polls.items()
+        for call in calls
+        if node.role is Role.ROUTER and call.reply is None
+    }
     for cycle, states in cycles.items():
         time_s = settings.get_cycle_start(cycle)
         has_rogue = any(
             audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
             for slice_index in set(audit.site_slice)
         )
-        if len(states) < topology.site_count or has_rogue:
+        if len(states) < topology.site_count or has_rogue or cycle in outage_cycles:
             continue
         offered_gbps = np.array([state.offered_gbps for state in states.values()])
         capacity_gbps, bound_gbps = np.zeros(topology.arc_count), offered_gbps.sum()

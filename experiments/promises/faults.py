@@ -59,8 +59,8 @@ class FaultInjector:
         await self.kill_process(node, duration_s)
 
     async def corrupt_store(self, node, duration_s):
-        """Overwrite each file from its start, from inside its header, or from its second page."""
-        offset = self._generator.choice((0, 60, 4096))
+        """Overwrite the write-ahead log, and the database from an offset that may be its end."""
+        offset = self._generator.choice((0, 60, 4096, 2**40, 2**40))
         for path in await self._suspend_store(node):
             content = path.read_bytes()
             start = offset if path.suffix == ".sqlite" else 0
