@@ -167,3 +167,13 @@ def test_drain_waits_for_the_plan_and_a_later_shutdown_changes_nothing():
     assert compute_hub_limit(router) == 0
     router.set_down_links([2], 1.0)
     assert router.policies is drained_policies
+
+
+def test_resumed_router_fits_a_member_failure_that_it_has_not_heard_of():
+    informed, resumed = start_planned_router(), start_planned_router()
+    full_gbps = compute_hub_limit(resumed)
+    informed.receive_advertisements([LARGE_MEMBER_DOWN], 20.0)
+    resumed.record_stall(20.0)
+    assert 0 < compute_hub_limit(resumed) <= compute_hub_limit(informed) < full_gbps
+    resumed.advance(resumed.get_next_deadline())
+    assert compute_hub_limit(resumed) == full_gbps

@@ -6,6 +6,7 @@ Invariants:
    ``finish_request``, after the adapter has saved it.
 2. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
    Until a restarted router has heard a neighbour, it assumes the smallest member of each bundle.
+   So does a router that has just resumed from a stall.
 3. The policies are a pure function of the record, the lease state, the link state and the offered
    rates. They are never fitted from earlier policies, so the order of inputs does not matter.
 
@@ -44,6 +45,8 @@ from geltrun.router.validation import RefusalError, validate_drain, validate_pla
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 POOLING_DELAY_SCENARIO_S = 1.0
 MIN_POOLING_DELAY_S = 0.05
+# The time that a resumed router has to receive the advertisements that it missed.
+LINK_STATE_SYNC_S = 1.0
 # Absorbs the rounding error of summing the loads of many headends.
 BUDGET_FRACTION = 1 - 1e-12
 
@@ -89,6 +92,7 @@ class Router:
         self._offered_gbps: FloatArray = np.zeros(self._topology.site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._pool_at_s = math.inf
+        self._synced_at_s = math.inf  # finite only while the link state is stale
         self._record = self._recover_record(record)
         self._database.merge_advertisements(self._originate_advertisement())
         self._kind = self._get_lease_state()[0]
@@ -169,22 +173,31 @@ class Router:
             safe_at_s = max(plan.safe_at_s, self._hold_bridge_until_s)
             self._hold_bridge_until_s = safe_at_s + max(step_s, 0.0)
 
+    def record_stall(self, now_s: float) -> None:
+        """Distrust the link state: a bundle may have lost members while this router did not run."""
+        self._synced_at_s = now_s + LINK_STATE_SYNC_S
+        self.advance(now_s)
+        self._update_forwarding(ForwardingKind.REPAIR)
+
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
         self._lease_clock_s = max(self._lease_clock_s, now_s)
         is_pooling_due = now_s >= self._pool_at_s
         if is_pooling_due:
             self._measured_gbps, self._pool_at_s = self._offered_gbps, math.inf
+        is_sync_due = now_s >= self._synced_at_s
+        if is_sync_due:
+            self._synced_at_s = math.inf
         kind = self._get_lease_state()[0]
         if kind is not self._kind:
             self._kind = kind
             self._update_forwarding(kind)
-        elif is_pooling_due:
+        elif is_pooling_due or is_sync_due:
             self._update_forwarding(ForwardingKind.REPAIR)
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
-        return min(self._get_lease_state()[1], self._pool_at_s)
+        return min(self._get_lease_state()[1], self._pool_at_s, self._synced_at_s)
 
     def get_status(self) -> RouterStatus:
         record, plan = self._record, self._record.plan
@@ -375,7 +388,7 @@ class Router:
         capacity_gbps = migration.compute_usable_capacity(self.config, unusable_links)
         if self._settings.mode is not Mode.BUDGETED:
             return np.where(capacity_gbps > 0, np.inf, 0.0)
-        if not self._has_link_state:
+        if not self._has_link_state or self._synced_at_s < math.inf:
             smallest_gbps = self._topology.compute_smallest_member_capacity()
             capacity_gbps = np.minimum(capacity_gbps, smallest_gbps)
         return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION

@@ -40,6 +40,10 @@ MAX_SCHEDULED_CONDITIONS = 8
 # The interval at which adjacencies are polled. It also bounds the delay of a timer after the wall
 # clock steps forward, since sleeps are on the monotonic clock.
 MAX_SLEEP_S = 0.5
+# After a longer stall the link state counts as stale, unless the thread ran for MIN_CPU_FRACTION
+# of it: refitting the policies of a busy router would only slow it further.
+MAX_STALL_S = 3.0
+MIN_CPU_FRACTION = 0.002
 
 _get_watched_fields = operator.attrgetter("kind", "advertisements", "deployment_id")
 logger = logging.getLogger(__name__)
@@ -57,6 +61,8 @@ class RouterRuntime:
         self._topology_changed = asyncio.Event()
         self._request_lock = asyncio.Lock()
         self._clock_error_s = settings.clock_error_s
+        self._clock_read_at_s = math.inf
+        self._cpu_s = time.thread_time()
         self._clock_offset_s = time.time() - time.monotonic()
         self._store = store
         self._log = log
@@ -234,6 +240,12 @@ class RouterRuntime:
             logger.error("the clock stepped by %+.3f s", step_s)
             self._clock_offset_s += step_s
             self._core.record_clock_step(step_s)
+        stall_s, self._clock_read_at_s = after_s - self._clock_read_at_s, after_s
+        previous_cpu_s, self._cpu_s = self._cpu_s, time.thread_time()
+        has_run = self._cpu_s - previous_cpu_s > MIN_CPU_FRACTION * stall_s
+        if stall_s > MAX_STALL_S and not has_run and now_s > self._epoch_s:
+            self._core.record_stall(now_s)
+            self._deadline_moved.set()
         return now_s
 
     def _get_next_deadline(self) -> float:
