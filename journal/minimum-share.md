@@ -44,3 +44,10 @@ A cell is the mean, then the worst cycle of any seed, in percent of central.
 No variant removes the miss at load 1: share reserved for one slice's surge is taken from another slice's.
 The limit is stated in [promises.md](../docs/promises.md). Removing it needs
 [shares that change at run time](dynamic-shares.md).
+
+## The cost on Abilene
+
+We learned this only after the change: the whole of week 2 at load 0.9 falls from 99.06% to 98.88% of
+central, which misses its target of 99%. We kept 3% all the same. At 1%, a failure on `longhaul` starves
+pairs outright, which an operator would mind more than 0.18 points on one loaded network. We did not
+try values in between on Abilene.

@@ -80,3 +80,29 @@ That was the second attempt. In the first, all four differed from cycle 4, 5 or 
 180 more routers on the same saturated machine. Replies then took longer than half a cycle, in the
 reference too, and controllers planned without the silent routers. One of those starved runs also fell
 back 1.7 s late. Bit-identity needs rollouts that finish.
+
+## The other runs on real machines
+
+**20 machines, before this one** (`demo`, three regions, 20 cycles of 5 s, the scenario's own faults).
+All five promises held: 98.6% of central, worst link 99.0%, cycle p99 1.7 s.
+
+**1,000 machines.** The figures are in [scaling.md](../docs/benchmarks/scaling.md). We set cycle 0 to
+95 s ahead, and starting the machines took 107 s. Every node therefore took the lost-disk path at once,
+which we had never tested at that size. It was safe, and it cost cycle 0. There was one attempt, so the
+cycle stays in the result. We expected the new hellos to flap; two links did, once, in 20 cycles. We did
+not expect a router to reach 176 MiB, twice the largest value seen on loopback.
+
+**21 machines, after the audit's fixes** (commit 0f81866; `demo` seed 102, 26 peak cycles of 8 s), with
+`experiments.promise_audit --observe` as a client on a machine of its own. The faults were two power
+losses on five routers and a controller, a clock step of 10 s, a controller paused for five cycles, and a
+region cut off for 36 s.
+
+- In 27,811 replies the client found no violation of durability, overload or fallback, and no policer
+  drop. All 10 restarted routers came back with a plan, which covers the changed store under power loss.
+- Its isolation row flagged old plans in cycles 19 to 22. That is the partition, which it cannot see from
+  outside both sides.
+- Throughput was 89.7% and 86.8% of central in the cycles of the power losses, and 93.0% when the region
+  returned.
+- The report counted only the last of these. The power loss had dropped the controller's unsynced event
+  log, so it appeared to have been down since cycle 0. Controllers now sync their log every second. That
+  fix was not run on real machines.
