@@ -1,5 +1,6 @@
 """A cluster from an inventory, with two loopback addresses as its machines."""
 
+import asyncio
 import json
 import shutil
 import time
@@ -8,10 +9,14 @@ import psutil
 import pytest
 
 from geltrun.cli.main import main
+from geltrun.cluster.context import NodeContext
+from geltrun.cluster.transport import Connector
+from geltrun.controller.service import serve_controller
 from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError
-from geltrun.model.events import FaultChanged, PlanAccepted, RouterStarted
+from geltrun.model.events import ControllerStarted, FaultChanged, PlanAccepted, RouterStarted
 from geltrun.model.node import NodeId, Role
+from geltrun.storage.event_log import EventLogWriter, read_events
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.supervisor.local_run import reserve_loopback_ports
 from geltrun.supervisor.machine import MAX_FAILED_STARTS
@@ -90,6 +95,33 @@ def test_node_that_cannot_restart_stops_no_other_node(configure_cluster):
         store_path.rmdir()
         wait_until(lambda: len(list_events(cluster, "router-0", RouterStarted)) == 2)
         assert process_ids.items() <= read_process_ids(cluster).items()
+
+
+def test_controller_syncs_its_event_log(configure_cluster, tmp_path, monkeypatch):
+    directory = RunDirectory(configure_cluster(["127.0.0.2", "127.0.0.3"]))
+    node, synced_events = NODES[0], []
+    event_log = EventLogWriter(tmp_path / "controller.events")
+    monkeypatch.setattr(
+        event_log, "sync", lambda: synced_events.extend(read_events(tmp_path / "controller.events"))
+    )
+    connector = Connector.from_directory(directory, str(node))
+    context = NodeContext(
+        node=node,
+        settings=directory.read_manifest().settings,
+        deployment_directory=directory.deployment_directory,
+        data_directory=tmp_path,
+        event_log=event_log,
+        connector=connector,
+        listen_address=connector.inventory.get_entry(node).address,
+    )
+
+    async def serve_until_synced():
+        task = asyncio.create_task(serve_controller(context))
+        await asyncio.to_thread(wait_until, lambda: synced_events or task.done())
+        task.cancel()
+
+    asyncio.run(serve_until_synced())
+    assert isinstance(synced_events[0], ControllerStarted)
 
 
 def test_listening_beyond_loopback_needs_certificates(configure_cluster, capsys):

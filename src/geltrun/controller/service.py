@@ -33,6 +33,7 @@ from geltrun.storage.store import SqliteStore
 REQUEST_TIMEOUT_S = 10.0
 TELEMETRY_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
+LOG_SYNC_INTERVAL_S = 1.0
 # Deadlines are on the node clock, which can step while the event loop sleeps.
 MAX_SLEEP_S = 0.5
 
@@ -97,7 +98,15 @@ async def _serve_deployment(
         core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
         runtime = ControllerRuntime(core, context.settings, routers, feed)
         operations.attach_core(core, runtime.notify_input)
+        stack.callback(asyncio.create_task(_sync_event_log(context)).cancel)
         return await runtime.run()
+
+
+async def _sync_event_log(context: NodeContext) -> None:
+    """Bound what a power loss drops: evaluation takes cycles without records for an outage."""
+    while True:
+        await asyncio.sleep(LOG_SYNC_INTERVAL_S)
+        await asyncio.to_thread(context.event_log.sync)
 
 
 class ControllerRuntime:
