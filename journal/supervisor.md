@@ -44,3 +44,10 @@ before the epoch. A node that is merely late takes the lost-disk path, which is 
 Firewall rules need root. A controller with a partition in its scenario connects through TCP proxies
 in the supervisor instead, which abort the connections. Other controllers use no proxy, so no shared
 process is on their control path.
+
+## A busy machine
+
+Our first scaling run shared the machine with about 20 cores of benchmarks. At 500 sites its median cycle
+took 19.9 s, longer than the cycle itself, and it carried 96.1% of central with no overload. We stopped
+it and ran again on an idle machine, where the median was 2.4 s. The default cycle length assumes that
+all cores are free.
