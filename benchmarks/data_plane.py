@@ -9,11 +9,11 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.formats.scenario import read_scenario
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
+from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 

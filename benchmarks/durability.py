@@ -18,8 +18,9 @@ import numpy as np
 from tabulate import tabulate
 from tqdm import trange
 
-from geltrun.cluster.context import STORE_FILE_NAME
-from geltrun.cluster.transport import Connector
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.lab.supervisor.node import NodeOptions
+from geltrun.lab.supervisor.processes import ProcessGroup
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.errors import RunError
@@ -28,15 +29,14 @@ from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
-from geltrun.protocol.clients import RouterClient
+from geltrun.node.context import STORE_FILE_NAME
+from geltrun.node.transport import Connector
+from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.core import build_initial_record
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.storage.store import SqliteStore
-from geltrun.supervisor.local_run import reserve_loopback_ports
-from geltrun.supervisor.node import NodeOptions
-from geltrun.supervisor.processes import ProcessGroup
 
 TIMEOUT_S = 60.0
 # The kill comes up to this many install times after an acknowledgment, during later installs.

@@ -11,18 +11,18 @@ from tabulate import tabulate
 from tqdm import tqdm
 
 from benchmarks.simulated_run import provision_scenario
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.model.deployment import Deployment
-from geltrun.model.scenario import Scenario
-from geltrun.simulation.checking.exploration import (
+from checking.exploration import (
     Bounds,
     Deviations,
     explore_executions,
     list_extensions,
 )
-from geltrun.simulation.checking.fuzzing import FaultSchedule
-from geltrun.simulation.checking.invariants import InvariantError
-from geltrun.simulation.checking.operator import OperatorSchedule
+from checking.fuzzing import FaultSchedule
+from checking.invariants import InvariantError
+from checking.operator import OperatorSchedule
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.deployment import Deployment
+from geltrun.model.scenario import Scenario
 
 # Counts by name, and a description of each violation.
 Outcome = tuple[Counter[str], list[str]]

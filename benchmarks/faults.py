@@ -10,13 +10,13 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, build_workload
-from geltrun.evaluation.report import EvaluationOptions
-from geltrun.evaluation.schema import Report
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.simulation.environment import Environment, Machine
+from geltrun.lab.verification.verdict import PromiseStatus
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES
-from geltrun.simulation.environment import Environment, Machine
-from geltrun.verification.verdict import PromiseStatus
 
 CYCLE_COUNT = 12
 Row = dict[str, object]

@@ -17,8 +17,8 @@ from prometheus_client.parser import text_string_to_metric_families
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN
-from geltrun.cluster.certificates import METRICS_SERVER_NAME
-from geltrun.cluster.inventory import read_inventory
+from geltrun.node.certificates import METRICS_SERVER_NAME
+from geltrun.node.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
 
 SCRAPED_ROUTER_COUNT = 20

@@ -20,25 +20,25 @@ from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
-from geltrun.bgp.announcer import Announcer, open_api_channel
-from geltrun.cluster.context import NodeContext
-from geltrun.cluster.transport import CHANNEL_OPTIONS, Connector
-from geltrun.gnmi.reader import DEMANDS_REQUEST, GnmiReader
-from geltrun.gnmi.service import GnmiService
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.lab.supervisor.node import run_until_terminated
+from geltrun.lab.supervisor.processes import NODE_LOG_NAME, raise_descriptor_limit
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan, Routing
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.protocol.generated.gobgp_pb2_grpc import GobgpApiStub
+from geltrun.node.context import NodeContext
+from geltrun.node.transport import CHANNEL_OPTIONS, Connector
+from geltrun.protocols.bgp.announcer import Announcer, open_api_channel
+from geltrun.protocols.gnmi.reader import DEMANDS_REQUEST, GnmiReader
+from geltrun.protocols.gnmi.service import GnmiService
+from geltrun.protocols.rpc.generated.gobgp_pb2_grpc import GobgpApiStub
 from geltrun.router.core import build_initial_record
 from geltrun.router.runtime import RouterRuntime
 from geltrun.storage.deployment import read_controller_config, read_router_config
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore
-from geltrun.supervisor.local_run import reserve_loopback_ports
-from geltrun.supervisor.node import run_until_terminated
-from geltrun.supervisor.processes import NODE_LOG_NAME, raise_descriptor_limit
 
 REPEAT_COUNT = 7
 Results = dict[str, str]
@@ -159,8 +159,8 @@ async def measure_reader(address: str, site_count: int) -> Results:
 def plan_two_cycles(scenario: Scenario, deployment: Path) -> list[dict[int, Routing]]:
     # Imported here, because the router process imports this module and must not load numba.
     from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
-    from geltrun.controller.planner import Planner
-    from geltrun.emulator.feed import TelemetryFeed
+    from geltrun.lab.emulator.feed import TelemetryFeed
+    from geltrun.te.planner import Planner
 
     config = read_controller_config(deployment, 0)
     feed = TelemetryFeed(scenario, config.network.site_slice, 0)
@@ -179,7 +179,7 @@ def plan_two_cycles(scenario: Scenario, deployment: Path) -> list[dict[int, Rout
 
 
 async def measure_announcements(cycles: list[dict[int, Routing]], directory: Path) -> Results:
-    from tests.bgp.gobgp_pair import start_gobgp_pair, wait_for_policies
+    from tests.protocols.bgp.gobgp_pair import start_gobgp_pair, wait_for_policies
 
     steps = {"first plans": cycles[0], "next cycle": cycles[1], "withdrawal": {}}
     durations_s, change_counts = {name: [] for name in steps}, {}
@@ -203,7 +203,7 @@ async def measure_announcements(cycles: list[dict[int, Routing]], directory: Pat
 
 
 def measure_network(scenario_directory: Path, deployment: Path) -> Results:
-    from geltrun.formats.scenario import read_scenario
+    from geltrun.ops.formats.scenario import read_scenario
 
     scenario = read_scenario(scenario_directory)
     demand_count = np.bincount(scenario.traffic.source)
@@ -219,8 +219,8 @@ def measure_network(scenario_directory: Path, deployment: Path) -> Results:
 
 def measure_cluster(run_arguments: Sequence[object], directory: Path) -> Results:
     """Run all nodes as processes, with gNMI reads and one GoBGP for all controllers."""
-    from tests.bgp.gobgp_pair import start_gobgp_pair
     from tests.commands import wait_until
+    from tests.protocols.bgp.gobgp_pair import start_gobgp_pair
 
     output = directory / "output"
     with start_gobgp_pair(directory) as (speaker, receiver):

@@ -8,10 +8,10 @@ from dataclasses import replace
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.controller.ledger import Ledger
+from checking.contended_network import build_contended_network
+from geltrun.controller.reservations import ReservationTable
 from geltrun.model.plan import NO_POLICIES, Allowance, Plan, Routing
 from geltrun.model.settings import ClusterSettings
-from geltrun.simulation.checking.contended_network import build_contended_network
 
 ARC_COUNT = 25_000
 USED_ARC_FRACTION = 0.2
@@ -27,7 +27,7 @@ def time_wave(router_count: int) -> float:
 
     config = build_contended_network(1, False)[1].build_controller_config(0)
     config = replace(config, share=np.ones(ARC_COUNT), safe_allowances=draw_allowances())
-    ledger = Ledger(config, ClusterSettings(), version=0)
+    ledger = ReservationTable(config, ClusterSettings(), version=0)
     ledger.extend_bridge(900.0)
     targets, started_s = draw_allowances(), time.perf_counter()
     for site, allowance in list(ledger.grant_allowances(targets, 0.0)):

@@ -12,13 +12,13 @@ from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
 from benchmarks.data_plane import RouterHistory
-from geltrun.formats.scenario import read_scenario, write_scenario
+from geltrun.lab.dataplane.links import POLICER_TOLERANCE
 from geltrun.model.events import ControllerStarted, PlanAcknowledged
 from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
-from geltrun.router.links import POLICER_TOLERANCE
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 

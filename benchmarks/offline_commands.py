@@ -14,8 +14,8 @@ from pathlib import Path
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.ops.formats.scenario import write_scenario
 
 COMMANDS = {
     "generate": "generate {preset} output --seed {seed}",

@@ -12,16 +12,16 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged, LinkLoadChanged, RolloutFinished
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 FIRST_CYCLE = 2
 SAMPLES_PER_CYCLE = 1000

@@ -14,11 +14,11 @@ from tabulate import tabulate
 from benchmarks.faults import summarize_safety
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, build_workload
-from geltrun.evaluation.report import EvaluationOptions
-from geltrun.evaluation.schema import Report
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario, TelemetryModel, TelemetrySettings
-from geltrun.simulation.environment import Environment, Machine, WriteOutcome
 
 SLOW_ROUTER_STRIDE = 10  # every tenth site
 SLOW_WRITE_RANGE_S = (0.1, 30.0)  # log-uniform

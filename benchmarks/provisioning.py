@@ -14,9 +14,9 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, build_workload
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.emulator.generator.traffic import ORDINARY_DRIFT, Drift
-from geltrun.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.generator.traffic import ORDINARY_DRIFT, Drift
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario

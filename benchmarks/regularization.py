@@ -11,12 +11,12 @@ from tabulate import tabulate
 from benchmarks.settled_cycles import measure_cycles, plan_cycles
 from benchmarks.throughput import provision_workload
 from benchmarks.workloads import build_workload
-from geltrun.controller.planner import Planner
-from geltrun.controller.planner_settings import PlannerSettings
 from geltrun.model.deployment import Deployment
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.settings import Mode
 from geltrun.solver.problem import FlowSolution
+from geltrun.te.planner import Planner
+from geltrun.te.planner_settings import PlannerSettings
 
 DEFAULT_WORKLOADS = "peak", "uniform", "half-load"
 # Name: (mode, settings, whether links are pruned).

@@ -22,24 +22,24 @@ import psutil
 from tabulate import tabulate
 
 from benchmarks.durability import TIMEOUT_S, PlanSender
-from geltrun.cluster.certificates import issue_certificates
-from geltrun.cluster.context import Call, NodeContext
-from geltrun.cluster.inventory import get_node_slice
-from geltrun.cluster.transport import Connector
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.lab.supervisor.node import NodeOptions
 from geltrun.model.arrays import select_rows
 from geltrun.model.deployment import Deployment
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
-from geltrun.protocol.clients import RouterClient
-from geltrun.protocol.forwarding_messages import encode_flow_update
-from geltrun.protocol.generated import forwarding_pb2, forwarding_pb2_grpc
-from geltrun.protocol.streams import SENDER_METADATA_KEY
+from geltrun.node.certificates import issue_certificates
+from geltrun.node.context import Call, NodeContext
+from geltrun.node.inventory import get_node_slice
+from geltrun.node.transport import Connector
+from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.forwarding_messages import encode_flow_update
+from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
-from geltrun.supervisor.local_run import reserve_loopback_ports
-from geltrun.supervisor.node import NodeOptions
 
 START_DELAY_S = 10.0
 UPDATES_PER_ROW = 8

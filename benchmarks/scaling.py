@@ -15,8 +15,8 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
-from geltrun.emulator.generator.presets import PRESETS, Preset, generate_scenario
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.generator.presets import PRESETS, Preset, generate_scenario
+from geltrun.ops.formats.scenario import write_scenario
 
 DEFAULT_SIZES = ("180:8", "400:14", "700:23", "1000:32", "1000:4")
 PLOTTED_COLUMNS = ("cycle p99 (s)", "controller (MiB)", "router (MiB)", "provisioning (CPU s)")

@@ -7,8 +7,8 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import build_workload
-from geltrun.evaluation.report import EvaluationOptions
-from geltrun.evaluation.schema import Report
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.schema import Report
 from geltrun.model.codec import compute_digest
 
 DEFAULT_WORKLOADS = "peak", "site-surge-1.3", "longhaul", "abilene-0.9"

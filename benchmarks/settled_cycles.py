@@ -10,9 +10,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
-from geltrun.controller.planner import Planner
-from geltrun.controller.planner_settings import PlannerSettings
-from geltrun.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import Deployment
 from geltrun.model.plan import PolicyTable
@@ -22,6 +20,8 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate
 from geltrun.router.headend import fit_policies
 from geltrun.solver.paths import compute_distances, match_paths
+from geltrun.te.planner import Planner
+from geltrun.te.planner_settings import PlannerSettings
 
 # The cycles before this one only warm up the estimators and planners.
 FIRST_MEASURED_CYCLE = 8

@@ -9,7 +9,7 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, build_workload
-from geltrun.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.report import EvaluationOptions
 
 
 def measure_cpu_time() -> float:

@@ -4,17 +4,17 @@ import tempfile
 from collections.abc import Callable
 from pathlib import Path
 
-from geltrun.evaluation.report import EvaluationOptions, compute_report
-from geltrun.evaluation.schema import Report
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.simulation.environment import Environment
+from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.simulation.environment import Environment
-from geltrun.simulation.runner import simulate_scenario
+from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 
 def provision_scenario(scenario: Scenario, worker_count: int | None) -> Deployment:

@@ -11,13 +11,13 @@ import numpy as np
 from benchmarks.simulated_run import provision_scenario
 from benchmarks.workloads import WORKLOADS, build_workload
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
-from geltrun.controller.planner import Planner, SliceRouting
-from geltrun.controller.slice_routing import route_slice
-from geltrun.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.arrays import FloatArray
 from geltrun.model.settings import Mode
 from geltrun.solver.problem import FlowProblem
 from geltrun.solver.throughput import build_throughput_problem
+from geltrun.te.planner import Planner, SliceRouting
+from geltrun.te.slice_routing import route_slice
 
 
 class PlanningCycle:

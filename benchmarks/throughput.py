@@ -9,8 +9,8 @@ from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.workloads import WORKLOADS, SyntheticWorkload, build_workload
-from geltrun.evaluation.report import EvaluationOptions
-from geltrun.evaluation.schema import Report
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.schema import Report
 from geltrun.model.deployment import Deployment
 
 OPTIONAL_WORKLOADS = "demo", "growth", "kdl"

@@ -10,15 +10,15 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.emulator.generator.imported import synthesize_traffic
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.emulator.generator.scaling import scale_to_utilization
-from geltrun.emulator.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT, Drift, TrafficSettings
-from geltrun.formats.topology_import import TopologyOptions, import_topology
-from geltrun.formats.traffic_import import import_traffic
+from geltrun.lab.generator.imported import synthesize_traffic
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.generator.scaling import scale_to_utilization
+from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT, Drift, TrafficSettings
 from geltrun.model.arrays import IntArray
 from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.topology import Topology
+from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
+from geltrun.ops.formats.traffic_import import import_traffic
 
 DATA_DIRECTORY = Path(
     os.environ.get("GELTRUN_PUBLIC_DATA", Path(__file__).parents[2] / "shared" / "data")

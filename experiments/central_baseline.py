@@ -13,8 +13,8 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
-from geltrun.evaluation.baselines import GAP_TOLERANCE, MIN_ADMITTED_FRACTION
-from geltrun.evaluation.forwarding import compute_delivered_total
+from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, MIN_ADMITTED_FRACTION
+from geltrun.lab.evaluation.forwarding import compute_delivered_total
 from geltrun.solver.throughput import maximize_throughput
 
 COUNTER_NOISE = 0.06

@@ -9,7 +9,7 @@ from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
 from geltrun.controller import estimator
-from geltrun.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.deployment import ControllerConfig, Network, PlanningModel
 from geltrun.model.paths import PathSet
 from geltrun.model.scenario import Scenario

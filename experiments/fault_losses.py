@@ -17,13 +17,13 @@ import numpy as np
 from tabulate import tabulate
 
 from experiments.promise_audit import RECORD_NAME
-from geltrun.evaluation.conditions import Environment
-from geltrun.evaluation.network_state import NetworkState
-from geltrun.evaluation.report import EvaluationOptions, _Evaluation, compute_report
-from geltrun.formats.scenario import read_scenario
+from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.network_state import NetworkState
+from geltrun.lab.evaluation.report import EvaluationOptions, _Evaluation, compute_report
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
+from geltrun.ops.formats.scenario import read_scenario
 from geltrun.solver.throughput import maximize_throughput
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.event_log import read_events

@@ -12,10 +12,10 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
-from geltrun.formats.scenario import read_scenario
+from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.events import ForwardingChanged, PlanAcknowledged, PlanSent
 from geltrun.model.settings import Mode
-from geltrun.router.forwarder import Forwarder
+from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory

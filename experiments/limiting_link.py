@@ -8,8 +8,8 @@ from itertools import pairwise
 import numpy as np
 
 from geltrun.cli import inspection_options
-from geltrun.inspection.demand import _compute_budget, _compute_headroom, describe_demand
-from geltrun.inspection.status import list_limited_demands
+from geltrun.ops.inspection.demand import _compute_budget, _compute_headroom, describe_demand
+from geltrun.ops.inspection.status import list_limited_demands
 
 DEMAND_COUNT = 200
 TOLERANCE_GBPS = 0.01

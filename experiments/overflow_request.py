@@ -13,10 +13,10 @@ from tabulate import tabulate
 from benchmarks.throughput import provision_workload
 from benchmarks.workloads import build_workload
 from geltrun.controller.estimator import WARM_UP_CYCLES, Estimator
-from geltrun.controller.planner import Planner
-from geltrun.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
+from geltrun.te.planner import Planner
 
 SEED, SLICE = 201, 0
 INTERVAL_COUNT = 10  # per cycle, so the reaction time is 30 s

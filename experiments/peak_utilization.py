@@ -8,7 +8,7 @@ from scipy import optimize, sparse
 from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
-from geltrun.emulator.generator.scaling import compute_least_peak_utilization
+from geltrun.lab.generator.scaling import compute_least_peak_utilization
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import RunError
 from geltrun.model.topology import Topology

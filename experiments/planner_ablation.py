@@ -17,8 +17,6 @@ from tabulate import tabulate
 from benchmarks.settled_cycles import measure_cycles, plan_cycles
 from benchmarks.throughput import get_provisioning_workload, provision_workload
 from benchmarks.workloads import build_workload
-from geltrun.controller.planner import Planner
-from geltrun.controller.planner_settings import PlannerSettings
 from geltrun.model.arrays import sum_by_index
 from geltrun.model.packing import EPSILON_GBPS, compute_spare, fill_flows, shrink_flows
 from geltrun.model.plan import PolicyTable
@@ -26,6 +24,8 @@ from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import compute_demand_minimum
+from geltrun.te.planner import Planner
+from geltrun.te.planner_settings import PlannerSettings
 
 CYCLE_COUNTS = {"peak": 13, "heavy-drift-1.3": 13, "longhaul": 16, "abilene-0.9": 576}
 INTRA_CYCLE_SIGMA = 0.15
@@ -69,7 +69,7 @@ def plan_with_background(
         problem = replace(problem, path_cost=path_cost, curvature=problem.curvature + curvature)
         return solve_flows(problem, *arguments)
 
-    with patch("geltrun.controller.slice_routing.solve_flows", solve_with_penalty):
+    with patch("geltrun.te.slice_routing.solve_flows", solve_with_penalty):
         return compute_routings(planner, estimate, capacity_gbps, share, sites)
 
 

@@ -26,10 +26,10 @@ import numpy as np
 from experiments.promises.checks import CHECKS, Audit
 from experiments.promises.faults import NODE_FAULTS, FaultInjector, send_commands
 from experiments.promises.recording import Record, poll_cluster
-from geltrun.emulator.generator.network import NetworkShape
-from geltrun.emulator.generator.presets import Preset, generate_scenario
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.generator.network import NetworkShape
+from geltrun.lab.generator.presets import Preset, generate_scenario
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 

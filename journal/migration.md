@@ -16,7 +16,7 @@ Two drafts were wrong, both found by reasoning:
 - Reporting a plan's scaled-down allowance to the new controller. After a rollback the plan scaled up again, into capacity that had been
   granted to others. A router now reports the same fraction of the active share.
 
-`tests/operations/test_migration.py` removes each of the three remaining rules, and the fault simulation fails without each.
+`tests/ops/operations/test_migration.py` removes each of the three remaining rules, and the fault simulation fails without each.
 
 One of 3,000 operator schedules (seed 2791) put a link at 107.5%. A router accepted a fence, migrated during the slow write, and
 then reported its allowance as a fraction of the new share, which the old deployment's controller took for a ninth of the truth.

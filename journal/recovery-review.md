@@ -20,7 +20,7 @@ The first two have one cause: the stored ledger had also held facts that the reb
 
 ## Chains of rebuilds
 
-That review missed a wrong rebuild that the fault simulation met once in 60,000 schedules. `tests/controller/test_ledger_model.py`
+That review missed a wrong rebuild that the fault simulation met once in 60,000 schedules. `tests/controller/test_reservation_model.py`
 now runs only this kind: real controllers, each with a random majority of 3 to 7 routers, on one arc. It checks every future
 instant, for all tolerated router clocks and all plans in flight.
 

@@ -1,10 +1,10 @@
 #!/usr/bin/env bash
-# Regenerates src/geltrun/protocol/generated from the .proto files.
+# Regenerates src/geltrun/protocols/rpc/generated from the .proto files.
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
 # The virtual import path makes the stubs import each other by their full package name.
 uv run python -m grpc_tools.protoc \
-    --proto_path=geltrun/protocol/generated=src/geltrun/protocol \
+    --proto_path=geltrun/protocols/rpc/generated=src/geltrun/protocols/rpc \
     --python_out=src --pyi_out=src --grpc_python_out=src \
-    src/geltrun/protocol/*.proto
+    src/geltrun/protocols/rpc/*.proto

@@ -10,11 +10,11 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
-from geltrun.supervisor.local_run import reserve_loopback_ports
+from geltrun.ops.formats.scenario import write_scenario
 from tests.commands import read_process_ids, run_command, start_command, wait_until
 from tests.topologies import build_topology
 

@@ -11,8 +11,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.evaluation.report import EvaluationOptions, evaluate_run
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.evaluation.report import EvaluationOptions, evaluate_run
 from geltrun.model import events
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.paths import PathSet
@@ -20,6 +19,7 @@ from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Policy
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest

@@ -6,9 +6,9 @@ import numpy as np
 import pytest
 
 from geltrun.cli.main import main
-from geltrun.formats import table
 from geltrun.model import limits
 from geltrun.model.errors import MAX_MESSAGE_LENGTH
+from geltrun.ops.formats import table
 
 LINKS = "source,target,capacity_gbps,latency_ms\na,b,100,1\nb,c,100,1\n"
 

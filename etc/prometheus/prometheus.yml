@@ -1,4 +1,4 @@
-# Scrapes the cluster whose directory is /var/lib/geltrun/cluster. See docs/monitoring.md.
+# Scrapes the cluster whose directory is /var/lib/geltrun/node. See docs/monitoring.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s
@@ -8,11 +8,11 @@ rule_files: [alerts.yml]
 scrape_configs:
   - job_name: geltrun
     file_sd_configs:
-      - files: [/var/lib/geltrun/cluster/prometheus-targets.json]
+      - files: [/var/lib/geltrun/node/prometheus-targets.json]
     # Remove scheme and tls_config for a cluster without certificates.
     scheme: https
     tls_config:
       server_name: geltrun-node
-      ca_file: /var/lib/geltrun/cluster/certificates/authority.pem
-      cert_file: /var/lib/geltrun/cluster/certificates/observer.pem
-      key_file: /var/lib/geltrun/cluster/certificates/observer.key
+      ca_file: /var/lib/geltrun/node/certificates/authority.pem
+      cert_file: /var/lib/geltrun/node/certificates/observer.pem
+      key_file: /var/lib/geltrun/node/certificates/observer.key

@@ -13,8 +13,8 @@ import psutil
 from experiments.promises.recording import Action
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId, Role
-from geltrun.operations.client import open_client
-from geltrun.operations.drain import set_drain, wait_until_drained
+from geltrun.ops.operations.client import open_client
+from geltrun.ops.operations.drain import set_drain, wait_until_drained
 
 PROCESS_FAULTS = ("kill_process", "pause_process")
 STORE_FAULTS = ("wipe_store", "corrupt_store", "restore_store")

@@ -8,11 +8,11 @@ from typing import NamedTuple
 
 import grpc
 
-from geltrun.cluster.inventory import list_nodes
-from geltrun.cluster.transport import OBSERVER, Connector
 from geltrun.model.codec import compute_digest
 from geltrun.model.node import NodeId, Role
-from geltrun.protocol.clients import RouterClient, fetch_freeze
+from geltrun.node.inventory import list_nodes
+from geltrun.node.transport import OBSERVER, Connector
+from geltrun.protocols.rpc.clients import RouterClient, fetch_freeze
 
 POLL_TIMEOUT_S = 1.0
 INTERNED_FIELDS = ("policies", "allowance", "offered_gbps")

@@ -24,13 +24,13 @@ from experiments.shares.harness import (
     run_variants,
     select_slice_demands,
 )
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.emulator.generator.traffic import ORDINARY_DRIFT, Drift, apply_drift, scale_demands
-from geltrun.provision import training
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.generator.traffic import ORDINARY_DRIFT, Drift, apply_drift, scale_demands
 from geltrun.solver import throughput
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths, compute_distances
 from geltrun.solver.problem import SolverSettings
+from geltrun.te.provision import training
 
 CASE_COUNT = 48
 STEP_COUNT = 300

@@ -15,7 +15,7 @@ from experiments.shares.harness import (
     run_variants,
     solve_reference,
 )
-from geltrun.provision.reference import compute_group_load
+from geltrun.te.provision.reference import compute_group_load
 
 DAY_S = 86_400
 TIME_WINDOW_S = 3 * 3600

@@ -15,11 +15,11 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.workloads import REGION_BOUNDARY_LONGITUDES, build_workload
-from geltrun.evaluation.baselines import replay_central
+from geltrun.lab.evaluation.baselines import replay_central
 from geltrun.model.traffic import Demands
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.provision.reference import solve_reference_routing
 from geltrun.solver.throughput import maximize_throughput
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.reference import solve_reference_routing
 
 GAP_TOLERANCE = 2e-3
 # (shift, load, number of draws)

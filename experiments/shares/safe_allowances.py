@@ -6,10 +6,10 @@ import numpy as np
 
 from benchmarks.provisioning import compute_safe_fraction
 from experiments.shares.harness import load_workload, provision_scenario, run_variants
-from geltrun.controller.slice_routing import route_slice
 from geltrun.model.traffic import DemandEstimate
-from geltrun.provision.stress import Stress, draw_samples
-from geltrun.provision.training import MirrorAscent, SlicePricer
+from geltrun.te.provision.stress import Stress, draw_samples
+from geltrun.te.provision.training import MirrorAscent, SlicePricer
+from geltrun.te.slice_routing import route_slice
 
 STRESSES = [Stress(1.0, site_sigma=0.1, pair_sigma=0.25)] * 60
 

@@ -8,11 +8,11 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.simulated_run import simulate_and_evaluate
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.evaluation.report import EvaluationOptions
-from geltrun.provision import training
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.provision.stress import STRESS_MIXES, Stress
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.te.provision import training
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.stress import STRESS_MIXES, Stress
 
 LOADS = 0.5, 1.0
 PAIR_BURSTS = Stress(1.0, site_sigma=0.1, pair_sigma=1.2, weight=3.0)

@@ -13,7 +13,7 @@ from experiments.shares.harness import (
     run_variants,
     solve_reference,
 )
-from geltrun.provision import pipeline, reference, slicing, stress, training
+from geltrun.te.provision import pipeline, reference, slicing, stress, training
 
 
 def provision_with_constant(module, name, value, scenario, **settings):

@@ -4,16 +4,16 @@ from collections.abc import Collection, Mapping
 
 import numpy as np
 
-from geltrun.formats.scenario import read_scenario
-from geltrun.formats.topology_import import TopologyOptions, import_topology
-from geltrun.formats.traffic_import import import_traffic
-from geltrun.formats.traffic_npz import normalize_traffic
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_load
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
-from geltrun.offline.routing import route_network
-from geltrun.offline.traffic_plan import (
+from geltrun.ops.formats.scenario import read_scenario
+from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
+from geltrun.ops.formats.traffic_import import import_traffic
+from geltrun.ops.formats.traffic_npz import normalize_traffic
+from geltrun.te.offline.routing import route_network
+from geltrun.te.offline.traffic_plan import (
     DemandPlan,
     LinkLoad,
     PathSplit,

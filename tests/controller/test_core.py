@@ -6,8 +6,11 @@ from functools import partial
 import numpy as np
 import pytest
 
-from geltrun.controller.ledger import Ledger
-from geltrun.controller.planner import PlanningError
+from checking import contended_network
+from checking.invariants import CheckedWorld
+from geltrun.controller.reservations import ReservationTable
+from geltrun.lab.simulation.environment import Environment, WriteOutcome
+from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import PlanSent
 from geltrun.model.messages import Drain, RouterReply
@@ -15,10 +18,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Plan
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
-from geltrun.simulation.checking import contended_network
-from geltrun.simulation.checking.invariants import CheckedWorld
-from geltrun.simulation.environment import Environment, WriteOutcome
-from geltrun.simulation.processes import RouterProcess
+from geltrun.te.planner import PlanningError
 
 SETTINGS = ClusterSettings()
 CONTROLLER = NodeId(Role.CONTROLLER, 0)
@@ -101,7 +101,7 @@ def test_settled_policies_do_not_depend_on_message_timing(delay_s):
     assert list_digests(delayed) == list_digests(start_world())
 
 
-def test_silent_router_does_not_shorten_the_other_leases():
+def test_unresponsive_router_does_not_shorten_the_other_leases():
     world = start_world()
     world.environment.delays_s[LAST_ROUTER] = None
     run_cycles(world, 6)
@@ -148,7 +148,7 @@ def test_frozen_controller_without_a_copy_of_a_lost_plan_does_not_leave_the_rout
         assert world.routers[site].core.policies.rate_limit_gbps.sum() > 0
 
 
-def test_restart_with_a_full_disk_and_a_silent_router_renews_the_other_leases():
+def test_restart_with_a_full_disk_and_a_unresponsive_router_renews_the_other_leases():
     world = start_world()
     world.environment.full_disks.add(CONTROLLER)
     world.environment.delays_s[LAST_ROUTER] = None
@@ -158,7 +158,9 @@ def test_restart_with_a_full_disk_and_a_silent_router_renews_the_other_leases():
 
 
 @pytest.mark.parametrize("outage_cycles", [0, 2, 6])
-def test_returning_controller_grants_all_that_a_silent_router_leaves_within_5_s(outage_cycles):
+def test_returning_controller_grants_all_that_a_unresponsive_router_leaves_within_5_s(
+    outage_cycles,
+):
     world = start_world()
     share, silent_router = world.deployment.share[0], world.routers[4].core
     reserved = silent_router.config.safe_routing.allowance
@@ -243,7 +245,7 @@ def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migratio
     world = start_world()
     config = world.deployment.build_controller_config(0)
     reduced = Allowance.from_dense(0.1 * config.share)
-    ledger = Ledger(config, SETTINGS, version=0)
+    ledger = ReservationTable(config, SETTINGS, version=0)
     for site in 2, 3:
         reply = RouterReply(1, 0, world.routers[site].status, safe_allowance=reduced)
         ledger.record_fenced(reply, has_plan_in_flight=False, now_s=0.0)
@@ -280,7 +282,9 @@ def test_late_routers_bring_their_allowances_while_another_stays_missing():
 
 
 @pytest.mark.parametrize(("arc", "fraction"), [(10**6, 0.1), (-1, 0.1), (0, np.nan), (0, -5.0)])
-def test_router_that_reports_an_invalid_allowance_counts_as_silent(monkeypatch, arc, fraction):
+def test_router_that_reports_an_invalid_allowance_counts_as_unresponsive(
+    monkeypatch, arc, fraction
+):
     def corrupt_reply(router, reply, controller):
         if router.node == LAST_ROUTER:
             reply = replace(reply, safe_allowance=Allowance(np.int32([arc]), np.array([fraction])))

@@ -2,11 +2,11 @@
 
 import pytest
 
+from checking import contended_network
+from checking.invariants import CheckedWorld
+from geltrun.lab.simulation.environment import Environment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
-from geltrun.simulation.checking import contended_network
-from geltrun.simulation.checking.invariants import CheckedWorld
-from geltrun.simulation.environment import Environment
 
 SOLVE_DURATION_S = 20.0
 SITES = (2, 3, 4)

@@ -6,12 +6,12 @@ import math
 
 import numpy as np
 
+from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings
-from geltrun.protocol.forwarding_messages import decode_flow_update, encode_flow_update
-from geltrun.router.forwarder import Forwarder
+from geltrun.protocols.rpc.forwarding_messages import decode_flow_update, encode_flow_update
 
 
 def find_arcs(topology, sites):

@@ -12,11 +12,7 @@ from contextlib import ExitStack
 
 import numpy as np
 
-from geltrun.cluster.certificates import issue_certificates
-from geltrun.cluster.context import NodeContext
-from geltrun.cluster.inventory import Inventory, InventoryEntry, get_node_slice, list_nodes
-from geltrun.cluster.transport import OBSERVER, OPERATOR, Connector, read_credentials
-from geltrun.emulator.replayer import serve_replayer
+from geltrun.lab.emulator.replayer import serve_replayer
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
@@ -25,7 +21,11 @@ from geltrun.model.plan import NO_POLICIES, Allowance, Plan, PolicyTable, Routin
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.traffic import TrafficSeries
-from geltrun.protocol.clients import RouterClient
+from geltrun.node.certificates import issue_certificates
+from geltrun.node.context import NodeContext
+from geltrun.node.inventory import Inventory, InventoryEntry, get_node_slice, list_nodes
+from geltrun.node.transport import OBSERVER, OPERATOR, Connector, read_credentials
+from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.core import build_initial_record
 from geltrun.router.service import serve_router
 from geltrun.storage.deployment import write_deployment

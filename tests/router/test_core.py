@@ -3,6 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
+from checking.contended_network import build_contended_network
 from geltrun.model.codec import compute_digest
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Drain, Fence, LinkAdvertisement, LinkStateUpdate, Refusal
@@ -10,7 +11,6 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.core import PendingWrite, Router, build_initial_record
-from geltrun.simulation.checking.contended_network import build_contended_network
 
 CONFIG = build_contended_network(2, False)[1].build_router_config(2)
 ROUTING = replace(CONFIG.safe_routing, allowance=Allowance.from_dense(CONFIG.share))

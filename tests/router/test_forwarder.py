@@ -3,9 +3,9 @@ import itertools
 import numpy as np
 import pytest
 
+from geltrun.lab.dataplane.counters import ByteCounters
+from geltrun.lab.dataplane.links import police_load
 from geltrun.model.settings import Mode
-from geltrun.router.counters import ByteCounters
-from geltrun.router.links import police_load
 from tests.router.fluid_network import FluidNetwork
 from tests.topologies import build_topology
 

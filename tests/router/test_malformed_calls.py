@@ -8,16 +8,16 @@ import grpc
 import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2
 
-from geltrun.cluster.transport import OPERATOR
 from geltrun.model.codec import compute_digest
 from geltrun.model.flows import FLOW_HEADER, SiteConditions
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.plan import Plan
-from geltrun.protocol.control_messages import encode_request
-from geltrun.protocol.forwarding_messages import encode_conditions, encode_link_state
-from geltrun.protocol.generated import forwarding_pb2, operations_pb2, telemetry_pb2
-from geltrun.protocol.streams import SENDER_METADATA_KEY
+from geltrun.node.transport import OPERATOR
+from geltrun.protocols.rpc.control_messages import encode_request
+from geltrun.protocols.rpc.forwarding_messages import encode_conditions, encode_link_state
+from geltrun.protocols.rpc.generated import forwarding_pb2, operations_pb2, telemetry_pb2
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from tests.router.loopback_cluster import ROUTING, LoopbackCluster, run_in_event_loop
 
 MAX_REFUSAL_BYTES = 2000

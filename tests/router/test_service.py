@@ -6,15 +6,15 @@ import grpc
 import numpy as np
 import pytest
 
-from geltrun.cluster.context import NodeContext
-from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
-from geltrun.protocol.clients import RouterClient, TelemetryClient
-from geltrun.protocol.generated import forwarding_pb2, telemetry_pb2
-from geltrun.protocol.streams import SENDER_METADATA_KEY
+from geltrun.node.context import NodeContext
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
+from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import adjacency, liveness, service
 from geltrun.router.runtime import MAX_QUEUED_REQUESTS
 from geltrun.storage.store import SqliteStore, StoreError

@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from geltrun.model.limits import MAX_MESSAGE_BYTES
-from geltrun.protocol.unix_streams import FRAME_LENGTH, get_socket_path
+from geltrun.protocols.rpc.unix_streams import FRAME_LENGTH, get_socket_path
 from tests.router.loopback_cluster import OFFERED_GBPS, LoopbackCluster, run_in_event_loop
 
 NAMES = ["replayer-0", *(f"router-{site}" for site in range(4))]

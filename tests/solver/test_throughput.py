@@ -3,7 +3,7 @@ import pytest
 from scipy import optimize
 
 from benchmarks.standard_form import build_standard_form
-from geltrun.emulator.generator.presets import generate_scenario
+from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.throughput import build_throughput_problem, maximize_throughput

@@ -5,10 +5,10 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import build_range_parser
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.cluster.certificates import AUTHORITY_VALIDITY_DAYS, issue_certificates
-from geltrun.cluster.inventory import get_node_slice, list_nodes
-from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.errors import InputError
+from geltrun.node.certificates import AUTHORITY_VALIDITY_DAYS, issue_certificates
+from geltrun.node.inventory import get_node_slice, list_nodes
+from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.selection import DeploymentCatalog

@@ -12,10 +12,10 @@ from geltrun.cli.run_options import (
     add_run_arguments,
     prepare_run,
 )
-from geltrun.cluster.inventory import Inventory, list_nodes
-from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.deployment import Network
-from geltrun.monitoring.targets import write_targets
+from geltrun.node.inventory import Inventory, list_nodes
+from geltrun.node.monitoring.targets import write_targets
+from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.storage.run_directory import write_json
 
 

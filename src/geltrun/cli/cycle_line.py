@@ -1,11 +1,11 @@
 """The line that ``geltrun run`` prints after each cycle, from what the nodes have logged."""
 
-from geltrun.cluster.inventory import list_nodes
 from geltrun.model.deployment import Network
 from geltrun.model.events import LinkLoadChanged, RolloutFinished
 from geltrun.model.node import Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import compute_utilization
+from geltrun.node.inventory import list_nodes
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 

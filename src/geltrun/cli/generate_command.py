@@ -5,10 +5,10 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.emulator.generator.presets import PRESETS, generate_scenario
-from geltrun.emulator.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
-from geltrun.formats.scenario import write_scenario
+from geltrun.lab.generator.presets import PRESETS, generate_scenario
+from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
 from geltrun.model.scenario import Scenario
+from geltrun.ops.formats.scenario import write_scenario
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -9,16 +9,16 @@ from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.generate_command import print_summary
 from geltrun.cli.import_options import add_file_options, build_topology_options
-from geltrun.emulator.generator.imported import synthesize_traffic
-from geltrun.emulator.generator.scaling import scale_to_utilization
-from geltrun.emulator.generator.traffic import TrafficSettings
-from geltrun.formats.scenario import get_default_slice_count, write_scenario
-from geltrun.formats.topology_import import import_topology
-from geltrun.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
+from geltrun.lab.generator.imported import synthesize_traffic
+from geltrun.lab.generator.scaling import scale_to_utilization
+from geltrun.lab.generator.traffic import TrafficSettings
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.ops.formats.scenario import get_default_slice_count, write_scenario
+from geltrun.ops.formats.topology_import import import_topology
+from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
 
 GRAVITY_UTILIZATION = 0.8
 

@@ -4,8 +4,8 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
-from geltrun.formats.topology_import import TopologyOptions
-from geltrun.formats.units import GBPS_PER_UNIT, MS_PER_UNIT
+from geltrun.ops.formats.topology_import import TopologyOptions
+from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT
 
 
 def add_file_options(parser: argparse.ArgumentParser) -> None:

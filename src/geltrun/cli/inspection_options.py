@@ -8,11 +8,11 @@ from pathlib import Path
 import msgspec
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.inspection.polling import open_poller
-from geltrun.inspection.recording import find_last_cycle, read_snapshot
-from geltrun.inspection.snapshot import Cluster, Snapshot
-from geltrun.inspection.tables import format_view
+from geltrun.lab.evaluation.recording import find_last_cycle, read_snapshot
 from geltrun.model.errors import RunError
+from geltrun.ops.inspection.polling import open_poller
+from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.ops.inspection.tables import format_view
 from geltrun.storage.run_directory import RunDirectory
 
 

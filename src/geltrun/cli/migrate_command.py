@@ -7,12 +7,12 @@ from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_index
 from geltrun.cli.operation_options import add_cluster_arguments, run_operation
-from geltrun.cluster.inventory import list_nodes
-from geltrun.formats.inventory_csv import read_inventory_csv
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.migration import OperationalState, Step
-from geltrun.operations.client import PROBE_TIMEOUT_S, OperatorClient
-from geltrun.operations.migrate import migrate_slices
+from geltrun.node.inventory import list_nodes
+from geltrun.ops.formats.inventory_csv import read_inventory_csv
+from geltrun.ops.operations.client import PROBE_TIMEOUT_S, OperatorClient
+from geltrun.ops.operations.migrate import migrate_slices
 from geltrun.storage.deployment import read_network
 
 

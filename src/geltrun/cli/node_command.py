@@ -4,10 +4,10 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.cluster.inventory import Inventory, read_inventory
+from geltrun.lab.supervisor.node import NodeOptions, run_node
 from geltrun.model.node import NodeId
+from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.run_directory import RunDirectory
-from geltrun.supervisor.node import NodeOptions, run_node
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -7,8 +7,8 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.operations.client import OperatorClient, open_client
-from geltrun.operations.drain import set_drain, wait_until_drained
+from geltrun.ops.operations.client import OperatorClient, open_client
+from geltrun.ops.operations.drain import set_drain, wait_until_drained
 from geltrun.storage.run_directory import RunDirectory
 
 

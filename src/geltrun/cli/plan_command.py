@@ -12,7 +12,7 @@ from geltrun import api
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.import_options import add_file_options, build_topology_options
-from geltrun.formats.topology_csv import read_topology
+from geltrun.ops.formats.topology_csv import read_topology
 
 # Field of PlanSummary: (label, format).
 SUMMARY_ROWS = {

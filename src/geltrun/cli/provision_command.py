@@ -8,12 +8,12 @@ from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.formats.scenario import read_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
-from geltrun.provision.stress import STRESS_MIXES
+from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import check_replaceable, read_network, write_deployment
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.stress import STRESS_MIXES
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

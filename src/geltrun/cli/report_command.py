@@ -5,7 +5,7 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.report_text import print_report
-from geltrun.evaluation.report import DEFAULT_OPTIONS, EvaluationOptions, evaluate_run
+from geltrun.lab.evaluation.report import DEFAULT_OPTIONS, EvaluationOptions, evaluate_run
 from geltrun.storage.run_directory import RunDirectory
 
 

@@ -5,9 +5,9 @@ import textwrap
 from tabulate import tabulate
 
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.evaluation.schema import Report
-from geltrun.verification.traffic import compute_ratio
-from geltrun.verification.verdict import PromiseStatus
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.verification.traffic import compute_ratio
+from geltrun.lab.verification.verdict import PromiseStatus
 
 
 def print_report(report: Report, show_cycles: bool = True) -> ExitStatus:

@@ -15,9 +15,9 @@ from geltrun.cli.run_options import (
     add_trace_argument,
     prepare_run,
 )
-from geltrun.evaluation.report import evaluate_run
+from geltrun.lab.evaluation.report import evaluate_run
+from geltrun.lab.supervisor.local_run import run_local_cluster
 from geltrun.model.scenario import Scenario
-from geltrun.supervisor.local_run import run_local_cluster
 
 # CPU time that all nodes together may spend per pair and cycle, with slack.
 CPU_S_PER_PAIR = 0.004

@@ -6,17 +6,17 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_port
-from geltrun.emulator.generator.presets import generate_scenario
-from geltrun.evaluation.report import write_slices
-from geltrun.formats.scenario import read_scenario, write_scenario
+from geltrun.lab.evaluation.report import write_slices
+from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 
 @dataclass(frozen=True)

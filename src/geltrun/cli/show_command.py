@@ -5,10 +5,15 @@ import argparse
 from geltrun.cli import inspection_options
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.inspection_options import take_snapshot
-from geltrun.inspection.demand import DemandDetail, describe_demand
-from geltrun.inspection.equipment import LinkDetail, RouterDetail, describe_link, describe_router
-from geltrun.inspection.snapshot import Cluster
 from geltrun.model.errors import InputError
+from geltrun.ops.inspection.demand import DemandDetail, describe_demand
+from geltrun.ops.inspection.equipment import (
+    LinkDetail,
+    RouterDetail,
+    describe_link,
+    describe_router,
+)
+from geltrun.ops.inspection.snapshot import Cluster
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,8 +4,8 @@ import argparse
 
 from geltrun.cli.report_text import print_report
 from geltrun.cli.run_options import add_run_arguments, add_trace_argument, prepare_run
-from geltrun.evaluation.report import evaluate_run
-from geltrun.simulation.runner import simulate_scenario
+from geltrun.lab.evaluation.report import evaluate_run
+from geltrun.lab.simulation.runner import simulate_scenario
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -6,11 +6,11 @@ import socket
 
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.node_command import add_node_arguments, build_node_options
-from geltrun.cluster.inventory import read_inventory
+from geltrun.lab.supervisor.machine import supervise_nodes
+from geltrun.lab.supervisor.node import run_until_terminated
+from geltrun.lab.supervisor.processes import raise_descriptor_limit
+from geltrun.node.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
-from geltrun.supervisor.machine import supervise_nodes
-from geltrun.supervisor.node import run_until_terminated
-from geltrun.supervisor.processes import raise_descriptor_limit
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

@@ -4,7 +4,7 @@ import argparse
 
 from geltrun.cli import inspection_options
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.inspection.status import describe_cluster
+from geltrun.ops.inspection.status import describe_cluster
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:

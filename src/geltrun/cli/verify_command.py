@@ -4,7 +4,7 @@ import argparse
 
 from geltrun.cli.report_command import add_evaluation_arguments
 from geltrun.cli.report_text import print_promises
-from geltrun.evaluation.report import EvaluationOptions, compute_report
+from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
 from geltrun.storage.run_directory import RunDirectory
 
 add_arguments = add_evaluation_arguments

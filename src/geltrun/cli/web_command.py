@@ -9,15 +9,15 @@ from pathlib import Path
 from geltrun.cli import inspection_options
 from geltrun.cli.argument_types import build_range_parser
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.cluster.http_server import serve_http
-from geltrun.inspection.snapshot import Cluster
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PORT
+from geltrun.node.http_server import serve_http
+from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.ops.web.content import NamedReport, read_recorded_state, read_report
+from geltrun.ops.web.layout import build_layout
+from geltrun.ops.web.page import Page, write_page
+from geltrun.ops.web.server import PageServer, poll_pages
 from geltrun.storage.run_directory import RunDirectory
-from geltrun.web.content import NamedReport, read_recorded_state, read_report
-from geltrun.web.layout import build_layout
-from geltrun.web.page import Page, write_page
-from geltrun.web.server import PageServer, poll_pages
 
 REPORT_POLL_INTERVAL_S = 0.5
 

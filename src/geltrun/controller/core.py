@@ -16,8 +16,6 @@ from dataclasses import dataclass
 from geltrun.controller.election import Election
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.interim_routing import build_interim_routing
-from geltrun.controller.ledger import Ledger
-from geltrun.controller.planner import Planner
 from geltrun.controller.planning_job import (
     PlanningInputs,
     PlanningJob,
@@ -25,6 +23,7 @@ from geltrun.controller.planning_job import (
     PlanningScheduler,
     RoutingPlanner,
 )
+from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.rollout import Rollout
 from geltrun.controller.session import RouterSession
 from geltrun.model import events
@@ -36,6 +35,7 @@ from geltrun.model.plan import ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import Telemetry
 from geltrun.storage.store import Store
+from geltrun.te.planner import Planner
 
 # Replies are acted on together: after the last one, or once none has arrived for this long. So a
 # rollout takes a few passes over the routers, whatever their number.
@@ -94,8 +94,8 @@ class Controller:
         log(events.ControllerStarted(now_s, has_store))
         self.is_frozen = has_store and record.is_frozen
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
-        self._ledger = Ledger(config, settings, version)
-        self._election = Election(config, settings, self._ledger, instance_nonce)
+        self._reservation_table = ReservationTable(config, settings, version)
+        self._election = Election(config, settings, self._reservation_table, instance_nonce)
         self._sessions = self._election.sessions
         self._election.start_campaign(now_s)
         self._update_frozen_routings(now_s)
@@ -109,7 +109,9 @@ class Controller:
         """Return the deployment to which most answering routers have moved, to restart on it."""
         if not self._migrated_sites:
             return None
-        sites = {site for site, each in self._sessions.items() if not each.is_silent(self._now_s)}
+        sites = {
+            site for site, each in self._sessions.items() if not each.is_unresponsive(self._now_s)
+        }
         for deployment_id, site_count in Counter(self._migrated_sites.values()).items():
             if 2 * site_count > len(sites.union(self._migrated_sites)):
                 return deployment_id
@@ -153,7 +155,7 @@ class Controller:
         has_restarted = session.status is None or session.status.boot_nonce != status.boot_nonce
         is_deposed = status.election_id > self._election.election_id
         is_clock_ahead = status.clock_s > now_s and session.has_clock_fault(status, now_s)
-        if session.request is not None and (has_restarted or session.is_silent(now_s)):
+        if session.request is not None and (has_restarted or session.is_unresponsive(now_s)):
             session.expedite_retry()
             self._timer_at_s = now_s
         if session.fenced_sequence and (has_restarted or is_deposed or is_clock_ahead):
@@ -162,12 +164,14 @@ class Controller:
 
     def start_planning(self, now_s: float) -> PlanningJob | None:
         self._now_s = now_s
-        return self._scheduler.start_job(self._ledger.compute_available_share, now_s)
+        return self._scheduler.start_job(self._reservation_table.compute_available_share, now_s)
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
         self._scheduler.finish_job(result)
-        rollout = Rollout(self._config, self._settings, self._ledger, self._election, result, now_s)
+        rollout = Rollout(
+            self._config, self._settings, self._reservation_table, self._election, result, now_s
+        )
         if not result.routings or (self.is_frozen and result.inputs.frozen_routings is None):
             self._log(rollout.build_event(now_s))
             return
@@ -193,7 +197,7 @@ class Controller:
             self._log_rollout(now_s)
         self._election.open_fences(confirm_since_s, now_s)
         requests = [session.poll_request(now_s) for session in self._sessions.values()]
-        self._update_silent_sites(now_s)
+        self._update_unresponsive_sites(now_s)
         self._update_frozen_routings(now_s)
         self._batch_at_s, self._timer_at_s = math.inf, self._election.get_next_deadline(now_s)
         return [request for request in requests if request is not None]
@@ -215,7 +219,7 @@ class Controller:
             logger.error(
                 "the clock of router-%d is %+.3f s off", site, reply.status.clock_s - now_s
             )
-            self._ledger.record_clock_fault(reply)
+            self._reservation_table.record_clock_fault(reply)
             session.close_refused(now_s, is_persistent=True)
             return
         if reply.refusal:
@@ -223,10 +227,10 @@ class Controller:
             session.close_refused(now_s)
             return
         if isinstance(request, Plan):
-            self._ledger.record_acknowledged(request)
+            self._reservation_table.record_acknowledged(request)
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
-            self._ledger.record_fenced(reply, session.has_plan_in_flight, now_s)
+            self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
             if reply.routing:
                 self._last_routings.setdefault(site, reply.routing)
             self._election.record_fenced(site, now_s)
@@ -242,25 +246,29 @@ class Controller:
             routings = {site: build_interim_routing(self._config, site) for site in self._sessions}
             result = PlanningResult(inputs, "router_state", now_s, routings, {}, self._planner)
             self._rollout = Rollout(
-                self._config, self._settings, self._ledger, self._election, result, now_s
+                self._config, self._settings, self._reservation_table, self._election, result, now_s
             )
             self._is_rollout_logged = True  # It is no sample of the cycle latency.
 
     def _open_plans(self, plans: list[Plan], now_s: float) -> None:
         for plan in plans:
-            self._ledger.record_sent(plan)
+            self._reservation_table.record_sent(plan)
             self._sessions[plan.headend].open_request(plan, self._election.take_stamp(now_s))
             digest = compute_digest(plan)
             self._log(events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest))
 
-    def _update_silent_sites(self, now_s: float) -> None:
+    def _update_unresponsive_sites(self, now_s: float) -> None:
         sessions = self._sessions.items()
-        silent_sites = frozenset(site for site, session in sessions if session.is_silent(now_s))
-        self._awaited_sites = {site for site, session in sessions if session.request} - silent_sites
+        unresponsive_sites = frozenset(
+            site for site, session in sessions if session.is_unresponsive(now_s)
+        )
+        self._awaited_sites = {
+            site for site, session in sessions if session.request
+        } - unresponsive_sites
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
-        if self._settings.mode is not Mode.BUDGETED or 2 * len(silent_sites) > len(sessions):
-            silent_sites = frozenset()
-        self._scheduler.set_silent_sites(silent_sites, now_s)
+        if self._settings.mode is not Mode.BUDGETED or 2 * len(unresponsive_sites) > len(sessions):
+            unresponsive_sites = frozenset()
+        self._scheduler.set_unresponsive_sites(unresponsive_sites, now_s)
 
     def _update_frozen_routings(self, now_s: float) -> None:
         if self.is_frozen and not self._database.link_state.drained_sites:

@@ -18,7 +18,7 @@ import logging
 import math
 import operator
 
-from geltrun.controller.ledger import Ledger
+from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.session import RouterSession, Stamp
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import Fence, RouterStatus
@@ -40,12 +40,12 @@ class Election:
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        ledger: Ledger,
+        ledger: ReservationTable,
         instance_nonce: int,
     ) -> None:
         self._config = config
         self._settings = settings
-        self._ledger = ledger
+        self._reservation_table = ledger
         self._nonce = instance_nonce % 2**NONCE_BITS
         self._sequences = itertools.count(1)
         self.sessions = {site: RouterSession(settings) for site in sorted(config.safe_allowances)}
@@ -64,7 +64,7 @@ class Election:
         for session in self.sessions.values():
             session.reset_election()
         self._fenced_sites.clear()
-        self._ledger.start_rebuild()
+        self._reservation_table.start_rebuild()
 
     def record_fenced(self, site: int, now_s: float) -> None:
         self._fenced_sites.add(site)
@@ -87,7 +87,7 @@ class Election:
         if not self._contradicts_ledger(status, previous):
             return True
         logger.info("router-%d reports election %d", status.site, status.election_id)
-        self._ledger.start_rebuild()
+        self._reservation_table.start_rebuild()
         if status.election_id > self.election_id and previous:
             self._enter_standby(now_s)
         else:
@@ -114,11 +114,11 @@ class Election:
             self._standby_s = min(2 * self._standby_s, MAX_STANDBY_CYCLES * self._settings.cycle_s)
             self.start_campaign(now_s)
         barrier = self._find_barrier()
-        if not self._ledger.is_rebuilt and self.find_quorum_stamp().sequence > barrier:
+        if not self._reservation_table.is_rebuilt and self.find_quorum_stamp().sequence > barrier:
             sessions = self.sessions.items()
             missing_sites = {site for site, each in sessions if each.confirmed.sequence <= barrier}
-            if all(self.sessions[site].is_silent(now_s) for site in missing_sites):
-                self._ledger.finish_rebuild(missing_sites, now_s)
+            if all(self.sessions[site].is_unresponsive(now_s) for site in missing_sites):
+                self._reservation_table.finish_rebuild(missing_sites, now_s)
                 for site in missing_sites:
                     self.sessions[site].fenced_sequence = None
 
@@ -129,7 +129,9 @@ class Election:
         def is_outdated(stamp: Stamp) -> bool:
             return stamp.sequence <= barrier or stamp.time_s < confirm_since_s
 
-        needs_votes = not self._ledger.is_rebuilt or is_outdated(self.find_quorum_stamp())
+        needs_votes = not self._reservation_table.is_rebuilt or is_outdated(
+            self.find_quorum_stamp()
+        )
         for site, session in self.sessions.items():
             needs_vote = needs_votes and is_outdated(session.confirmed)
             if session.is_idle(now_s) and (session.fenced_sequence is None or needs_vote):
@@ -165,7 +167,7 @@ class Election:
         # After the rebuild, so does any new report of a lower ID: a deposed instance regains its
         # quorum when a router that this one fenced loses its store.
         is_new = previous is None or _get_progress(previous) != _get_progress(status)
-        return self._ledger.is_rebuilt and is_new
+        return self._reservation_table.is_rebuilt and is_new
 
     def _enter_standby(self, now_s: float) -> None:
         self.election_id = 0

@@ -6,10 +6,10 @@ from collections.abc import Callable
 
 import grpc
 
-from geltrun.cluster.context import Call, NodeContext
-from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.controller.core import Controller
-from geltrun.protocol.generated import operations_pb2, operations_pb2_grpc
+from geltrun.node.context import Call, NodeContext
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 from geltrun.storage.store import StoreError
 
 # ruff: noqa: N802 (gRPC dictates the method names)

@@ -12,13 +12,13 @@ from collections.abc import Callable, Mapping
 from dataclasses import dataclass, replace
 from typing import Literal, Protocol
 
-from geltrun.controller.planner import PlanningError, SliceRouting
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import DemandEstimate
+from geltrun.te.planner import PlanningError, SliceRouting
 
 # How long after a cycle's start a replan waits for that cycle's telemetry.
 TELEMETRY_WAIT_S = 1.0
@@ -45,7 +45,7 @@ class RoutingPlanner(Protocol):
 class PlanningInputs:
     cycle: int = -1
     link_state: LinkState = LinkState()  # noqa: RUF009 (immutable)
-    silent_sites: frozenset[int] = frozenset()
+    unresponsive_sites: frozenset[int] = frozenset()
     frozen_routings: Mapping[int, Routing] | None = None  # by site; None unless frozen
 
 
@@ -118,8 +118,8 @@ class PlanningScheduler:
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         self._set_inputs(replace(self._inputs, link_state=link_state), "link_state", now_s)
 
-    def set_silent_sites(self, sites: frozenset[int], now_s: float) -> None:
-        self._set_inputs(replace(self._inputs, silent_sites=sites), "router_state", now_s)
+    def set_unresponsive_sites(self, sites: frozenset[int], now_s: float) -> None:
+        self._set_inputs(replace(self._inputs, unresponsive_sites=sites), "router_state", now_s)
 
     def set_frozen_routings(self, routings: Mapping[int, Routing] | None, now_s: float) -> None:
         self._set_inputs(replace(self._inputs, frozen_routings=routings), "router_state", now_s)
@@ -155,8 +155,8 @@ class PlanningScheduler:
             self._base_planner,
             self._estimate,
             self._config.network.topology.compute_arc_capacity(unusable_links),
-            compute_available_share(inputs.silent_sites, now_s),
-            sorted(self._config.safe_allowances.keys() - inputs.silent_sites),
+            compute_available_share(inputs.unresponsive_sites, now_s),
+            sorted(self._config.safe_allowances.keys() - inputs.unresponsive_sites),
         )
 
     def finish_job(self, result: PlanningResult) -> None:

@@ -11,8 +11,8 @@ Invariant: the last plan of a completed rollout holds the planner's routing, unc
 import numpy as np
 
 from geltrun.controller.election import Election
-from geltrun.controller.ledger import ROUNDING_MARGIN, Ledger
 from geltrun.controller.planning_job import PlanningResult
+from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import RolloutFinished
 from geltrun.model.link_state import LinkState
@@ -29,14 +29,14 @@ class Rollout:
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        ledger: Ledger,
+        ledger: ReservationTable,
         election: Election,
         result: PlanningResult,
         now_s: float,
     ) -> None:
         self._config = config
         self._settings = settings
-        self._ledger = ledger
+        self._reservation_table = ledger
         self._election = election
         self.result = result
         self._planned_at_s = now_s
@@ -60,9 +60,9 @@ class Rollout:
         """Return the plans that can be sent now. The caller records them in the ledger."""
         quorum = self._election.find_quorum_stamp()
         if (
-            not self._ledger.is_rebuilt
+            not self._reservation_table.is_rebuilt
             or quorum.time_s < self._settings.get_cycle_start(self._cycle - 1)
-            or max(now_s, self._ledger.bridge_at_s) > self._bridge_at_s
+            or max(now_s, self._reservation_table.bridge_at_s) > self._bridge_at_s
         ):
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
@@ -71,9 +71,9 @@ class Rollout:
             session = self._election.sessions[site]
             if session.is_idle(now_s) and 0 < (session.fenced_sequence or 0) < quorum.sequence:
                 targets[site] = self.result.routings[site].allowance
-        if not targets or self._ledger.is_bridge_behind:
+        if not targets or self._reservation_table.is_bridge_behind:
             return []
-        grants = self._ledger.grant_allowances(targets, quorum.time_s)
+        grants = self._reservation_table.grant_allowances(targets, quorum.time_s)
         plans = (self._build_plan(site, allowance) for site, allowance in grants)
         return [plan for plan in plans if self._is_needed(plan)]
 
@@ -93,10 +93,16 @@ class Rollout:
     def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
         """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
         is_renewed = all(map(self._get_installed, self.result.routings))
-        if is_renewed or self._ledger.bridge_at_s <= now_s or self._ledger.is_bridge_behind:
+        if (
+            is_renewed
+            or self._reservation_table.bridge_at_s <= now_s
+            or self._reservation_table.is_bridge_behind
+        ):
             confirmed_cycle = self._cycle if is_cycle_confirmed else self._cycle - 1
             safe_at_s = self._settings.get_cycle_start(confirmed_cycle + LEASE_CYCLES)
-            self._ledger.extend_bridge(self._ledger.compute_bridge_time(safe_at_s))
+            self._reservation_table.extend_bridge(
+                self._reservation_table.compute_bridge_time(safe_at_s)
+            )
 
     def _build_plan(self, site: int, allowance: Allowance) -> Plan:
         status = self._election.sessions[site].status
@@ -107,9 +113,9 @@ class Rollout:
             slice_index=self._config.slice_index,
             headend=site,
             election_id=self._election.election_id,
-            version=self._ledger.version + 1,
+            version=self._reservation_table.version + 1,
             cycle=self._cycle,
-            bridge_at_s=self._ledger.bridge_at_s if is_budgeted else self._safe_at_s,
+            bridge_at_s=self._reservation_table.bridge_at_s if is_budgeted else self._safe_at_s,
             safe_at_s=self._safe_at_s,
             boot_nonce=status.boot_nonce,
             routing=Routing(self.result.routings[site].policies, allowance),

@@ -8,14 +8,10 @@ from contextlib import AsyncExitStack, closing, suppress
 
 import grpc
 
-from geltrun.bgp.announcer import Announcer
-from geltrun.cluster.context import NodeContext
 from geltrun.controller.core import BuildController, Controller
 from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.controller.operations_service import OperationsService
-from geltrun.controller.planner import Planner, PlanningError
 from geltrun.controller.planning_job import PlanningJob
-from geltrun.gnmi.reader import GnmiReader
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.messages import RouterRequest
@@ -24,10 +20,14 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import DemandEstimate, Telemetry
-from geltrun.protocol.clients import RouterClient, TelemetryClient
+from geltrun.node.context import NodeContext
+from geltrun.protocols.bgp.announcer import Announcer
+from geltrun.protocols.gnmi.reader import GnmiReader
+from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
+from geltrun.te.planner import Planner, PlanningError
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
 REQUEST_TIMEOUT_S = 10.0

@@ -31,7 +31,7 @@ class RouterSession:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self.status: RouterStatus | None = None  # of the last accepted reply
-        self._silent_at_s = math.inf
+        self._unresponsive_at_s = math.inf
         self._exempt_until_s = -math.inf
         self.reset_election()
 
@@ -50,11 +50,11 @@ class RouterSession:
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
 
-    def is_silent(self, now_s: float) -> bool:
-        return now_s >= self._silent_at_s
+    def is_unresponsive(self, now_s: float) -> bool:
+        return now_s >= self._unresponsive_at_s
 
     def get_next_deadline(self, now_s: float) -> float:
-        deadlines_s = (self._send_at_s, self._silent_at_s, math.inf)
+        deadlines_s = (self._send_at_s, self._unresponsive_at_s, math.inf)
         return min(deadline_s for deadline_s in deadlines_s if deadline_s > now_s)
 
     def open_request(self, request: RouterRequest, stamp: Stamp) -> None:
@@ -63,7 +63,9 @@ class RouterSession:
             self.installed, self.has_plan_in_flight = None, True
         timeout_s = SILENCE_TIMEOUT_S if self.status else FIRST_SILENCE_TIMEOUT_S
         timeout_at_s = stamp.time_s + min(timeout_s, self._settings.cycle_s / 2)
-        self._silent_at_s = min(self._silent_at_s, max(timeout_at_s, self._exempt_until_s))
+        self._unresponsive_at_s = min(
+            self._unresponsive_at_s, max(timeout_at_s, self._exempt_until_s)
+        )
 
     def poll_request(self, now_s: float) -> RouterRequest | None:
         """Return the open request if its first transmission or a retry is due."""
@@ -96,11 +98,11 @@ class RouterSession:
         elif self.installed and self.installed.version != status.version:
             self.installed = None
         self.confirmed, self.is_voter = self._sent, status.kind is not ForwardingKind.EMPTY
-        if self.is_silent(now_s):
+        if self.is_unresponsive(now_s):
             # Otherwise a slow router would leave and rejoin the plan with each request.
             cycle = self._settings.get_cycle(now_s)
             self._exempt_until_s = self._settings.get_cycle_start(cycle + 1)
-        self.request, self._send_at_s, self._silent_at_s = None, -math.inf, math.inf
+        self.request, self._send_at_s, self._unresponsive_at_s = None, -math.inf, math.inf
 
     def close_refused(self, now_s: float, is_persistent: bool = False) -> None:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
@@ -109,10 +111,10 @@ class RouterSession:
         if self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
         if self._refusal_count >= REFUSAL_LIMIT:
-            self._silent_at_s = min(self._silent_at_s, now_s)
+            self._unresponsive_at_s = min(self._unresponsive_at_s, now_s)
 
     def close_probe(self, now_s: float) -> None:
-        self.request, self._silent_at_s = None, math.inf
+        self.request, self._unresponsive_at_s = None, math.inf
         self._send_at_s = now_s + self._settings.cycle_s / 3
 
     def _compute_backoff(self, attempt_count: int, max_delay_s: float) -> float:

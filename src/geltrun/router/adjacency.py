@@ -11,7 +11,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.flows import FlowUpdate
 from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.protocol.streams import ForwardingClient
+from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
 from geltrun.router.synchronization import Synchronizer
 

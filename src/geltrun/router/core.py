@@ -11,8 +11,8 @@ Invariants:
    adapter also passes it no request and pushes no status. It treats a store as lost if a neighbour
    has witnessed a later record.
 
-``router.lease`` holds the rules of the record, and ``controller.ledger`` the argument that the
-allowances of a slice's routers fit its share.
+``router.lease`` holds the rules of the record, and ``controller.reservations`` the argument that
+the allowances of a slice's routers fit its share.
 """
 
 import math

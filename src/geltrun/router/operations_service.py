@@ -5,14 +5,14 @@ import logging
 
 import grpc
 
-from geltrun.cluster.context import Call, NodeContext
-from geltrun.cluster.transport import OBSERVER, OPERATOR
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Drain, Refusal
 from geltrun.model.migration import Step, check_step
 from geltrun.model.node import NodeId, Role
-from geltrun.protocol.generated import operations_pb2
-from geltrun.protocol.operations_messages import encode_operational_state
+from geltrun.node.context import Call, NodeContext
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.generated import operations_pb2
+from geltrun.protocols.rpc.operations_messages import encode_operational_state
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.storage.selection import DeploymentCatalog

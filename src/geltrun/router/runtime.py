@@ -12,6 +12,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied, NeighbourLost, RecordSaved, TimerDelayed
@@ -30,7 +31,6 @@ from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
-from geltrun.router.forwarder import Forwarder
 from geltrun.router.liveness import HOLD_TIME_S
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S

@@ -7,34 +7,34 @@ from contextlib import AsyncExitStack, suppress
 
 import grpc
 
-from geltrun.cluster.context import Call, NodeContext
-from geltrun.cluster.transport import OBSERVER, OPERATOR
-from geltrun.gnmi.service import GnmiService
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
-from geltrun.monitoring.router_metrics import collect_router_samples
-from geltrun.protocol.control_messages import (
+from geltrun.node.context import Call, NodeContext
+from geltrun.node.monitoring.router_metrics import collect_router_samples
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.gnmi.service import GnmiService
+from geltrun.protocols.rpc.control_messages import (
     decode_request,
     encode_reply,
     encode_state,
     encode_status,
 )
-from geltrun.protocol.forwarding_messages import (
+from geltrun.protocols.rpc.forwarding_messages import (
     decode_conditions,
     decode_flow_update,
     decode_link_state,
     encode_link_state,
 )
-from geltrun.protocol.generated import (
+from geltrun.protocols.rpc.generated import (
     control_pb2,
     control_pb2_grpc,
     forwarding_pb2,
     forwarding_pb2_grpc,
     operations_pb2_grpc,
 )
-from geltrun.protocol.streams import SENDER_METADATA_KEY, ForwardingClient, consume_stream
-from geltrun.protocol.unix_streams import UnixForwardingClient, serve_unix_streams
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient, consume_stream
+from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_streams
 from geltrun.router.liveness import MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.operations_service import OperationsService

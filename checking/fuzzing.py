@@ -1,0 +1,273 @@
+"""Random fault schedules. A seed determines the network, the faults and every event.
+
+Each schedule enables a random subset of the fault kinds (swarm testing): with all kinds always on,
+frequent faults would keep the slice from the states in which the rare ones matter.
+"""
+
+import random
+from collections import Counter
+from collections.abc import Callable
+from dataclasses import replace
+from functools import partial
+from itertools import product
+
+from checking.contended_network import (
+    EDGE_SLICE,
+    build_adversarial_controller,
+    build_contended_network,
+)
+from checking.invariants import CheckedWorld
+from geltrun.controller.core import Controller
+from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
+from geltrun.lab.simulation.processes import ControllerProcess
+from geltrun.lab.simulation.scheduler import Action
+from geltrun.model.deployment import Deployment
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind, Scenario
+from geltrun.model.settings import ClusterSettings
+
+# Short cycles make a clock error and a retry a large part of a lease.
+SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
+FAULT_CYCLE_COUNTS = (2, 4, 4, 8, 12)  # faults start in the first cycles; a schedule draws one
+MAX_OUTAGE_CYCLES = 8
+MAX_RECOVERY_CYCLES = 2
+# A deposed instance may be on standby for this long when the other one stops.
+MAX_STANDBY_CYCLES = 6
+
+
+class RandomEnvironment(Environment):
+    def __init__(self, generator: random.Random, get_time: Callable[[], float]) -> None:
+        self._generator = generator
+        self._get_time = get_time
+        self._probabilities = {
+            kind: generator.choice([0.0, 0.0, highest / 8, highest])
+            for kind, highest in {
+                "message_loss": 0.4,
+                "message_delay": 0.3,
+                "message_duplication": 0.3,
+                "slow_write": 0.2,
+                "failed_write": 0.1,
+                "crash_in_write": 0.06,
+                "crash_between_steps": 0.015,
+                "slow_solve": 0.3,
+                "late_read": 1.0,
+                "empty_disk": 0.6,  # per crash; a store also reports a corrupt disk as empty
+                "restored_disk": 0.6,  # per crash
+                "clock_error": 8.0,
+            }.items()
+        }
+        self.is_healed = False
+        self.last_fault_end_s = 0.0
+        self.fault_count: Counter[str] = Counter()
+        self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
+        self.full_disks: list[NodeId] = []
+        self.backups: dict[Machine, bytes | None] = {}
+
+    def draw_duration(self) -> float:
+        """Return a time on the scale of a round trip, a retry, a cycle or a lease."""
+        cycle_s = SETTINGS.cycle_s
+        scale_s = self._generator.choice([0.1, 2.0, cycle_s, MAX_OUTAGE_CYCLES * cycle_s])
+        duration_s = self._generator.uniform(0, scale_s)
+        self.last_fault_end_s = max(self.last_fault_end_s, self._get_time() + duration_s)
+        return duration_s
+
+    def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
+        if (sender, receiver) in self.blocked_channels or self._draw_fault("message_loss"):
+            return ()
+        delay_s = self._draw_delay("message_delay")
+        if self._draw_fault("message_duplication"):
+            return delay_s, self.draw_duration()
+        return (delay_s,)
+
+    def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
+        if node in self.full_disks:
+            return WriteOutcome(is_stored=False, is_reported=False)
+        duration_s = WriteOutcome.duration_s + self._draw_delay("slow_write")
+        crashes = self._draw_fault("crash_in_write")
+        if crashes or self._draw_fault("failed_write"):
+            return WriteOutcome(duration_s, self._generator.random() < 0.5, False, crashes)
+        return WriteOutcome(duration_s)
+
+    def draw_solve_duration(self, node: NodeId) -> float:
+        return super().draw_solve_duration(node) + self._draw_delay("slow_solve")
+
+    def draw_read_delay(self, node: NodeId) -> float:
+        return self._generator.uniform(0, SETTINGS.cycle_s) * self._draw_fault("late_read")
+
+    def draw_crash(self, node: NodeId) -> bool:
+        return self._draw_fault("crash_between_steps")
+
+    def draw_surviving_record(self, machine: Machine) -> bytes | None:
+        if self._draw_fault("empty_disk"):
+            return None
+        if machine in self.backups and self._draw_fault("restored_disk"):
+            return self.backups[machine]
+        return machine.record
+
+    def draw_restart_delay(self, node: NodeId) -> float:
+        return 0.0 if self.is_healed else self.draw_duration()
+
+    def draw_clock_offset(self, node: NodeId) -> float:
+        fraction = self._generator.choice([-1.0, 1.0, self._generator.uniform(-1, 1)])
+        return fraction * SETTINGS.clock_error_s * self._draw_fault("clock_error")
+
+    def _draw_fault(self, kind: str) -> bool:
+        if self.is_healed or self._generator.random() >= self._probabilities[kind]:
+            return False
+        self.fault_count[kind] += 1
+        return True
+
+    def _draw_delay(self, kind: str) -> float:
+        return self.draw_duration() if self._draw_fault(kind) else 0.0
+
+
+class FaultSchedule:
+    """Adds faults that last for a while to the independent ones of a ``RandomEnvironment``."""
+
+    def __init__(self, seed: int, network: tuple[Scenario, Deployment] | None = None) -> None:
+        """On ``network`` the real planner runs; by default, the adversarial one on a small one."""
+        generator = self._generator = random.Random(seed)
+        self._fault_cycle_count = generator.choice(FAULT_CYCLE_COUNTS)
+        self.environment = RandomEnvironment(generator, lambda: self.world.scheduler.now_s)
+        self.world: CheckedWorld = self._build_world(seed, network)
+        self._spares = {
+            index: replace(self.world.machines[NodeId(Role.CONTROLLER, index)])
+            for index in self.world.controllers
+        }
+        self._started_spares: set[int] = set()
+
+    def run(self) -> int:
+        """Return the number of cycles that recovery took, or raise ``InvariantError``."""
+        world, generator = self.world, self._generator
+        for kind, start_fault in {
+            "crash": self._crash_process,
+            "backup": self._take_backups,
+            "pause": self._pause_controller,
+            "partition": self._start_partition,
+            "full_disk": self._fill_disk,
+            "link_failure": self._fail_link,
+            "second_instance": lambda: self._start_second_instance(self._choose_slice()),
+            "split_brain": self._split_slice,
+        }.items():
+            for _ in range(generator.choice([0, 0, 1, 3])):
+                self._schedule_fault(kind, start_fault)
+        world.start_nodes()
+        world.run_until(SETTINGS.get_cycle_start(self._fault_cycle_count) - 0.001)
+        self.environment.is_healed = True
+        world.run_until(self.environment.last_fault_end_s)
+        has_standby = bool(self._started_spares)
+        return world.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
+
+    def _build_world(self, seed: int, network: tuple[Scenario, Deployment] | None) -> CheckedWorld:
+        scenario, deployment = network or build_contended_network(
+            edge_count=self._generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
+            is_saturated=seed % 10 == 0,
+        )
+        has_all_slices = network is not None or seed % 10 == 0
+        return CheckedWorld(
+            scenario,
+            deployment,
+            SETTINGS,
+            range(deployment.network.slice_count) if has_all_slices else [EDGE_SLICE],
+            self.environment,
+            Controller if network else build_adversarial_controller,
+        )
+
+    def _schedule_fault(self, kind: str, start_fault: Callable[[], Action | None]) -> None:
+        """``start_fault`` returns the action that ends the fault, if one is needed."""
+
+        def inject_fault() -> None:
+            self.environment.fault_count[kind] += 1
+            if end_fault := start_fault():
+                self.world.scheduler.call_later(self.environment.draw_duration(), end_fault)
+
+        # Half of the faults start during a rollout, which follows the solve.
+        offset_s = self._generator.uniform(0, self._generator.choice([0.8, SETTINGS.cycle_s]))
+        cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(self._fault_cycle_count))
+        self.world.scheduler.call_at(cycle_start_s + offset_s, inject_fault)
+
+    def _choose_slice(self) -> int:
+        return self._generator.choice(list(self.world.controllers))
+
+    def _list_controller_machines(self, index: int) -> list[Machine]:
+        return [self.world.machines[NodeId(Role.CONTROLLER, index)], self._spares[index]]
+
+    def _list_router_machines(self, index: int) -> list[Machine]:
+        return [self.world.machines[NodeId(Role.ROUTER, s)] for s in self.world.slice_sites[index]]
+
+    def _list_controllers(self) -> list[ControllerProcess]:
+        return [process for processes in self.world.controllers.values() for process in processes]
+
+    def _crash_process(self) -> None:
+        if processes := [*self._list_controllers() * 2, *self.world.routers.values()]:
+            self.world.crash_process(self._generator.choice(processes))
+
+    def _take_backups(self) -> None:
+        machines = [*self.world.machines.values(), *self._spares.values()]
+        self.environment.backups = {machine: machine.record for machine in machines}
+
+    def _pause_controller(self) -> Action | None:
+        if not (processes := self._list_controllers()):
+            return None
+        process = self._generator.choice(processes)
+        return self._toggle_fault(
+            FaultKind.CONTROLLER_PAUSE, process.node.index, process.set_paused
+        )
+
+    def _start_partition(self) -> Action:
+        """Block random directions of one slice's channels, separately for each instance."""
+        index = self._choose_slice()
+        pairs = list(
+            product(self._list_controller_machines(index), self._list_router_machines(index))
+        )
+        channels = pairs + [(router, controller) for controller, router in pairs]
+        return self._block_channels(index, [c for c in channels if self._generator.random() < 0.3])
+
+    def _split_slice(self) -> Action:
+        """Let each router reach only one of two instances."""
+        index = self._choose_slice()
+        self._start_second_instance(index)
+        controllers = self._list_controller_machines(index)
+        pairs = [
+            (self._generator.choice(controllers), r) for r in self._list_router_machines(index)
+        ]
+        return self._block_channels(index, pairs + [(r, controller) for controller, r in pairs])
+
+    def _block_channels(self, index: int, channels: list[tuple[Machine, Machine]]) -> Action:
+        def set_blocked(is_blocked: bool) -> None:
+            blocked_channels = self.environment.blocked_channels
+            for channel in channels:
+                (blocked_channels.append if is_blocked else blocked_channels.remove)(channel)
+
+        return self._toggle_fault(FaultKind.CONTROLLER_PARTITION, index, set_blocked)
+
+    def _fill_disk(self) -> Action:
+        node = self._generator.choice(list(self.world.machines))
+        self.environment.full_disks.append(node)
+        return lambda: self.environment.full_disks.remove(node)
+
+    def _fail_link(self) -> Action | None:
+        link_layer, link_count = self.world.link_layer, self.world.scenario.topology.link_count
+        link = self._generator.randrange(self._generator.choice([2, link_count]))
+        if link in link_layer.failed_links:
+            return None
+        set_failed = partial(link_layer.set_link_failure, link)
+        return self._toggle_fault(FaultKind.LINK_DOWN, link, set_failed)
+
+    def _start_second_instance(self, index: int) -> None:
+        """Start a controller on another machine, with an empty, a new or a cloned disk."""
+        original, spare = self._list_controller_machines(index)
+        if index not in self._started_spares:
+            self._started_spares.add(index)
+            spare.record = self._generator.choice([None, spare.record, original.record])
+            self.world.start_controller(spare)
+
+    def _toggle_fault(
+        self, kind: FaultKind, target: int, set_active: Callable[[bool], None]
+    ) -> Action:
+        def change_fault(is_active: bool) -> None:
+            self.world.log_external_fault(kind, target, is_active)
+            set_active(is_active)
+
+        change_fault(True)
+        return partial(change_fault, False)

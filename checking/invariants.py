@@ -1,0 +1,242 @@
+"""A world whose safety invariants are checked after every event.
+
+The checker sees true time and every node at once. It reads what the nodes log and what the routers
+hold in force, and calls none of the protocol's code.
+
+share       On each arc, the allowances of a slice's running routers sum to at most its share.
+limits      A router's rate limits fit its allowance, of the capacity left by failures over 1 s old.
+integrity   A router only accepts or recovers a plan that a controller of its slice sent to it.
+durability  A router that kept its disk recovers no version below the last acknowledged one.
+fencing     While it keeps its disk, a router accepts no lower election ID and no repeated version.
+lease       A plan of cycle t holds until cycle t + 4, and the safe plan from then on.
+quiescence  A router is sent a bounded number of plans per cycle.
+liveness    Once the faults have ended, every router soon holds a full lease of the current cycle.
+
+No router is exempt from any invariant. ``has_unwitnessed_restore`` records that a router resumed
+from a backup without an acknowledged plan, because no neighbour that it could reach remembered a
+later write. A violation after that is reported apart.
+"""
+
+from collections import Counter, defaultdict
+from collections.abc import Collection
+from dataclasses import dataclass
+from functools import partial
+
+import msgspec
+import numpy as np
+
+from geltrun.controller.core import BuildController
+from geltrun.lab.simulation.environment import Environment
+from geltrun.lab.simulation.processes import RouterProcess
+from geltrun.lab.simulation.world import World
+from geltrun.model import events
+from geltrun.model.deployment import Deployment
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.scenario import FaultKind, Scenario
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+
+TOLERANCE = 1e-9
+TIMER_TOLERANCE_S = 1e-3
+REPAIR_DEADLINE_S = 1.0
+MAX_PLANS_PER_CYCLE = 60
+
+
+class InvariantError(Exception):
+    def __init__(self, invariant: str, time_s: float, detail: str) -> None:
+        super().__init__(f"{invariant} violated at {time_s:.3f} s: {detail}")
+        self.invariant = invariant
+
+
+@dataclass
+class _RouterFacts:
+    """What a router has committed to since it last lost its disk."""
+
+    election_id: int = 0
+    accepted_version: int = 0
+    acknowledged_version: int = 0
+    has_store: bool = True
+
+
+class CheckedWorld(World):
+    def __init__(
+        self,
+        scenario: Scenario,
+        deployment: Deployment,
+        settings: ClusterSettings,
+        slices: Collection[int],
+        environment: Environment,
+        build_controller: BuildController,
+    ) -> None:
+        self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
+        self.event_count = 0
+        self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
+        self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
+        self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
+        self._checked_states: dict[int, tuple[PolicyTable, Allowance]] = {}
+        self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
+        self.has_unwitnessed_restore = False
+        self._restored_sites: set[int] = set()  # that have not written since
+        self._acknowledged_versions: Counter[int] = Counter()  # by site, on any disk
+        self._failed_at_s: dict[int, float] = {}  # by link
+        self._topology = deployment.network.topology
+        super().__init__(
+            scenario,
+            deployment,
+            settings,
+            slices,
+            lambda writer: partial(self._observe_event, writer),
+            environment,
+            build_controller,
+        )
+
+    def run_until(self, end_s: float) -> None:
+        """Raise ``InvariantError`` at the first violation."""
+        self.scheduler.run_until(end_s, self._check_state)
+
+    def run_until_recovered(self, max_cycle_count: int) -> int:
+        """Check liveness. Return how many cycles began before every router had a current plan."""
+        first_cycle = self.get_cycle()
+        for cycle_count in range(1, max_cycle_count + 1):
+            cycle = first_cycle + cycle_count
+            self.run_until(self.settings.get_cycle_start(cycle + 1))
+            safe_at_s = self.settings.get_cycle_start(cycle + LEASE_CYCLES)
+            stale_sites = [
+                site
+                for sites in self.slice_sites.values()
+                for site in sites
+                if site not in self.routers
+                or self.routers[site].status.bridge_at_s < safe_at_s - self.settings.cycle_s / 2
+            ]
+            if not stale_sites:
+                return cycle_count
+        detail = f"routers {stale_sites} have no full lease {max_cycle_count} cycles after healing"
+        raise InvariantError("liveness", self.scheduler.now_s, detail)
+
+    def format_history(self) -> str:
+        """Return one line per logged event, with its true time and its scalar fields."""
+        lines = []
+        for time_s, writer, event in self.history:
+            fields = msgspec.structs.asdict(event).items()
+            scalars = (f"{k}={v}" for k, v in fields if isinstance(v, int | float | str | tuple))
+            lines.append(f"{time_s:9.3f} {writer:13} {type(event).__name__} {' '.join(scalars)}")
+        return "\n".join(lines)
+
+    def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
+        if not condition:
+            raise InvariantError(invariant, self.scheduler.now_s, " ".join(map(str, details)))
+
+    def _observe_event(self, writer: str, event: events.Event) -> None:
+        self.history.append((self.scheduler.now_s, writer, event))
+        match event:
+            case events.PlanSent():
+                self._sent_digests.add((event.headend, event.digest))
+                self._plan_count[event.headend, self.get_cycle()] += 1
+                plan_count = self._plan_count[event.headend, self.get_cycle()]
+                self._check_invariant(
+                    plan_count <= MAX_PLANS_PER_CYCLE, "quiescence", plan_count, event
+                )
+            case events.PlanAcknowledged():
+                key = event.headend, event.election_id, event.version
+                self._check_invariant(
+                    key in self._plan_facts, "durability", event, "was never accepted"
+                )
+                self._acknowledged_versions[event.headend] = event.version
+                facts = self._plan_facts[key]
+                facts.acknowledged_version = max(facts.acknowledged_version, event.version)
+                self._check_invariant(
+                    facts.accepted_version >= event.version, "durability", event, facts
+                )
+            case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
+                if event.kind is FaultKind.ROUTER_DISK_LOSS:
+                    self._facts.pop(event.target, None)
+                    self._restored_sites.add(event.target)
+                if event.kind is FaultKind.LINK_DOWN:
+                    self._failed_at_s[event.target] = self.scheduler.now_s
+                self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
+            case events.RouterStarted() | events.PlanAccepted() | events.FenceAccepted():
+                self._check_router_event(NodeId.from_name(writer), event)
+
+    def _check_router_event(
+        self, node: NodeId, event: events.RouterStarted | events.PlanAccepted | events.FenceAccepted
+    ) -> None:
+        facts = self._facts[node.index]
+        details = node, event, facts
+        if not isinstance(event, events.FenceAccepted) and event.version > 0:
+            self._check_invariant(
+                (node.index, event.digest) in self._sent_digests, "integrity", *details
+            )
+        if isinstance(event, events.RouterStarted):
+            self._check_invariant(
+                event.version >= facts.acknowledged_version, "durability", *details
+            )
+            facts.accepted_version, facts.has_store = event.version, event.has_store
+            return
+        self._restored_sites.discard(node.index)
+        self._check_invariant(event.election_id >= facts.election_id, "fencing", *details)
+        facts.election_id = event.election_id
+        if isinstance(event, events.PlanAccepted):
+            self._check_invariant(event.version > facts.accepted_version, "fencing", *details)
+            safe_at_s = self.settings.get_cycle_start(event.cycle + LEASE_CYCLES)
+            is_lease_valid = event.safe_at_s == safe_at_s and event.cycle <= self.get_cycle()
+            self._check_invariant(is_lease_valid, "lease", *details)
+            facts.accepted_version = event.version
+            self._plan_facts[node.index, event.election_id, event.version] = facts
+
+    def _check_state(self) -> None:
+        self.event_count += 1
+        for site, router in self.routers.items():
+            if site in self._restored_sites and router.synchronizer.is_synchronized:
+                is_behind = router.status.version < self._acknowledged_versions[site]
+                self.has_unwitnessed_restore |= is_behind and self._facts[site].has_store
+            self._check_lease(router)
+            state = router.core.policies, router.core.allowance
+            if self._checked_states.get(site) != state:
+                self._checked_states[site] = state
+                self._check_share(router.slice_index)
+                self._check_limits(router)
+
+    def _check_lease(self, router: RouterProcess) -> None:
+        status = router.status
+        remaining_s = status.safe_at_s - self.scheduler.now_s
+        error_s = remaining_s if status.kind is ForwardingKind.SAFE else -remaining_s
+        self._check_invariant(
+            error_s <= self.settings.clock_error_s + TIMER_TOLERANCE_S, "lease", status
+        )
+
+    def _check_share(self, slice_index: int) -> None:
+        sites = self.routers.keys() & self.slice_sites[slice_index]
+        routers = [self.routers[site] for site in sites]
+        total = np.zeros(self._topology.arc_count)
+        for router in routers:
+            total[router.core.allowance.arc] += router.core.allowance.fraction
+        share = self.deployment.share[slice_index]
+        arc = int((total - share).argmax())
+        if total[arc] > share[arc] + TOLERANCE:
+            holders = [f"{r.node} ({r.status.kind}, version {r.status.version})" for r in routers]
+            detail = f"{holders} hold {total[arc]:.4f} of arc {arc}; the share is {share[arc]:.4f}"
+            raise InvariantError("share", self.scheduler.now_s, detail)
+
+    def _check_limits(self, router: RouterProcess) -> None:
+        policies, allowance = router.core.policies, router.core.allowance
+        if router.status.kind is ForwardingKind.SAFE:
+            safe_paths = self.deployment.safe_routings[router.node.index].policies.paths
+            is_safe_plan = np.array_equal(policies.paths.arc, safe_paths.arc)
+            self._check_invariant(is_safe_plan, "lease", router.node, "is not on its safe plan")
+        if policies.paths.path_count == 0:
+            return
+        settled_at_s = self.scheduler.now_s - REPAIR_DEADLINE_S
+        failed_links = [
+            link for link in self.link_layer.failed_links if self._failed_at_s[link] <= settled_at_s
+        ]
+        capacity_gbps = self._topology.compute_arc_capacity(failed_links)
+        flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
+        if failed_links:
+            # A router that is cut off cannot learn of a failure, and its traffic cannot reach it.
+            is_live = capacity_gbps * self.link_layer.find_adjacent_arcs()
+            flow_gbps *= policies.paths.compute_path_minimum(is_live) > 0
+        load_gbps = policies.paths.compute_arc_load(flow_gbps, len(capacity_gbps))
+        excess_gbps = (load_gbps - allowance.to_dense(len(capacity_gbps)) * capacity_gbps).max()
+        self._check_invariant(
+            excess_gbps <= TOLERANCE, "limits", router.node, "exceeds by", excess_gbps
+        )

@@ -1,0 +1,1 @@
+"""Everything that stands in for a real network, or judges a run. Only ``cli`` imports it."""

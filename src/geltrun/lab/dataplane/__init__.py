@@ -1,0 +1,1 @@
+"""The fluid data plane of an emulated router."""

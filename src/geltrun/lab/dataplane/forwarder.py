@@ -1,0 +1,271 @@
+"""One router's part of the fluid data plane. No I/O.
+
+The forwarder holds the latest flows from each neighbour and from its own headend. Each step sums
+them per outgoing arc, applies the slice policer and the capacity, logs the reading, pops a segment
+and returns an update for each neighbour whose flows changed.
+
+Updates travel by different routes at different speeds, so an arc can hold flows that never existed
+together. It therefore counts no flow that its headend is known to have replaced:
+
+1. the arc also carries a higher generation of the same headend; or
+2. the generation is below ``min_generation``, the vector clock of the acknowledgments that
+   preceded a plan. It travels with the plan, and from there with every flow update; or
+3. the lease of the flow has expired.
+
+What remains is a subset of a causally consistent state of the headends, whatever the delays. The
+rules read neither capacity nor shares, so an overload that the headends do cause is measured in
+full. Their cost is a low load reading until the replacement arrives. Deliveries and byte counters
+are integrated over time, where delays cancel, so they apply rule 3 only. See journal/data-plane.md.
+"""
+
+import itertools
+import math
+from collections.abc import Collection, Iterator, Mapping
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.lab.dataplane.counters import ByteCounters
+from geltrun.lab.dataplane.links import compute_pass_fraction, police_load, schedule_by_priority
+from geltrun.lab.dataplane.pacing import StepPacer
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.events import EventSink, LinkLoadChanged
+from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
+from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.settings import ClusterSettings, Mode
+
+# For this long after a link fails, changes to the flows that cross it are urgent.
+URGENT_DURATION_S = 2.0
+# A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
+RATE_TOLERANCE = 1e-4
+
+
+class Forwarder:
+    """Call ``advance`` at ``get_next_deadline``, which any input can move forward."""
+
+    def __init__(
+        self, config: RouterConfig, settings: ClusterSettings, log: EventSink, now_s: float
+    ) -> None:
+        self._config = config
+        self._settings = settings
+        self._log = log
+        self._topology = topology = config.network.topology
+        self.outgoing_arc = topology.find_outgoing_arcs(config.site)
+        self.neighbours: list[int] = topology.arc_head[self.outgoing_arc].tolist()
+        # A port is an index into outgoing_arc.
+        self._port_count = port_count = len(self.outgoing_arc)
+        self._arc_port = np.full(topology.arc_count, -1, np.int16)
+        self._arc_port[self.outgoing_arc] = np.arange(port_count)
+        self._capacity_gbps = topology.compute_arc_capacity()[self.outgoing_arc]
+
+        # Starting from the clock keeps generations increasing across restarts and lost disks.
+        self.generation = max(int(now_s * 1e6), 0)
+        self._min_generation = np.zeros(topology.site_count, np.int64)
+        self._policies = NO_POLICIES
+        self._expires_at_s = math.inf
+        self._received = {config.site: NO_FLOWS}  # by sending site
+        self._sent = [NO_FLOWS] * port_count
+
+        self._pacer = StepPacer(settings, config.network.max_segment_depth)
+        self._urgent_until_s = np.full(topology.arc_count, -math.inf)
+        self._max_urgent_until_s = -math.inf
+
+        self.offered = ByteCounters(topology.site_count)
+        self.admitted = ByteCounters(topology.site_count)
+        self.transmitted = ByteCounters(port_count)
+        self.dropped = ByteCounters(port_count)
+        no_load_gbps = np.zeros_like(config.policer_share)
+        self.reading = LinkLoadChanged(now_s, self._capacity_gbps, no_load_gbps, no_load_gbps, 0.0)
+        log(self.reading)
+
+    def set_ingress(
+        self, policies: PolicyTable, offered_gbps: FloatArray, expires_at_s: float, now_s: float
+    ) -> None:
+        """Start a new generation of this headend's flows, unless no argument has changed."""
+        site = self._config.site
+        # min_generation is ahead after a restart with a clock that stepped back.
+        min_generation = int(self._min_generation[site])
+        if (
+            policies is self._policies
+            and offered_gbps is self.offered.rate_gbps
+            and expires_at_s == self._expires_at_s
+            and self.generation >= min_generation
+        ):
+            return
+        self._policies, self._expires_at_s = policies, expires_at_s
+        self.generation = max(self.generation, min_generation) + 1
+        path_flow_gbps = policies.compute_path_flow(offered_gbps)
+        path_endpoint = policies.endpoint[policies.paths.path_demand]
+        self.offered.set_rates(offered_gbps, now_s)
+        self.admitted.set_rates(
+            sum_by_index(path_endpoint, path_flow_gbps, len(offered_gbps)), now_s
+        )
+        self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
+
+    def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
+        self._config = replace(self._config, policer_share=policer_share)
+        self._pacer.request_step(now_s, is_urgent=False)
+
+    def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
+        capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]
+        if not np.array_equal(capacity_gbps, self._capacity_gbps):
+            self._capacity_gbps = capacity_gbps
+            self._pacer.request_step(now_s, is_urgent=True)
+
+    def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
+        """Give priority to the flows that cross ``failed_links``, anywhere in the network."""
+        link_bundle = self._topology.link_bundle
+        # An advertisement can name links that only a later deployment has.
+        bundles = [link_bundle[link] for link in failed_links if 0 <= link < len(link_bundle)]
+        self._urgent_until_s.reshape(-1, 2)[bundles] = now_s + URGENT_DURATION_S
+        self._max_urgent_until_s = self._urgent_until_s.max(initial=-math.inf)
+        self._pacer.request_step(now_s, any(self._is_urgent(sent, now_s) for sent in self._sent))
+
+    def receive_acknowledged_generations(self, generations: Mapping[int, int]) -> None:
+        """Merge a plan's vector clock. Entries for other slices' sites are ignored."""
+        self._min_generation = self._min_generation.copy()
+        for site in self._config.network.find_slice_sites(self._config.slice_index):
+            if self._min_generation[site] < generations.get(site, 0) < MAX_GENERATION:
+                self._min_generation[site] = generations[site]
+
+    def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
+        self._min_generation = np.maximum(self._min_generation, update.min_generation)
+        self._replace_flows(neighbour, update.flows, now_s)
+
+    def withdraw_flows(self, neighbour: int, now_s: float) -> None:
+        self._replace_flows(neighbour, NO_FLOWS, now_s)
+
+    def get_next_deadline(self) -> float:
+        return self._pacer.get_next_deadline()
+
+    def advance(self, now_s: float) -> dict[int, FlowUpdate]:
+        """Run a step if one is due, and return the updates to send, by neighbour."""
+        if now_s < self.get_next_deadline():
+            return {}
+        is_full_step = self._pacer.start_step(now_s)
+        updates = {}
+        for port, flows in enumerate(self._forward_flows(now_s)):
+            sent = self._sent[port]
+            if (is_full_step or self._is_urgent(sent, now_s)) and _have_changed(sent, flows):
+                self._sent[port] = flows
+                updates[self.neighbours[port]] = FlowUpdate(flows, self._min_generation)
+        return updates
+
+    def _build_ingress(self, admitted_gbps: FloatArray) -> Flows:
+        flows = self._build_flows(admitted_gbps, is_scavenger=False)
+        if not self._settings.has_scavenger_class:
+            return flows
+        policies = self._policies
+        excess_gbps = self.offered.rate_gbps[policies.endpoint] - policies.rate_limit_gbps
+        path_excess_gbps = (
+            excess_gbps.clip(0)[policies.paths.path_demand] * policies.compute_splits()
+        )
+        return Flows.from_parts([flows, self._build_flows(path_excess_gbps, is_scavenger=True)])
+
+    def _build_flows(self, path_flow_gbps: FloatArray, is_scavenger: bool) -> Flows:
+        paths = self._policies.paths.select_paths(path_flow_gbps > 0)
+        header = np.zeros(paths.path_count, FLOW_HEADER)
+        header[:] = self.generation, self._expires_at_s, self._config.site, 0, is_scavenger
+        header["segment_count"] = np.diff(paths.path_offset)
+        return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
+
+    def _replace_flows(self, sender: int, flows: Flows, now_s: float) -> None:
+        is_urgent = self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
+        self._pacer.request_step(now_s, is_urgent)
+        self._received[sender] = flows
+
+    def _is_urgent(self, flows: Flows, now_s: float) -> bool:
+        if now_s >= self._max_urgent_until_s:
+            return False
+        return bool((self._urgent_until_s[flows.segment] > now_s).any())
+
+    def _forward_flows(self, now_s: float) -> Iterator[Flows]:
+        """Update the reading, and return the flows that leave by each port."""
+        # A cut-off neighbour's stream, and so its last update, outlives its links.
+        cut_sites = self._topology.arc_head[self.outgoing_arc[self._capacity_gbps == 0]].tolist()
+        flows = Flows.from_parts(
+            [flows for site, flows in self._received.items() if site not in cut_sites]
+        )
+        is_delivered = flows.header["segment_count"] == 0
+        port = np.full(len(is_delivered), -1, np.int16)
+        port[~is_delivered] = self._arc_port[
+            flows.segment[flows.segment_offset[:-1][~is_delivered]]
+        ]
+        is_unexpired = flows.header["expires_at_s"] > now_s
+        is_current = is_unexpired & self._find_current_flows(flows, port)
+
+        transit = np.argsort(port, kind="stable")[np.count_nonzero(port < 0) :]
+        port, rate_gbps = port[transit], flows.rate_gbps[transit]
+        flow_class = flows.header["is_scavenger"][transit] > 0
+        flow_slice = self._config.network.site_slice[flows.header["headend"][transit]]
+        shape = (2, *self._config.policer_share.shape)
+        queue = (flow_class * shape[1] + flow_slice) * self._port_count + port
+        load_gbps = sum_by_index(queue, rate_gbps * is_current[transit], math.prod(shape))
+        delivered_gbps = float(flows.rate_gbps[is_delivered & is_unexpired].sum())
+        pass_fraction = self._apply_links(load_gbps.reshape(shape), delivered_gbps, now_s)
+
+        # A replaced flow is forwarded as before: each arc decides for itself what to count.
+        rate_gbps *= pass_fraction.ravel()[queue]
+        sent_gbps = sum_by_index(port, rate_gbps * is_unexpired[transit], self._port_count)
+        self.transmitted.set_rates(np.minimum(sent_gbps, self._capacity_gbps), now_s)
+        has_passed = rate_gbps > 0
+        port_offset = np.searchsorted(port[has_passed], np.arange(self._port_count + 1))
+        return _pop_segments(flows, transit[has_passed], rate_gbps[has_passed], port_offset)
+
+    def _find_current_flows(self, flows: Flows, port: IntArray) -> BoolArray:
+        """Apply rules 1 and 2 of the module docstring. Port -1 is local delivery."""
+        generation, headend = flows.header["generation"], flows.header["headend"]
+        key = headend * (self._port_count + 1) + port + 1
+        latest_generation = np.repeat(self._min_generation, self._port_count + 1)
+        np.maximum.at(latest_generation, key, generation)
+        is_current: BoolArray = generation == latest_generation[key]
+        return is_current
+
+    def _apply_links(
+        self, load_gbps: FloatArray, delivered_gbps: float, now_s: float
+    ) -> FloatArray:
+        """Count and log ``load_gbps[class, slice, port]``, and return the fraction that passes."""
+        capacity_gbps = self._capacity_gbps
+        policed_gbps = slice_load_gbps = load_gbps[0]
+        if self._settings.mode is Mode.BUDGETED:
+            policed_gbps = police_load(slice_load_gbps, self._config.policer_share, capacity_gbps)
+        passed_gbps = schedule_by_priority(np.stack([policed_gbps, load_gbps[1]]), capacity_gbps)
+        self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
+        # Loss on a bundle without a live member does not count as a policer drop.
+        policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)
+        if not (
+            capacity_gbps is self.reading.capacity_gbps
+            and delivered_gbps == self.reading.delivered_gbps
+            and np.array_equal(slice_load_gbps, self.reading.slice_load_gbps)
+        ):
+            self.reading = LinkLoadChanged(
+                now_s, capacity_gbps, slice_load_gbps, policer_drop_gbps, delivered_gbps
+            )
+            self._log(self.reading)
+        return compute_pass_fraction(load_gbps, passed_gbps) * (capacity_gbps > 0)
+
+
+def _pop_segments(
+    flows: Flows, selected: IntArray, rate_gbps: FloatArray, port_offset: IntArray
+) -> Iterator[Flows]:
+    """Yield each port's part of ``selected`` at ``rate_gbps``, without the first segments."""
+    segment_count = flows.header["segment_count"][selected] - 1
+    offset = build_offsets(segment_count)
+    shift = flows.segment_offset[selected] + 1 - offset[:-1]
+    for start, end in itertools.pairwise(port_offset.tolist()):
+        header = flows.header.take(selected[start:end])
+        header["segment_count"] = segment_count[start:end]
+        hop = shift[start:end].repeat(segment_count[start:end])
+        hop += np.arange(offset[start], offset[end], dtype=np.int32)
+        # A view of rate_gbps would keep all ports' rates in memory.
+        yield Flows(header, rate_gbps[start:end].copy(), flows.segment[hop])
+
+
+def _have_changed(old: Flows, new: Flows) -> bool:
+    if (
+        old.header.tobytes() != new.header.tobytes()
+        or old.segment.tobytes() != new.segment.tobytes()
+    ):
+        return True
+    return bool((np.abs(new.rate_gbps - old.rate_gbps) > RATE_TOLERANCE * old.rate_gbps).any())

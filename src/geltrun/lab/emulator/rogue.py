@@ -1,0 +1,128 @@
+"""A controller with a bug, for testing isolation.
+
+It bypasses the ledger, gives each router up to the whole of its slice's share, and detours traffic
+over the busiest arcs. Every plan is well-formed, so only the links' slice policers can stop it.
+"""
+
+import copy
+from dataclasses import replace
+from itertools import pairwise
+
+import networkx as nx
+import numpy as np
+
+from geltrun.controller.core import Controller
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.events import EventSink
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import WEIGHT_TOTAL, Allowance, PolicyTable, Routing
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.traffic import DemandEstimate
+from geltrun.storage.store import Store
+from geltrun.te.planner import Planner, SliceRouting
+
+BUSY_ARC_COUNT = 8
+CREEP_PER_CYCLE = 0.1
+
+
+class RogueController(Controller):
+    def __init__(
+        self,
+        config: ControllerConfig,
+        settings: ClusterSettings,
+        store: Store,
+        log: EventSink,
+        now_s: float,
+        instance_nonce: int,
+        is_creeping: bool = False,
+    ) -> None:
+        planner = _RoguePlanner(config, settings.mode, CREEP_PER_CYCLE if is_creeping else 1.0)
+        unchecked_config = replace(config, share=np.full_like(config.share, np.inf))
+        super().__init__(unchecked_config, settings, store, log, now_s, instance_nonce, planner)
+
+
+class _RoguePlanner:
+    """Distorts the real planner's result by an intensity that rises from 0 to 1."""
+
+    def __init__(self, config: ControllerConfig, mode: Mode, intensity_step: float) -> None:
+        self._config = config
+        self._planner = Planner(config, mode)
+        self._intensity_step = intensity_step
+        self._intensity = 0.0
+
+    def compute_routings(
+        self,
+        estimate: DemandEstimate,
+        capacity_gbps: FloatArray,
+        available_share: FloatArray,
+        sites: list[int],
+        drained_sites: frozenset[int],
+    ) -> SliceRouting:
+        share = self._config.share
+        self._intensity = min(self._intensity + self._intensity_step, 1.0)
+        self._planner = copy.copy(self._planner)
+        solution = self._planner.compute_routings(estimate, capacity_gbps, share, sites)
+        detours = _DetourFinder(self._config, capacity_gbps)
+        routings = {}
+        for site, routing in solution.routings.items():
+            fraction = routing.allowance.to_dense(len(share)) + self._intensity * share
+            routings[site] = Routing(
+                self._distort_policies(site, routing.policies, detours),
+                Allowance.from_dense(np.minimum(fraction, share)),
+            )
+        return SliceRouting(routings, solution.diagnostics)
+
+    def _distort_policies(
+        self, site: int, policies: PolicyTable, detours: "_DetourFinder"
+    ) -> PolicyTable:
+        paths = policies.paths
+        arc_lists = [paths.arc[start:end].tolist() for start, end in pairwise(paths.path_offset)]
+        policy_paths = []
+        weights: list[float] = []
+        for policy, (start, end) in enumerate(pairwise(paths.demand_offset)):
+            policy_paths.append(arc_lists[start:end])
+            detour = detours.find_detour(site, int(policies.endpoint[policy]))
+            if detour is None:
+                weights.extend(policies.weight[start:end])
+            else:
+                policy_paths[-1].append(detour)
+                weights.extend(policies.weight[start:end] * (1 - self._intensity))
+                weights.append(WEIGHT_TOTAL * self._intensity)
+        return PolicyTable(
+            policies.endpoint,
+            policies.rate_limit_gbps * (1 + self._intensity),
+            PathSet.from_lists(policy_paths),
+            np.array(weights).astype(np.uint32),
+        )
+
+
+class _DetourFinder:
+    """Builds paths through the arcs that the forecast's first candidate paths load most."""
+
+    def __init__(self, config: ControllerConfig, capacity_gbps: FloatArray) -> None:
+        topology, paths = config.network.topology, config.planning_model.paths
+        is_first = np.diff(paths.path_demand, prepend=-1) > 0
+        flow_gbps = config.planning_model.forecast.rate_gbps[paths.path_demand] * is_first
+        load_gbps = paths.compute_arc_load(flow_gbps, topology.arc_count)
+        live_arcs = np.flatnonzero(capacity_gbps > 0)
+        live_arcs = live_arcs[np.argsort(-load_gbps[live_arcs] / capacity_gbps[live_arcs])]
+        self._max_depth = config.network.max_segment_depth
+        self._arcs = {
+            (int(topology.arc_tail[arc]), int(topology.arc_head[arc])): int(arc)
+            for arc in live_arcs
+        }
+        graph = nx.from_edgelist(self._arcs)
+        # For each busy arc, the site sequences from its tail and from its head to every site.
+        self._trees = [
+            [nx.single_source_shortest_path(graph, site) for site in ends]
+            for ends in list(self._arcs)[:BUSY_ARC_COUNT]
+        ]
+
+    def find_detour(self, headend: int, endpoint: int) -> list[int] | None:
+        for from_tail, from_head in self._trees:
+            if headend in from_tail and endpoint in from_head:
+                sites = from_tail[headend][::-1] + from_head[endpoint]
+                if len(set(sites)) == len(sites) <= self._max_depth + 1:
+                    return [self._arcs[ends] for ends in pairwise(sites)]
+        return None

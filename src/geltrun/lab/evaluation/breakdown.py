@@ -1,0 +1,122 @@
+"""Attribute a cycle's lost traffic to its causes, by adding one constraint at a time.
+
+    offered >= servable >= optimum >= optimum inside the shares >= the same on the installed paths
+            >= delivered by the policies at the cycle's end, against delivered over the cycle
+
+Each cause is the difference of two neighbours, so the causes sum to the lost traffic.
+"""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.lab.evaluation.baselines import GAP_TOLERANCE
+from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.estimates import CycleEstimates
+from geltrun.lab.evaluation.network_state import NetworkState
+from geltrun.lab.evaluation.replay import DROP_TOLERANCE
+from geltrun.lab.evaluation.trace import concatenate_tables
+from geltrun.lab.verification.traffic import CycleSummary
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.plan import PolicyTable
+from geltrun.model.traffic import Demands
+from geltrun.solver.flows import solve_flows
+from geltrun.solver.problem import SolverSettings
+from geltrun.solver.throughput import build_throughput_problem, maximize_throughput
+
+CAUSES = "unservable", "capacity", "share", "paths", "estimate", "lag", "outage", "rollout"
+
+
+@dataclass(frozen=True, eq=False)
+class LossAnalysis:
+    environment: Environment
+    summary: CycleSummary
+    demands: Demands
+    observed_demands: Demands  # the true rates that this cycle's telemetry describes
+    estimates: CycleEstimates
+    tables: Sequence[PolicyTable]  # at the cycle's settled time
+    planned_sites: Sequence[int]  # that installed a plan during the cycle
+
+    def compute_breakdown(self, optimum_gbps: float) -> dict[str, float]:
+        """Return the mean Gbps lost to each of ``CAUSES``."""
+        environment, summary, demands = self.environment, self.summary, self.demands
+        conditions = environment.compute_conditions(environment.compute_settled_time(summary.cycle))
+        offered_gbps = demands.to_dense(len(self.tables))
+        state = NetworkState(environment, conditions, offered_gbps, self.tables)
+        state.advance_time(1.0, DROP_TOLERANCE)
+        settled_gbps = state.compute_pair_gigabits()[demands.source, demands.target]
+        loss = dict.fromkeys(CAUSES, 0.0)
+        for sites, budget_gbps in self._list_budgets(conditions.capacity_gbps):
+            pairs = np.flatnonzero(np.isin(demands.source, sites))
+            settled = float(settled_gbps[pairs].sum())
+            any_paths = self._solve_any_paths(pairs, budget_gbps, optimum_gbps)
+            installed = self._solve_installed_paths(sites, offered_gbps, budget_gbps)
+            installed = max(installed, settled)
+            loss["paths"] += max(any_paths - installed, 0.0)
+            fractions = self._apportion_loss(pairs, settled_gbps, conditions.is_rogue)
+            for cause, fraction in fractions.items():
+                loss[cause] += fraction * (installed - settled)
+        loss["share"] = optimum_gbps - float(settled_gbps.sum()) - sum(loss.values())
+        loss["unservable"] = summary.unservable_gbps
+        loss["capacity"] = summary.offered_gbps - summary.unservable_gbps - optimum_gbps
+        loss["rollout"] = float(settled_gbps.sum()) - summary.delivered_gbps
+        return loss
+
+    def _list_budgets(self, capacity_gbps: FloatArray) -> list[tuple[list[int], FloatArray]]:
+        """Return the groups of headends that have a common budget."""
+        network = self.environment.network
+        if not self.environment.has_policer:
+            return [(list(range(len(self.tables))), capacity_gbps)]
+        return [
+            (network.find_slice_sites(index), share * capacity_gbps)
+            for index, share in enumerate(self.environment.share)
+        ]
+
+    def _solve_any_paths(
+        self, pairs: IntArray, budget_gbps: FloatArray, optimum_gbps: float
+    ) -> float:
+        if not self.environment.has_policer:
+            return optimum_gbps
+        demands, topology = self.demands, self.environment.network.topology
+        own_demands = Demands(
+            demands.source[pairs], demands.target[pairs], demands.rate_gbps[pairs]
+        )
+        solution = maximize_throughput(topology, budget_gbps, own_demands, None, GAP_TOLERANCE)
+        return solution.upper_bound_gbps
+
+    def _solve_installed_paths(
+        self, sites: list[int], offered_gbps: FloatArray, budget_gbps: FloatArray
+    ) -> float:
+        table = concatenate_tables([self.tables[site] for site in sites])
+        source = np.repeat(sites, [len(self.tables[site].endpoint) for site in sites]).astype(int)
+        rate_gbps = offered_gbps[source, table.endpoint]
+        problem = build_throughput_problem(table.paths, budget_gbps, rate_gbps)
+        return float(solve_flows(problem, None, SolverSettings(GAP_TOLERANCE)).flow_gbps.sum())
+
+    def _apportion_loss(
+        self, pairs: IntArray, settled_gbps: FloatArray, is_rogue: BoolArray
+    ) -> dict[str, float]:
+        """Return the fractions of the loss that a plan made with true demand would avoid.
+
+        A pair's loss is divided in proportion to its two errors: the estimate's from the traffic
+        that was measured, and that traffic's from this cycle's.
+        """
+        true_gbps = self.demands.rate_gbps[pairs]
+        observed_gbps = self.observed_demands.rate_gbps[pairs]
+        pair_slice = self.environment.network.site_slice[self.demands.source[pairs]]
+        is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
+        estimate_gbps = np.zeros(len(pairs))
+        for slice_index, rate_gbps in self.estimates.by_slice.items():
+            is_own = pair_slice == slice_index
+            estimate_gbps[is_own] = np.nan_to_num(rate_gbps[pairs[is_own]])
+        lag_gbps = np.abs(true_gbps - observed_gbps)
+        lag_fraction = lag_gbps / (lag_gbps + np.abs(observed_gbps - estimate_gbps) + EPSILON_GBPS)
+        weight = np.maximum(true_gbps - settled_gbps[pairs], 0.0) + EPSILON_GBPS
+        weight /= weight.sum()
+        return {
+            "estimate": float(weight @ (is_planned * (1 - lag_fraction))),
+            "lag": float(weight @ (is_planned * lag_fraction)),
+            "outage": float(weight @ ~is_planned),
+        }

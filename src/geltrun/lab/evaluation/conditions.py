@@ -1,0 +1,117 @@
+"""The physical state of the network at any time of a run."""
+
+import dataclasses
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.lab.verification.faults import ROUTER_FAULTS, FaultInterval
+from geltrun.lab.verification.history import History
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.events import PlanSent
+from geltrun.model.scenario import FaultKind
+from geltrun.model.settings import ClusterSettings, Mode
+
+FIRST_SECOND_S = 1.0  # node clock
+
+
+@dataclass(frozen=True, eq=False)
+class Conditions:
+    capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
+    is_first_second: BoolArray  # [arc], a member of the bundle has just failed
+    is_down: BoolArray  # [site]
+    is_rogue: BoolArray  # [slice]
+
+
+@dataclass(frozen=True, eq=False)
+class Environment:
+    """All that a replay needs besides traffic and policies. It is small, for worker processes."""
+
+    network: Network
+    share: FloatArray  # [slice, arc]
+    settings: ClusterSettings
+    faults: list[FaultInterval]  # and absences
+    skew_s: float
+
+    @classmethod
+    def from_history(cls, history: History, share: FloatArray) -> "Environment":
+        faults = [
+            _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
+            for fault in history.faults + history.absences
+        ]
+        return cls(history.network, share, history.manifest.settings, faults, history.skew_s)
+
+    @property
+    def has_policer(self) -> bool:
+        return self.settings.mode is Mode.BUDGETED
+
+    def compute_settled_time(self, cycle: int) -> float:
+        """Return a time at the end of ``cycle``, but before routers bridge to their safe plans."""
+        margin_s = min(3 * self.settings.clock_error_s + 1e-3, self.settings.cycle_s / 3)
+        return self.settings.get_cycle_start(cycle + 1) - margin_s
+
+    def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:
+        failures = (fault for fault in self.faults if fault.kind is FaultKind.LINK_DOWN)
+        times_s = {fault.start_s for fault in failures if fault.origin != "migration"}
+        return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
+
+    def list_change_times(self, start_s: float, end_s: float) -> list[float]:
+        """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
+        times_s = {start_s}
+        for fault in self.faults:
+            times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
+        return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
+
+    def compute_conditions(self, time_s: float) -> Conditions:
+        topology = self.network.topology
+        down_links = []
+        is_first_second = np.zeros(topology.arc_count // 2, bool)
+        is_down = np.zeros(topology.site_count, bool)
+        for fault in self.faults:
+            if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
+                is_first_second[topology.link_bundle[fault.target]] = True
+            if fault.kind is FaultKind.LINK_DOWN and fault.covers_time(time_s):
+                down_links.append(fault.target)
+            elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
+                is_down[fault.target] = True
+        capacity_gbps = topology.compute_arc_capacity(down_links)
+        capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
+        return Conditions(
+            capacity_gbps, np.repeat(is_first_second, 2), is_down, self.find_rogue_slices(time_s)
+        )
+
+    def find_rogue_slices(self, time_s: float) -> BoolArray:
+        is_rogue = np.zeros(self.network.slice_count, bool)
+        for fault in self.faults:
+            if fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
+                is_rogue[fault.target] = True
+        return is_rogue
+
+    def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
+        """Return when, on some tolerated clock, a link has just failed or is already back."""
+        if fault.kind is not FaultKind.LINK_DOWN:
+            return []
+        return [
+            (fault.start_s, fault.start_s + FIRST_SECOND_S + self.skew_s),
+            (max(fault.end_s - self.skew_s, fault.start_s), fault.end_s),
+        ]
+
+
+def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:
+    """A slice is rogue until the last plan that its rogue controller sent is out of force."""
+    rogue_plans = {
+        (event.headend, event.version)
+        for event in history.logs.get_controller_log(fault.target).select_events(PlanSent)
+        if fault.start_s <= event.time_s <= fault.end_s
+    }
+    end_s = fault.end_s
+    for site in history.network.find_slice_sites(fault.target):
+        replaced_at_s = math.inf
+        for state in reversed(history.states[site]):
+            if state.is_leased and (site, state.version) in rogue_plans:
+                end_s = max(end_s, replaced_at_s)
+                break
+            replaced_at_s = state.time_s
+    return dataclasses.replace(fault, end_s=end_s)

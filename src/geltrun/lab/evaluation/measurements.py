@@ -1,0 +1,85 @@
+"""Link loads and deliveries as router processes measured them. A simulation has none."""
+
+import itertools
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, Environment
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
+from geltrun.model.events import LinkLoadChanged
+from geltrun.model.node import NodeId, Role
+from geltrun.model.topology import compute_utilization
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RunDirectory
+
+
+@dataclass(eq=False)
+class CycleMeasurement:
+    sample_time_s: float
+    sample_load_gbps: FloatArray  # [arc]
+    peak_utilization: FloatArray  # [arc], without the first second after a failure
+    delivered_gbps: float = 0.0  # mean over the cycle
+    healthy_policer_drop_gbps: float = 0.0
+
+
+def read_measurements(
+    run_directory: RunDirectory, environment: Environment, sample_times_s: dict[int, float]
+) -> dict[int, CycleMeasurement]:
+    """Return the measurements of the consecutive cycles that are keys of ``sample_times_s``."""
+    topology, settings = environment.network.topology, environment.settings
+    measurements = {
+        cycle: CycleMeasurement(time_s, np.zeros(topology.arc_count), np.zeros(topology.arc_count))
+        for cycle, time_s in sample_times_s.items()
+    }
+    since_s = settings.get_cycle_start(min(measurements)) - FIRST_SECOND_S
+    until_s = settings.get_cycle_start(max(measurements) + 1)
+    for site in range(topology.site_count):
+        path = run_directory.get_event_log_path(NodeId(Role.ROUTER, site))
+        events = itertools.takewhile(
+            lambda event: event.time_s < until_s, read_events(path, [LinkLoadChanged], since_s)
+        )
+        arcs = topology.find_outgoing_arcs(site)
+        records = [_pad_record(e, len(arcs)) for e in events if isinstance(e, LinkLoadChanged)]
+        _add_router_records(measurements, environment, arcs, records)
+    return measurements
+
+
+def _pad_record(record: LinkLoadChanged, arc_count: int) -> LinkLoadChanged:
+    """Append the outgoing arcs that only a larger topology of the run has."""
+    arrays = record.capacity_gbps, record.slice_load_gbps, record.policer_drop_gbps
+    capacity, load, drop = (resize_with_zeros(array, arc_count) for array in arrays)
+    return LinkLoadChanged(record.time_s, capacity, load, drop, record.delivered_gbps)
+
+
+def _add_router_records(
+    measurements: dict[int, CycleMeasurement],
+    environment: Environment,
+    arcs: IntArray,
+    records: list[LinkLoadChanged],
+) -> None:
+    settings = environment.settings
+    failed_at_s = np.full(len(arcs), -math.inf)  # on the router's own clock, like the loads
+    for index, record in enumerate(records):
+        failed_at_s[record.capacity_gbps < records[max(index - 1, 0)].capacity_gbps] = record.time_s
+        replaced_at_s = records[index + 1].time_s if index + 1 < len(records) else math.inf
+        # A rogue plan's flows are still in transit for some hops after the plan is replaced.
+        is_rogue = environment.find_rogue_slices(record.time_s)
+        is_rogue |= environment.find_rogue_slices(record.time_s - settings.cycle_s / 2)
+        load_gbps = record.slice_load_gbps.sum(axis=0) - is_rogue @ record.policer_drop_gbps
+        utilization = compute_utilization(load_gbps, record.capacity_gbps)
+        for cycle, measurement in measurements.items():
+            start_s = max(record.time_s, settings.get_cycle_start(cycle))
+            end_s = min(replaced_at_s, settings.get_cycle_start(cycle + 1))
+            if end_s <= start_s:
+                continue
+            counted_s = np.clip(end_s - failed_at_s - FIRST_SECOND_S, 0.0, end_s - start_s)
+            np.maximum.at(measurement.peak_utilization, arcs, utilization * (counted_s > 0))
+            dropped_gigabits = float(~is_rogue @ record.policer_drop_gbps @ counted_s)
+            measurement.healthy_policer_drop_gbps += dropped_gigabits / settings.cycle_s
+            measurement.delivered_gbps += (
+                record.delivered_gbps * (end_s - start_s) / settings.cycle_s
+            )
+            if start_s <= measurement.sample_time_s < end_s:
+                measurement.sample_load_gbps[arcs] = record.slice_load_gbps.sum(axis=0)

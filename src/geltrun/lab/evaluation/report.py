@@ -1,0 +1,263 @@
+"""Evaluate a run from its directory alone, in the same way for processes and for a simulation.
+
+A first pass condenses each log into the history. A second pass reads the policies again, for one
+range of cycles at a time, which bounds the memory. Both passes run in parallel.
+"""
+
+import dataclasses
+import functools
+import math
+from bisect import bisect_left
+from collections.abc import Callable, Iterator, Sequence
+from dataclasses import dataclass
+from operator import attrgetter
+from pathlib import Path
+from typing import TypeVar
+
+import joblib
+import msgspec
+import numpy as np
+import psutil
+from tqdm import tqdm
+
+from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult, StateSelection
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.evaluation.summary import RunSummary
+from geltrun.lab.verification.faults import CONTROLLER_FAULTS
+from geltrun.lab.verification.history import History, find_largest_network
+from geltrun.lab.verification.node_logs import (
+    EMPTY_DIGEST,
+    ForwardingState,
+    NodeLog,
+    NodeLogs,
+    summarize_router_log,
+)
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.errors import InputError
+from geltrun.model.events import DemandEstimated, Event, LinkLoadChanged
+from geltrun.model.limits import check_count
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.scenario import Scenario, TelemetryModel
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands
+from geltrun.ops.formats.scenario import read_scenario
+from geltrun.ops.formats.table import write_table
+from geltrun.solver.paths import compute_distances
+from geltrun.storage.deployment import read_deployment, read_manifest, read_network
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.selection import DeploymentCatalog
+
+# Ranges do not depend on the number of workers, so neither do the baselines' warm starts.
+RANGE_COUNT = 48
+MAX_RANGE_PAIR_CYCLES = 250_000
+# Below this many pairs times cycles, starting workers costs more than it saves.
+MIN_PARALLEL_PAIR_CYCLES = 50_000
+CYCLE_OVERHEAD_PAIRS = 1000
+WORKER_BASE_BYTES = 300 << 20
+WORKER_BYTES_PER_PAIR = 6000
+
+Result = TypeVar("Result")
+
+
+@dataclass(frozen=True)
+class EvaluationOptions:
+    has_baselines: bool = True  # without them, the keys that compare with them are null
+    breakdown_cycle_count: int = 12  # evenly spaced cycles whose loss is attributed to causes
+    reference: RunDirectory | None = None  # default: the run's own, if it has one
+    worker_count: int | None = None  # default: as many as the cores and the free memory allow
+
+
+DEFAULT_OPTIONS = EvaluationOptions()
+
+
+def evaluate_run(
+    run_directory: RunDirectory, write_trace: bool, options: EvaluationOptions = DEFAULT_OPTIONS
+) -> Report:
+    """Write ``report.json``, ``slices.csv`` and, if ``write_trace``, the trace."""
+    report = compute_report(run_directory, write_trace, options)
+    write_slices(read_network(run_directory.deployment_directory), run_directory)
+    write_json(report, run_directory.report_path)
+    return report
+
+
+def write_slices(network: Network, run_directory: RunDirectory) -> None:
+    columns = {"site": network.topology.site_names, "slice": network.site_slice.tolist()}
+    write_table(run_directory.slice_list_path, columns)
+
+
+def compute_report(
+    run_directory: RunDirectory, write_trace: bool, options: EvaluationOptions
+) -> Report:
+    cycle_count = run_directory.read_manifest().cycle_count
+    scenario = read_scenario(run_directory.scenario_directory)
+    catalog = DeploymentCatalog(run_directory.deployment_directory)
+    deployments = list(map(read_deployment, catalog.list_directories()))
+    deployment = deployments[0]
+    traffic, topology = scenario.traffic, find_largest_network(deployments).topology
+    check_count(run_directory.manifest_path, "cycles", cycle_count, 1, traffic.row_count)
+    if compute_digest(scenario.topology) != compute_digest(deployment.network.topology):
+        raise InputError(f"the scenario and deployment in {run_directory.root} differ in topology")
+    arc_latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
+    pair_latency_ms = compute_distances(topology, arc_latency_ms, traffic.source, traffic.target)
+    pair_latency_ms[traffic.source == traffic.target] = np.inf
+    worker_count = options.worker_count or _choose_worker_count(len(traffic.source), cycle_count)
+    evaluation = _Evaluation(scenario, deployments, options, worker_count)
+    history = evaluation.read_history(run_directory)
+    mean_gbps = traffic.rate_gbps[:cycle_count].mean(axis=0, dtype=np.float64)
+    return RunSummary(
+        deployment.deployment_id,
+        history,
+        evaluation.read_reference(run_directory, history),
+        evaluation.evaluate_cycles(run_directory, history, pair_latency_ms, write_trace),
+        mean_demands=Demands(traffic.source, traffic.target, mean_gbps),
+        is_servable=np.isfinite(pair_latency_ms),
+    ).build_report()
+
+
+def _choose_worker_count(pair_count: int, cycle_count: int) -> int:
+    if (pair_count + CYCLE_OVERHEAD_PAIRS) * cycle_count < MIN_PARALLEL_PAIR_CYCLES:
+        return 1
+    worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PAIR * pair_count
+    fitting_count = max(psutil.virtual_memory().available // worker_bytes, 1)
+    return min(int(joblib.cpu_count()), cycle_count, fitting_count)
+
+
+@dataclass(frozen=True, eq=False)
+class _Evaluation:
+    scenario: Scenario
+    deployments: Sequence[Deployment]  # the first, then the targets of migrations
+    options: EvaluationOptions
+    worker_count: int
+
+    def read_history(self, directory: RunDirectory) -> History:
+        manifest, network = directory.read_manifest(), find_largest_network(self.deployments)
+        jobs = {
+            path: functools.partial(_read_log, path)
+            for path in sorted(directory.log_directory.glob("*.events"))
+        }
+        for site in range(network.topology.site_count):
+            path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+            if path in jobs:
+                routings = (each.safe_routings for each in self.deployments)
+                safe_tables = [each[site].policies for each in routings if site < len(each)]
+                arguments = path, network.topology, site, safe_tables
+                jobs[path] = functools.partial(_read_router_log, *arguments)
+            elif site < self.scenario.topology.site_count:
+                raise InputError(f"{path} is missing; create it empty if its machine was lost")
+        logs = self._run_jobs(list(jobs.values()), "Reading logs")
+        by_writer = {path.stem: log for path, log in zip(jobs, logs, strict=True)}
+        return History.from_logs(
+            self.deployments, manifest, NodeLogs(by_writer), self.scenario.faults
+        )
+
+    def read_reference(self, run_directory: RunDirectory, history: History) -> History | None:
+        directory = self.options.reference or run_directory.reference
+        if self.options.reference is None and not directory.manifest_path.exists():
+            return None
+        if directory.deployment_directory.exists():
+            found_id = read_manifest(directory.deployment_directory).deployment_id
+            if found_id != (expected_id := self.deployments[0].deployment_id):
+                raise InputError(
+                    f"{directory.root} has deployment {found_id}, expected {expected_id}"
+                )
+        reference = self.read_history(directory)
+        if reference.manifest.cycle_count < history.manifest.cycle_count:
+            raise InputError(
+                f"{directory.root} has fewer than {history.manifest.cycle_count} cycles"
+            )
+        if any(fault.kind in CONTROLLER_FAULTS for fault in reference.faults):
+            raise InputError(f"{directory.root} is not a reference run: it has a controller fault")
+        return reference
+
+    def evaluate_cycles(
+        self,
+        directory: RunDirectory,
+        history: History,
+        pair_latency_ms: FloatArray,
+        has_trace: bool,
+    ) -> RangeResult:
+        traffic, cycle_count = self.scenario.traffic, history.manifest.cycle_count
+        arc_count = history.network.topology.arc_count
+        shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
+        environment = Environment.from_history(history, np.max(shares, axis=0))
+        if has_trace:
+            directory.trace_directory.mkdir(exist_ok=True)
+        sample_count = min(self.options.breakdown_cycle_count, cycle_count)
+        breakdown_cycles = {
+            (2 * i + 1) * cycle_count // (2 * sample_count) for i in range(sample_count)
+        }
+        max_length = max(MAX_RANGE_PAIR_CYCLES // max(len(traffic.source), 1), 1)
+        length = min(math.ceil(cycle_count / RANGE_COUNT), max_length)
+        timelines = [_Timeline(history, site) for site in history.states]
+        jobs = []
+        for start in range(0, cycle_count, length):
+            cycles = range(start, min(start + length, cycle_count))
+            rate_gbps = traffic.rate_gbps[[max(start - 1, 0), *cycles]]
+            cycle_range = CycleRange(
+                directory,
+                environment,
+                cycles,
+                dataclasses.replace(traffic, rate_gbps=rate_gbps),
+                pair_latency_ms,
+                [timeline.select_states(cycles) for timeline in timelines],
+                breakdown_cycles,
+                has_baselines=self.options.has_baselines,
+                has_trace=has_trace,
+                has_measurements=not history.manifest.is_simulated,
+                has_telemetry_lag=self.scenario.telemetry.model is TelemetryModel.COUNTERS,
+            )
+            jobs.append(cycle_range.evaluate_cycles)
+        return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
+
+    def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
+        parallel = joblib.Parallel(self.worker_count, return_as="generator", max_nbytes=None)
+        results = parallel(joblib.delayed(job)() for job in jobs)
+        yield from tqdm(results, description, len(jobs), leave=False, delay=3, mininterval=1)
+
+
+class _Timeline:
+    """One router's forwarding states, of which the first is in force when cycle 0 starts."""
+
+    def __init__(self, history: History, site: int) -> None:
+        self._settings = history.manifest.settings
+        self._states = history.states[site]
+        self._logged_states = history.logs.get_router_log(site).select_events(ForwardingState)
+        if not self._states or self._states[0].time_s > self._settings.epoch_s:
+            kind = ForwardingKind.EMPTY
+            before_start = ForwardingState(-math.inf, kind, kind, 0, EMPTY_DIGEST)
+            self._states = [before_start, *self._states]
+            self._logged_states = [before_start, *self._logged_states]
+
+    def select_states(self, cycles: range) -> StateSelection:
+        start, stop = (
+            bisect_left(self._states, time_s, lo=1, key=attrgetter("time_s"))
+            for time_s in map(self._settings.get_cycle_start, (cycles.start, cycles.stop))
+        )
+        # The trace omits the states before the first, so that one cannot be a repair of them.
+        first = self._states[start - 1]
+        return StateSelection(
+            [msgspec.structs.replace(first, kind=first.lease_state), *self._states[start:stop]],
+            self._logged_states[start - 1].time_s,
+        )
+
+
+def _read_history_events(path: Path) -> Iterator[Event]:
+    return read_events(path, set(Event.__subclasses__()) - {DemandEstimated, LinkLoadChanged})
+
+
+def _read_log(path: Path) -> NodeLog:
+    return NodeLog(list(_read_history_events(path)))
+
+
+def _read_router_log(
+    path: Path, topology: Topology, site: int, safe_tables: Sequence[PolicyTable]
+) -> NodeLog:
+    try:
+        return summarize_router_log(_read_history_events(path), topology, site, safe_tables)
+    except IndexError as error:
+        raise InputError(f"{path} has policies for another topology: {error}") from error

@@ -1,0 +1,110 @@
+"""The content of ``report.json``. docs/report.md explains each key."""
+
+from dataclasses import dataclass
+
+from geltrun.lab.evaluation.control_plane import Percentiles, Rollout, SliceStatus
+from geltrun.lab.verification.traffic import CycleSummary
+from geltrun.lab.verification.verdict import Verdict
+from geltrun.model.scenario import FaultKind
+from geltrun.model.settings import Mode
+
+FORMAT_VERSION = 1
+
+
+@dataclass(frozen=True)
+class PairTraffic:
+    source: str
+    target: str
+    offered_gbps: float
+    delivered_gbps: float
+
+
+@dataclass(frozen=True)
+class UnservableDemand:
+    self_pair_count: int
+    self_gbps: float
+    unreachable_pair_count: int
+    unreachable_gbps: float
+    largest_pairs: list[PairTraffic]
+    zero_capacity_links: list[int]
+
+
+@dataclass(frozen=True)
+class LinkFailure:
+    links: list[int]  # that failed at the same instant
+    cycle: int
+    dropped_gigabits: float
+    lost_gigabits: float
+    repair_s: float | None
+    recovery_s: float
+    last_acknowledgment_s: float | None
+
+
+@dataclass(frozen=True)
+class ObservedFault:
+    kind: FaultKind
+    target: str
+    start_cycle: float
+    end_cycle: float | None
+    origin: str
+
+
+@dataclass(frozen=True)
+class MeasuredTraffic:
+    max_utilization: float
+    max_load_difference: float
+    delivered_vs_replay: float
+    healthy_policer_drop_gbps: float
+
+
+@dataclass(frozen=True)
+class LossBreakdown:
+    cycles: list[int]
+    offered_gbps: float
+    lost_gbps: dict[str, float]  # by cause
+
+
+@dataclass(frozen=True, kw_only=True)
+class Report:
+    format_version: int = FORMAT_VERSION
+    deployment_id: str
+    mode: Mode
+    is_simulated: bool
+    cycle_count: int
+    throughput_vs_offered: float
+    throughput_vs_central: float | None
+    worst_cycle_vs_central: float | None
+    throughput_vs_optimum: float | None
+    worst_cycle_vs_optimum: float | None
+    max_utilization: float
+    overloaded_cycle_count: int
+    latency_stretch: float
+    cycle_latency_s: Percentiles
+    promises: dict[str, Verdict]
+    throughput_vs_servable: float
+    max_first_second_utilization: float
+    max_share_excess: float
+    max_priority_utilization: float
+    offered_gbps: float
+    delivered_gbps: float
+    excess_gbps: float
+    healthy_policer_drop_gbps: float
+    rogue_policer_drop_gbps: float
+    pair_satisfaction_p1: float
+    starved_pair_count: int
+    churn: float
+    estimate_disagreement: float | None
+    controller_start_latency_s: Percentiles
+    measured: MeasuredTraffic | None
+    loss_breakdown: LossBreakdown | None
+    unservable: UnservableDemand
+    most_limited_demands: list[PairTraffic]
+    link_failures: list[LinkFailure]
+    faults: list[ObservedFault]
+    log_gap_counts: dict[str, int]
+    refusal_counts: dict[str, int]
+    incomplete_rollout_count: int
+    slowest_rollouts: list[Rollout]
+    cycles: list[CycleSummary]
+    slices: list[SliceStatus]
+    link_peak_utilization: list[float]

@@ -1,0 +1,246 @@
+"""Condense the evaluated cycles and the history into the report."""
+
+import dataclasses
+import math
+from collections import Counter
+from dataclasses import dataclass
+from statistics import fmean
+
+import numpy as np
+
+from geltrun.lab.evaluation import control_plane, schema
+from geltrun.lab.evaluation.breakdown import CAUSES
+from geltrun.lab.evaluation.control_plane import Percentiles, Rollout
+from geltrun.lab.evaluation.cycle_range import RangeResult
+from geltrun.lab.verification.durability import check_durability
+from geltrun.lab.verification.fallback import check_fallback
+from geltrun.lab.verification.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
+from geltrun.lab.verification.history import History
+from geltrun.lab.verification.isolation import check_isolation
+from geltrun.lab.verification.traffic import (
+    CycleSummary,
+    check_overload,
+    check_throughput,
+    compute_ratio,
+    find_worst_cycle,
+)
+from geltrun.lab.verification.verdict import Verdict
+from geltrun.model.arrays import BoolArray
+from geltrun.model.events import LogGap, PlanRefused
+from geltrun.model.scenario import FaultKind
+from geltrun.model.traffic import Demands
+
+LISTED_ITEM_COUNT = 10
+# A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
+DOWN_CYCLE_FRACTION = 0.1
+
+
+@dataclass(frozen=True, eq=False)
+class RunSummary:
+    deployment_id: str
+    history: History
+    reference: History | None
+    result: RangeResult
+    mean_demands: Demands
+    is_servable: BoolArray  # [pair]
+
+    def build_report(self) -> schema.Report:
+        history, cycles = self.history, self._list_cycles()
+        rollouts = list(control_plane.list_rollouts(history))
+        offered_gbps = fmean(c.offered_gbps for c in cycles)
+        delivered_gbps = fmean(c.delivered_gbps for c in cycles)
+        servable_gbps = float(self.mean_demands.rate_gbps @ self.is_servable)
+        worst_cycle = find_worst_cycle(cycles)
+        disagreements = [c.estimate_disagreement for c in cycles]
+        slowest = sorted(rollouts, key=lambda rollout: -rollout.latency_s)
+        return schema.Report(
+            deployment_id=self.deployment_id,
+            mode=history.manifest.settings.mode,
+            is_simulated=history.manifest.is_simulated,
+            cycle_count=len(cycles),
+            throughput_vs_offered=compute_ratio(delivered_gbps, offered_gbps),
+            throughput_vs_servable=compute_ratio(delivered_gbps, servable_gbps),
+            throughput_vs_central=_compare_throughput(cycles, [c.central_gbps for c in cycles]),
+            worst_cycle_vs_central=worst_cycle[0] if worst_cycle else None,
+            throughput_vs_optimum=_compare_throughput(cycles, [c.optimum_gbps for c in cycles]),
+            worst_cycle_vs_optimum=_find_worst_vs_optimum(cycles),
+            max_utilization=max(c.max_utilization for c in cycles),
+            overloaded_cycle_count=sum(c.is_overloaded for c in cycles),
+            latency_stretch=self._compute_stretch(),
+            cycle_latency_s=control_plane.compute_cycle_latency(history, rollouts),
+            promises=self._check_promises(cycles),
+            max_first_second_utilization=max(c.max_first_second_utilization for c in cycles),
+            max_share_excess=max(c.max_share_excess for c in cycles),
+            max_priority_utilization=max(c.max_priority_utilization for c in cycles),
+            offered_gbps=offered_gbps,
+            delivered_gbps=delivered_gbps,
+            excess_gbps=fmean(c.excess_gbps for c in cycles),
+            healthy_policer_drop_gbps=fmean(c.healthy_policer_drop_gbps for c in cycles),
+            rogue_policer_drop_gbps=fmean(c.rogue_policer_drop_gbps for c in cycles),
+            pair_satisfaction_p1=fmean(c.pair_satisfaction_p1 for c in cycles),
+            starved_pair_count=max(c.starved_pair_count for c in cycles),
+            churn=fmean(c.churn for c in cycles[1:] or cycles),
+            estimate_disagreement=_average_known(disagreements),
+            controller_start_latency_s=Percentiles.from_samples(
+                control_plane.list_start_latencies(history)
+            ),
+            measured=self._summarize_measurements(),
+            loss_breakdown=self._summarize_losses(),
+            unservable=self._summarize_unservable(),
+            most_limited_demands=self._list_largest_losses(self.is_servable),
+            link_failures=self._list_link_failures(rollouts),
+            faults=[self._describe_fault(fault) for fault in history.faults],
+            log_gap_counts=self._count_log_gaps(),
+            refusal_counts=self._count_refusals(),
+            incomplete_rollout_count=sum(bool(rollout.silent_sites) for rollout in rollouts),
+            slowest_rollouts=slowest[:LISTED_ITEM_COUNT],
+            cycles=cycles,
+            slices=[
+                control_plane.compute_slice_status(history, index)
+                for index in range(history.network.slice_count)
+            ],
+            link_peak_utilization=self._list_link_peaks(),
+        )
+
+    def _check_promises(self, cycles: list[CycleSummary]) -> dict[str, Verdict]:
+        return {
+            "isolation": check_isolation(self.history, cycles, self.reference),
+            "durability": check_durability(self.history),
+            "overload": check_overload(cycles),
+            "fallback": check_fallback(self.history, cycles),
+            "throughput": check_throughput(cycles),
+        }
+
+    def _list_cycles(self) -> list[CycleSummary]:
+        settings = self.history.manifest.settings
+        faults = [fault for fault in self.history.faults if fault.kind in CONTROLLER_FAULTS]
+        cycles = []
+        for cycle, summary in self.result.cycles.items():
+            start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
+            down_s = max((fault.compute_overlap(start_s, end_s) for fault in faults), default=0.0)
+            are_up = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s
+            cycles.append(dataclasses.replace(summary, are_controllers_up=are_up))
+        return cycles
+
+    def _compute_stretch(self) -> float:
+        weights = self.result.shortest_delay_gbps_ms
+        delay = sum(c.latency_stretch * weights[c.cycle] for c in self.result.cycles.values())
+        return compute_ratio(delay, sum(weights.values()))
+
+    def _summarize_measurements(self) -> schema.MeasuredTraffic | None:
+        cycles = self.result.measured_cycles.values()
+        if not cycles:
+            return None
+        replayed_gbps = sum(cycle.delivered_gbps for cycle in self.result.cycles.values())
+        return schema.MeasuredTraffic(
+            max(cycle.max_utilization for cycle in cycles),
+            max(cycle.max_load_difference for cycle in cycles),
+            compute_ratio(sum(cycle.delivered_gbps for cycle in cycles), replayed_gbps),
+            fmean(cycle.healthy_policer_drop_gbps for cycle in cycles),
+        )
+
+    def _summarize_losses(self) -> schema.LossBreakdown | None:
+        losses = self.result.loss_gbps
+        if not losses:
+            return None
+        return schema.LossBreakdown(
+            list(losses),
+            fmean(self.result.cycles[cycle].offered_gbps for cycle in losses),
+            {cause: fmean(loss[cause] for loss in losses.values()) for cause in CAUSES},
+        )
+
+    def _summarize_unservable(self) -> schema.UnservableDemand:
+        demands = self.mean_demands
+        is_unservable = ~self.is_servable & (demands.rate_gbps > 0)
+        is_self = is_unservable & (demands.source == demands.target)
+        is_unreachable = is_unservable & ~is_self
+        return schema.UnservableDemand(
+            int(is_self.sum()),
+            float(demands.rate_gbps[is_self].sum()),
+            int(is_unreachable.sum()),
+            float(demands.rate_gbps[is_unreachable].sum()),
+            self._list_largest_losses(is_unservable),
+            np.flatnonzero(self.history.network.topology.link_capacity_gbps == 0).tolist(),
+        )
+
+    def _list_largest_losses(self, is_selected: BoolArray) -> list[schema.PairTraffic]:
+        demands, site_names = self.mean_demands, self.history.network.topology.site_names
+        delivered_gbps = self.result.pair_delivered_gbps / len(self.result.cycles)
+        pairs = np.flatnonzero(is_selected & (delivered_gbps < demands.rate_gbps * (1 - 1e-9)))
+        pairs = pairs[np.argsort((delivered_gbps - demands.rate_gbps)[pairs])[:LISTED_ITEM_COUNT]]
+        return [
+            schema.PairTraffic(
+                site_names[demands.source[pair]],
+                site_names[demands.target[pair]],
+                float(demands.rate_gbps[pair]),
+                float(delivered_gbps[pair]),
+            )
+            for pair in pairs
+        ]
+
+    def _list_link_failures(self, rollouts: list[Rollout]) -> list[schema.LinkFailure]:
+        history = self.history
+        failures = [fault for fault in history.faults if fault.kind is FaultKind.LINK_DOWN]
+        return [
+            schema.LinkFailure(
+                links=[fault.target for fault in failures if fault.start_s == time_s],
+                cycle=history.manifest.settings.get_cycle(time_s + control_plane.CYCLE_ROUNDING_S),
+                last_acknowledgment_s=control_plane.compute_replanning_latency(
+                    history, rollouts, time_s
+                ),
+                **dataclasses.asdict(recovery),
+            )
+            for time_s, recovery in self.result.recoveries.items()
+        ]
+
+    def _describe_fault(self, fault: FaultInterval) -> schema.ObservedFault:
+        settings = self.history.manifest.settings
+        if fault.kind in ROUTER_FAULTS:
+            target = self.history.network.topology.site_names[fault.target]
+        else:
+            target = f"{'slice' if fault.kind in CONTROLLER_FAULTS else 'link'} {fault.target}"
+        start_cycle, end_cycle = (
+            round((time_s - settings.epoch_s) / settings.cycle_s, 4)
+            for time_s in (fault.start_s, fault.end_s)
+        )
+        known_end_cycle = end_cycle if math.isfinite(end_cycle) else None
+        return schema.ObservedFault(fault.kind, target, start_cycle, known_end_cycle, fault.origin)
+
+    def _count_log_gaps(self) -> dict[str, int]:
+        logs = self.history.logs.by_writer.items()
+        return dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap)))
+
+    def _count_refusals(self) -> dict[str, int]:
+        logs = self.history.logs.by_writer.values()
+        return dict(
+            Counter(event.refusal.value for log in logs for event in log.select_events(PlanRefused))
+        )
+
+    def _list_link_peaks(self) -> list[float]:
+        bundle_peak = self.result.peak_utilization.reshape(-1, 2).max(axis=1)
+        return list(bundle_peak[self.history.network.topology.link_bundle].round(6).tolist())
+
+
+def _compare_throughput(
+    cycles: list[CycleSummary], reference_gbps: list[float | None]
+) -> float | None:
+    mean_gbps = _average_known(reference_gbps)
+    if mean_gbps is None:
+        return None
+    return compute_ratio(fmean(cycle.delivered_gbps for cycle in cycles), mean_gbps)
+
+
+def _find_worst_vs_optimum(cycles: list[CycleSummary]) -> float | None:
+    return min(
+        (
+            compute_ratio(cycle.delivered_gbps, cycle.optimum_gbps)
+            for cycle in cycles
+            if cycle.are_controllers_up and cycle.optimum_gbps is not None
+        ),
+        default=None,
+    )
+
+
+def _average_known(values: list[float | None]) -> float | None:
+    known_values = [value for value in values if value is not None]
+    return fmean(known_values) if known_values else None

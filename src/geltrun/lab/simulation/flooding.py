@@ -1,0 +1,175 @@
+"""Link failures, their detection, and the flooding of advertisements over live adjacencies.
+
+An adjacency is a reliable, ordered stream between two running routers that share a live link. It
+loses the messages in flight when it breaks, and begins with the whole database.
+"""
+
+from collections.abc import Iterable
+from functools import partial
+from typing import Protocol
+
+from geltrun.lab.simulation.scheduler import Action, Scheduler
+from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.topology import Topology
+from geltrun.router.lease import RouterRecord
+from geltrun.router.synchronization import Synchronizer
+
+DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
+HOP_PROCESSING_S = 0.001
+
+
+class LinkStateSpeaker(Protocol):
+    """A running router. It calls ``LinkLayer.send_updates`` after each input."""
+
+    synchronizer: Synchronizer
+
+    def set_down_links(self, own_down_links: list[int]) -> None: ...
+
+    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None: ...
+
+    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None: ...
+
+
+class LinkLayer:
+    def __init__(self, topology: Topology, scheduler: Scheduler) -> None:
+        self._scheduler = scheduler
+        self._link_ends = list(
+            zip(topology.link_source.tolist(), topology.link_target.tolist(), strict=True)
+        )
+        # By site, then by neighbour.
+        self._links: list[dict[int, list[int]]] = [{} for _ in range(topology.site_count)]
+        for link, (source, target) in enumerate(self._link_ends):
+            if source != target:
+                self._links[source].setdefault(target, []).append(link)
+                self._links[target].setdefault(source, []).append(link)
+        self._arc_ends = list(
+            zip(topology.arc_tail.tolist(), topology.arc_head.tolist(), strict=True)
+        )
+        delay_s = topology.arc_latency_ms / 1000 + HOP_PROCESSING_S
+        self._delay_s = dict(zip(self._arc_ends, delay_s.tolist(), strict=True))
+        self._speakers: dict[int, LinkStateSpeaker] = {}
+        self._adjacencies: dict[tuple[int, int], object] = {}  # a token that is new per connection
+        self._open_exchanges: dict[
+            tuple[int, int], object
+        ] = {}  # the token of each one's adjacency
+        self.failed_links: set[int] = set()
+
+    def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
+        """Start routers, by site. A starting router reads its interfaces without delay."""
+        self._speakers |= speakers
+        for site in speakers:
+            self._report_down_links(site)
+        for site in speakers:
+            self._update_neighbours(site)
+
+    def detach_speaker(self, site: int) -> None:
+        del self._speakers[site]
+        self._update_neighbours(site)
+
+    def set_link_failure(self, link: int, is_failed: bool) -> None:
+        (self.failed_links.add if is_failed else self.failed_links.discard)(link)
+        source, target = self._link_ends[link]
+        if source != target:
+            self._update_adjacency(source, target)
+
+    def find_adjacent_arcs(self) -> list[bool]:
+        """Return for each arc whether it has a live link between two running routers."""
+        return [arc in self._adjacencies for arc in self._arc_ends]
+
+    def send_updates(self, site: int, speaker: LinkStateSpeaker) -> None:
+        """Send the output of ``speaker``'s synchronizer, unless the router has stopped."""
+        if self._speakers.get(site) is speaker:
+            for neighbour, advertisements in speaker.synchronizer.take_updates().items():
+                self._send_update(site, neighbour, advertisements)
+            for neighbour in speaker.synchronizer.list_awaited_neighbours():
+                self._start_exchange(site, neighbour)
+
+    def _update_neighbours(self, site: int) -> None:
+        for neighbour in self._links[site]:
+            self._update_adjacency(site, neighbour)
+
+    def _update_adjacency(self, site: int, neighbour: int) -> None:
+        is_up = len(self._list_down_links(site, neighbour)) < len(self._links[site][neighbour])
+        for sender, receiver in (site, neighbour), (neighbour, site):
+            self._scheduler.call_later(DETECTION_DELAY_S, partial(self._report_down_links, sender))
+            if not is_up:
+                self._adjacencies.pop((sender, receiver), None)
+            elif (sender, receiver) not in self._adjacencies:
+                self._adjacencies[sender, receiver] = object()
+                self._send_update(sender, receiver)
+                self.send_updates(sender, self._speakers[sender])
+
+    def _list_down_links(self, site: int, neighbour: int) -> list[int]:
+        links = self._links[site][neighbour]
+        if site in self._speakers and neighbour in self._speakers:
+            return [link for link in links if link in self.failed_links]
+        return links
+
+    def _report_down_links(self, site: int) -> None:
+        if site in self._speakers:
+            self._speakers[site].set_down_links(
+                [link for other in self._links[site] for link in self._list_down_links(site, other)]
+            )
+
+    def _send_update(
+        self, sender: int, receiver: int, advertisements: list[LinkAdvertisement] | None = None
+    ) -> None:
+        def deliver_update() -> None:
+            self._speakers[receiver].synchronizer.record_sequences(sender, update)
+            self._speakers[receiver].receive_advertisements(update.advertisements)
+
+        update = self._speakers[sender].synchronizer.build_update(receiver, advertisements)
+        self._transmit_message(sender, receiver, deliver_update)
+
+    def _start_exchange(self, site: int, neighbour: int) -> None:
+        def send_answer() -> None:
+            answer = self._speakers[neighbour].synchronizer.build_update(site)
+            self._transmit_message(neighbour, site, partial(deliver_answer, answer))
+
+        def deliver_answer(answer: LinkStateUpdate) -> None:
+            del self._open_exchanges[site, neighbour]
+            self._speakers[site].receive_answer(neighbour, answer)
+
+        adjacency = self._adjacencies.get((site, neighbour))
+        if adjacency and self._open_exchanges.get((site, neighbour)) is not adjacency:
+            self._open_exchanges[site, neighbour] = adjacency
+            self._send_update(site, neighbour)
+            self._transmit_message(site, neighbour, send_answer)
+
+    def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
+        def deliver_unless_broken() -> None:
+            if self._adjacencies.get((sender, receiver)) is adjacency:
+                deliver_message()
+
+        if adjacency := self._adjacencies.get((sender, receiver)):
+            self._scheduler.call_later(self._delay_s[sender, receiver], deliver_unless_broken)
+
+
+class TransitSpeaker:
+    """One run of a router of a slice that another world simulates. Here it is only a neighbour."""
+
+    def __init__(
+        self, site: int, synchronizer: Synchronizer, link_layer: LinkLayer, scheduler: Scheduler
+    ) -> None:
+        self.synchronizer = synchronizer
+        self._record = RouterRecord(site)
+        self._link_layer = link_layer
+        self._scheduler = scheduler
+
+    def set_down_links(self, own_down_links: list[int]) -> None:
+        self.synchronizer.set_failed_links(own_down_links)
+        self._send_updates()
+
+    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+        self.synchronizer.merge_advertisements(advertisements)
+        self._send_updates()
+
+    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None:
+        self.synchronizer.record_answer(neighbour, answer, self._scheduler.now_s)
+        self.receive_advertisements(answer.advertisements)
+        if not self.synchronizer.is_synchronized:
+            self._scheduler.call_at(self.synchronizer.timeout_at_s, self._send_updates)
+
+    def _send_updates(self) -> None:
+        self.synchronizer.advertise_record(self._record, self._scheduler.now_s)
+        self._link_layer.send_updates(self._record.site, self)

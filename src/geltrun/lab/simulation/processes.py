@@ -1,0 +1,241 @@
+"""The adapters that connect a router or controller core to the virtual clock, network and disk.
+
+A process object is one run of a node, from its start to its crash. Only its ``Machine`` survives.
+"""
+
+from __future__ import annotations
+
+import math
+import time
+from abc import ABC, abstractmethod
+from collections import deque
+from collections.abc import Callable, Iterable
+from functools import partial
+from typing import TYPE_CHECKING
+
+from geltrun.controller.core import BuildController
+from geltrun.controller.estimator import WARM_UP_CYCLES
+from geltrun.lab.simulation.environment import Machine, WriteOutcome
+from geltrun.lab.simulation.scheduler import Action
+from geltrun.model.events import CycleTimed, Event, RecordSaved, RolloutFinished
+from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate, RouterReply, RouterRequest
+from geltrun.model.node import NodeId, Role
+from geltrun.router.core import PendingWrite, Router
+from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
+from geltrun.storage.store import StoreError
+
+if TYPE_CHECKING:
+    from geltrun.lab.simulation.world import World
+
+# One input of a core. Its argument is the node's clock.
+Step = Callable[[float], object]
+
+# A deadline that is still due after a step is retried this much later, so that time advances.
+_TIMER_RESOLUTION_S = 1e-6
+
+
+class _CrashError(BaseException):
+    """Unwinds a core from the middle of a step. A core cannot catch it."""
+
+
+class Process(ABC):
+    def __init__(self, world: World, machine: Machine) -> None:
+        self.world = world
+        self.machine = machine
+        self.node = machine.node
+        self.is_alive = True
+        self._clock_offset_s = world.environment.draw_clock_offset(self.node)
+        self._paused_steps: list[Step] | None = None
+        self._timer_s = math.inf  # true time
+
+    def read_clock(self) -> float:
+        return self.world.scheduler.now_s + self._clock_offset_s
+
+    def schedule_step(self, delay_s: float, step: Step) -> None:
+        self.world.scheduler.call_later(delay_s, partial(self.run_step, step))
+
+    def run_step(self, step: Step) -> None:
+        if self._paused_steps is not None:
+            self._paused_steps.append(step)
+        elif self.is_alive:
+            try:
+                self._set_timer(self._execute_step(step, self.read_clock()))
+                if self.world.environment.draw_crash(self.node):
+                    raise _CrashError
+            except _CrashError:
+                self.world.crash_process(self)
+
+    def set_paused(self, is_paused: bool) -> None:
+        """A paused process receives its inputs when it resumes, as from socket buffers."""
+        steps, self._paused_steps = self._paused_steps or [], [] if is_paused else None
+        for step in steps:
+            self.schedule_step(0.0, step)
+
+    @abstractmethod
+    def _execute_step(self, step: Step, now_s: float) -> float:
+        """Run ``step``, send the core's output, and return its next deadline."""
+
+    def _set_timer(self, deadline_s: float) -> None:
+        def fire_timer(now_s: float) -> None:
+            if self._timer_s == timer_s:
+                self._timer_s = math.inf
+
+        scheduler = self.world.scheduler
+        timer_s = max(deadline_s - self._clock_offset_s, scheduler.now_s + _TIMER_RESOLUTION_S)
+        if timer_s < self._timer_s:
+            self._timer_s = timer_s
+            scheduler.call_at(timer_s, partial(self.run_step, fire_timer))
+
+    def _complete_write(self, record: bytes, outcome: WriteOutcome) -> bool:
+        """Return whether the write call reports that ``record`` is durable."""
+        if outcome.is_stored:
+            self.machine.record = record
+        if outcome.crashes:
+            raise _CrashError
+        return outcome.is_reported
+
+
+class RouterProcess(Process):
+    def __init__(self, world: World, machine: Machine, is_first_start: bool) -> None:
+        super().__init__(world, machine)
+        config = world.deployment.build_router_config(self.node.index)
+        boot_nonce, now_s = world.create_nonce(self.node), self.read_clock()
+        self.core = Router(
+            config, world.settings, machine.record, machine.log, now_s, boot_nonce, is_first_start
+        )
+        self.synchronizer = self.core.synchronizer
+        self.slice_index = config.slice_index
+        self.status = self.core.get_status()  # as of the last step
+        self._requests: deque[tuple[RouterRequest, ControllerProcess]] = deque()
+        self._held_replies: list[Action] = []
+        self.is_writing = self._is_status_withheld = False
+
+    def receive_request(self, request: RouterRequest, sender: ControllerProcess) -> None:
+        self.run_step(lambda _: self._requests.append((request, sender)))
+
+    def set_down_links(self, own_down_links: list[int]) -> None:
+        self.run_step(partial(self.core.set_down_links, own_down_links))
+
+    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+        self.run_step(partial(self.core.receive_advertisements, advertisements))
+
+    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None:
+        def apply_answer(now_s: float) -> None:
+            if self.core.receive_answer(neighbour, answer, now_s):
+                self._complete_write(b"", self.world.environment.draw_write_outcome(self.node))
+
+        self.run_step(apply_answer)
+
+    def push_status(self, now_s: float) -> None:
+        self.core.advance(now_s)
+        self._is_status_withheld = not self.synchronizer.is_synchronized
+        if self._is_status_withheld:
+            return
+        for controller in self.world.controllers[self.slice_index]:
+            step = partial(controller.core.receive_status, self.core.get_status())
+            self.world.send_message(
+                self.machine, controller.machine, partial(controller.run_step, step)
+            )
+
+    def _execute_step(self, step: Step, now_s: float) -> float:
+        self.core.advance(now_s)
+        step(now_s)
+        while self._requests and self.synchronizer.is_synchronized and not self.is_writing:
+            request, sender = self._requests.popleft()
+            result = self.core.begin_request(request, now_s)
+            if isinstance(result, PendingWrite):
+                self._start_write(result, sender)
+            else:
+                self._hold_reply(result, sender)
+        while self._held_replies and not self.synchronizer.awaits_confirmation:
+            self._send_reply(self._held_replies[0])
+        previous, status = self.status, self.core.get_status()
+        self.status = status
+        is_new = (status.kind, status.advertisements) != (previous.kind, previous.advertisements)
+        if is_new or self._is_status_withheld:
+            self.push_status(now_s)
+        self.world.link_layer.send_updates(self.node.index, self)
+        return self.core.get_next_deadline()
+
+    def _start_write(self, pending: PendingWrite, sender: ControllerProcess) -> None:
+        def finish_write(now_s: float) -> None:
+            is_durable = self._complete_write(pending.record, outcome)
+            if outcome.is_reported:
+                self.machine.log(RecordSaved(now_s))
+            self.is_writing = False
+            self._hold_reply(self.core.finish_request(pending, is_durable, now_s), sender)
+
+        outcome = self.world.environment.draw_write_outcome(self.node)
+        self.is_writing = True
+        self.schedule_step(outcome.duration_s, finish_write)
+
+    def _hold_reply(self, reply: RouterReply, controller: ControllerProcess) -> None:
+        deliver = partial(controller.run_step, partial(controller.core.receive_reply, reply))
+        send = partial(self.world.send_message, self.machine, controller.machine, deliver)
+        self._held_replies.append(send)
+        timeout = partial(self._send_reply, send)
+        self.world.scheduler.call_later(CONFIRMATION_TIMEOUT_S, timeout)
+
+    def _send_reply(self, send: Action) -> None:
+        if self.is_alive and send in self._held_replies:
+            self._held_replies.remove(send)
+            send()
+
+
+class ControllerProcess(Process):
+    """Also its core's ``Store``. A write takes no virtual time, because the core blocks on it."""
+
+    def __init__(self, world: World, machine: Machine) -> None:
+        super().__init__(world, machine)
+        self._wall_s = 0.0  # spent in the core since the last rollout finished
+        self._first_unread_cycle = -WARM_UP_CYCLES
+
+    def start_core(self, build_controller: BuildController, now_s: float) -> None:
+        """The first step. It writes to the disk, so the process can crash in it."""
+        config = self.world.deployment.build_controller_config(self.node.index)
+        nonce = self.world.create_nonce(self.node)
+        self.core = build_controller(
+            config, self.world.settings, self, self._log_event, now_s, nonce
+        )
+
+    def load(self) -> bytes | None:
+        return self.machine.record
+
+    def save(self, record: bytes) -> None:
+        if not self._complete_write(record, self.world.environment.draw_write_outcome(self.node)):
+            raise StoreError(f"simulated write failure on {self.node}")
+
+    def read_telemetry(self, now_s: float) -> None:
+        world = self.world
+        cycle = world.get_cycle()
+        first_cycle = max(self._first_unread_cycle, cycle - WARM_UP_CYCLES)
+        if first_cycle <= cycle and self.node.index not in world.partitioned_slices:
+            started_s = time.perf_counter()
+            samples = world.feeds[self.node.index].read(first_cycle, cycle)
+            self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
+            self._first_unread_cycle = cycle + 1
+            self.core.receive_telemetry(samples, now_s)
+
+    def _execute_step(self, step: Step, now_s: float) -> float:
+        started_s = time.perf_counter()
+        step(now_s)
+        for request in self.core.advance(now_s):
+            router = self.world.machines[NodeId(Role.ROUTER, request.headend)]
+            self.world.send_message(self.machine, router, partial(self._deliver_request, request))
+        if job := self.core.start_planning(now_s):
+            duration_s = self.world.environment.draw_solve_duration(self.node)
+            self.schedule_step(duration_s, partial(self.core.finish_planning, job.run()))
+        self._wall_s += time.perf_counter() - started_s
+        return self.core.get_next_deadline()
+
+    def _deliver_request(self, request: RouterRequest) -> None:
+        # Unlike on a TCP connection, a delayed request also reaches a router that has restarted.
+        if router := self.world.routers.get(request.headend):
+            router.receive_request(request, self)
+
+    def _log_event(self, event: Event) -> None:
+        self.machine.log(event)
+        if isinstance(event, RolloutFinished):
+            if event.trigger == "telemetry":
+                self.machine.log(CycleTimed(event.time_s, event.cycle, max(self._wall_s, 0.0)))
+            self._wall_s = 0.0

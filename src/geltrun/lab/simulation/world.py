@@ -1,0 +1,191 @@
+"""The controllers and routers of some slices, and the network between them.
+
+No message passes between slices, except link state, which depends on no plan. So a world of one
+slice, in which the other sites only relay advertisements, behaves like its part of the whole.
+"""
+
+from collections import Counter
+from collections.abc import Callable, Collection
+from functools import partial
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from geltrun.controller import core as controller_core
+from geltrun.controller.core import BuildController, Controller
+from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.simulation.environment import Environment, Machine
+from geltrun.lab.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
+from geltrun.lab.simulation.processes import ControllerProcess, Process, RouterProcess
+from geltrun.lab.simulation.scheduler import Action, Scheduler
+from geltrun.model.deployment import Deployment
+from geltrun.model.events import EventSink, FaultChanged
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind, Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
+from geltrun.router import core as router_core
+from geltrun.router.synchronization import Synchronizer
+
+# Control traffic follows the lowest-latency route of the intact topology, within these bounds.
+MIN_CONTROL_DELAY_S = 0.0005
+MAX_CONTROL_DELAY_S = 0.25
+
+
+class World:
+    def __init__(
+        self,
+        scenario: Scenario,
+        deployment: Deployment,
+        settings: ClusterSettings,
+        slices: Collection[int],
+        open_log: Callable[[str], EventSink],
+        environment: Environment | None = None,
+        build_controller: BuildController = Controller,
+    ) -> None:
+        """``open_log`` is called once per writer name. No node runs before ``start_nodes``."""
+        self.scenario = scenario
+        self.deployment = deployment
+        self.settings = settings
+        self.environment = environment or Environment()
+        self.scheduler = Scheduler(settings.epoch_s)
+        network = deployment.network
+        self.link_layer = LinkLayer(network.topology, self.scheduler)
+        self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
+        self.feeds = {index: TelemetryFeed(scenario, network.site_slice, index) for index in slices}
+        self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
+        self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
+        self.partitioned_slices: set[int] = set()
+        self.supervisor_log = open_log(f"supervisor-{min(slices)}")
+        self.machines: dict[NodeId, Machine] = {}
+        self._build_controller = build_controller
+        self._control_delay_s: dict[int, float] = {}  # one way, by site
+        self._start_count: Counter[NodeId] = Counter()
+        for index, sites in self.slice_sites.items():
+            self._control_delay_s |= compute_control_delays(network.topology, sites)
+            for node in NodeId(Role.CONTROLLER, index), *(NodeId(Role.ROUTER, s) for s in sites):
+                record = self.build_initial_record(node)
+                self.machines[node] = Machine(node, open_log(str(node)), record)
+
+    def get_cycle(self) -> int:
+        # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
+        return self.settings.get_cycle(self.scheduler.now_s + 1e-9)
+
+    def start_nodes(self) -> None:
+        sites = range(self.deployment.network.topology.site_count)
+        self.link_layer.attach_speakers(
+            {site: self._create_speaker(site, is_first_start=True) for site in sites}
+        )
+        for index in self.controllers:
+            self.start_controller(self.machines[NodeId(Role.CONTROLLER, index)])
+        self._schedule_cycle(1)
+
+    def start_router(self, site: int) -> None:
+        self.link_layer.attach_speakers({site: self._create_speaker(site)})
+
+    def stop_router(self, site: int) -> None:
+        self.link_layer.detach_speaker(site)
+        if site in self.routers:
+            self.routers.pop(site).is_alive = False
+
+    def start_controller(
+        self, machine: Machine, build_controller: BuildController | None = None
+    ) -> ControllerProcess:
+        process = ControllerProcess(self, machine)
+        self.controllers[machine.node.index].append(process)
+        process.run_step(partial(process.start_core, build_controller or self._build_controller))
+        self.connect_controller(process)
+        return process
+
+    def stop_controller(self, process: ControllerProcess) -> None:
+        self.controllers[process.node.index].remove(process)
+        process.is_alive = False
+
+    def connect_controller(self, process: ControllerProcess) -> None:
+        process.schedule_step(
+            self.environment.draw_read_delay(process.node), process.read_telemetry
+        )
+        for site in self.slice_sites[process.node.index]:
+            if router := self.routers.get(site):
+                router.schedule_step(0.0, router.push_status)
+
+    def crash_process(self, process: Process) -> None:
+        """Stop ``process``, and start it again after the environment's restart delay."""
+        node, record = process.node, process.machine.record
+        process.machine.record = self.environment.draw_surviving_record(process.machine)
+        start_process: Action
+        if isinstance(process, ControllerProcess):
+            self.stop_controller(process)
+            start_process = partial(self.start_controller, process.machine)
+            kind = FaultKind.CONTROLLER_KILL
+        else:
+            self.stop_router(node.index)
+            start_process = partial(self.start_router, node.index)
+            is_intact = process.machine.record is record
+            kind = FaultKind.ROUTER_RESTART if is_intact else FaultKind.ROUTER_DISK_LOSS
+
+        def restart_process() -> None:
+            self.log_external_fault(kind, node.index, is_active=False)
+            start_process()
+
+        self.log_external_fault(kind, node.index, is_active=True)
+        self.scheduler.call_later(self.environment.draw_restart_delay(node), restart_process)
+
+    def log_external_fault(self, kind: FaultKind, target: int, is_active: bool) -> None:
+        self.supervisor_log(FaultChanged(self.scheduler.now_s, kind, target, is_active, True))
+
+    def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None:
+        """Carry one message between a controller and one of its routers."""
+        controller, router = sorted([sender.node, receiver.node])
+        if controller.index not in self.partitioned_slices:
+            for extra_delay_s in self.environment.draw_message_delays(sender, receiver):
+                delay_s = self._control_delay_s[router.index] + extra_delay_s
+                self.scheduler.call_later(delay_s, deliver_message)
+
+    def build_initial_record(self, node: NodeId) -> bytes:
+        deployment = self.deployment
+        if node.role is Role.ROUTER:
+            return router_core.build_initial_record(deployment.build_router_config(node.index))
+        return controller_core.build_initial_record(deployment.build_controller_config(node.index))
+
+    def create_nonce(self, node: NodeId) -> int:
+        self._start_count[node] += 1
+        return self._start_count[node]
+
+    def _create_speaker(self, site: int, is_first_start: bool = False) -> LinkStateSpeaker:
+        machine = self.machines.get(NodeId(Role.ROUTER, site))
+        if machine is None:
+            synchronizer = Synchronizer(self.deployment.network.topology, site, {}, is_first_start)
+            return TransitSpeaker(site, synchronizer, self.link_layer, self.scheduler)
+        router = self.routers[site] = RouterProcess(self, machine, is_first_start)
+        router.schedule_step(0.0, partial(self._offer_traffic, router))
+        router.schedule_step(0.0, router.push_status)
+        return router
+
+    def _offer_traffic(self, router: RouterProcess, now_s: float) -> None:
+        offered_gbps = self.scenario.get_offered_rates(router.node.index, self.get_cycle())
+        router.core.set_offered(offered_gbps, now_s)
+
+    def _schedule_cycle(self, cycle: int) -> None:
+        def start_cycle() -> None:
+            self._schedule_cycle(cycle + 1)
+            for router in self.routers.values():
+                router.schedule_step(0.0, partial(self._offer_traffic, router))
+            for processes in self.controllers.values():
+                for process in processes:
+                    delay_s = self.environment.draw_read_delay(process.node)
+                    process.schedule_step(delay_s, process.read_telemetry)
+
+        self.scheduler.call_at(self.settings.get_cycle_start(cycle), start_cycle)
+
+
+def compute_control_delays(topology: Topology, sites: list[int]) -> dict[int, float]:
+    """Return the one-way delay to each site from a controller at the most central of them."""
+    graph = csr_array(
+        (topology.arc_latency_ms / 1000, (topology.arc_tail, topology.arc_head)),
+        shape=(topology.site_count, topology.site_count),
+    )
+    delay_s = dijkstra(graph, indices=sites)[:, sites]
+    delay_s = np.clip(delay_s, MIN_CONTROL_DELAY_S, MAX_CONTROL_DELAY_S)
+    return dict(zip(sites, delay_s[delay_s.max(axis=1).argmin()].tolist(), strict=True))

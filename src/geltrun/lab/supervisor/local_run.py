@@ -1,0 +1,104 @@
+"""A whole cluster on loopback, for a fixed number of cycles."""
+
+import asyncio
+import socket
+import time
+from collections import defaultdict
+from collections.abc import Callable, Iterator, Mapping, Sequence
+from contextlib import ExitStack, contextmanager
+from dataclasses import dataclass, replace
+
+import psutil
+
+from geltrun.lab.supervisor.machine import supervise_nodes
+from geltrun.lab.supervisor.node import NodeOptions
+from geltrun.lab.supervisor.processes import raise_descriptor_limit
+from geltrun.model.node import NodeId, Role
+from geltrun.node.inventory import Inventory, InventoryEntry, list_nodes
+from geltrun.node.monitoring.targets import write_targets
+from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory, write_json
+
+# Cycle 0 starts this long after the nodes have loaded, plus the routers' loading time: connecting
+# scales with the cluster's size and the machine's load as loading does.
+MIN_CONNECT_TIME_S = 1.5
+
+
+@dataclass
+class ResourceUsage:
+    """Of all processes of one role, sampled once per cycle."""
+
+    max_resident_mib: float = 0.0  # of the largest process, counting shared pages in full
+    max_total_mib: float = 0.0  # proportional set size, which counts shared pages once
+    cpu_s: float = 0.0  # of the processes alive at the end
+
+
+async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
+    """Run the prepared ``directory``, and set the epoch in its manifest."""
+    raise_descriptor_limit()
+    manifest = directory.read_manifest()
+
+    def set_epoch(router_load_s: float) -> None:
+        connect_time_s = MIN_CONNECT_TIME_S + router_load_s
+        epoch_s = time.time() + connect_time_s + 2 * manifest.settings.clock_error_s
+        settings = replace(manifest.settings, epoch_s=epoch_s)
+        directory.write_manifest(replace(manifest, settings=settings))
+
+    usage: dict[Role, ResourceUsage] = defaultdict(ResourceUsage)
+    nodes = list_nodes(read_network(directory.deployment_directory))
+    with reserve_loopback_ports(nodes) as inventory:
+        write_json(inventory, directory.inventory_path)
+        write_targets(directory)
+        options = [NodeOptions(directory, inventory, node, has_unix_streams=True) for node in nodes]
+        async with supervise_nodes(options, "supervisor", set_epoch) as supervisor:
+            settings = directory.read_manifest().settings
+            reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
+            while (cycle := settings.get_cycle(time.time())) < manifest.cycle_count:
+                await asyncio.sleep(settings.get_cycle_start(max(cycle, 0) + 1) - time.time())
+                await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
+    await reporter
+    write_json(usage, directory.resource_usage_path)
+
+
+async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
+    manifest = directory.read_manifest()
+    for cycle in range(manifest.cycle_count):
+        await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - time.time())
+        await asyncio.to_thread(on_cycle_end, cycle)
+
+
+@contextmanager
+def reserve_loopback_ports(nodes: Sequence[NodeId]) -> Iterator[Inventory]:
+    """Hold each node's ports, so that no other socket takes them while the node is down.
+
+    With ``SO_REUSEADDR`` on both sockets, the node can listen on a port that is only bound here.
+    """
+    with ExitStack() as stack:
+
+        def reserve_port() -> int:
+            reservation = stack.enter_context(socket.socket())
+            reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+            reservation.bind(("127.0.0.1", 0))
+            return int(reservation.getsockname()[1])
+
+        entries = {
+            str(node): InventoryEntry("127.0.0.1", reserve_port(), f"nodes/{node}", reserve_port())
+            for node in nodes
+        }
+        yield Inventory(entries)
+
+
+def _sample_usage(process_ids: Mapping[NodeId, int], usage: dict[Role, ResourceUsage]) -> None:
+    total_mib, cpu_s = dict.fromkeys(Role, 0.0), dict.fromkeys(Role, 0.0)
+    for node, process_id in process_ids.items():
+        try:
+            process = psutil.Process(process_id)
+            memory, cpu_times = process.memory_full_info(), process.cpu_times()
+        except psutil.Error:
+            continue
+        total_mib[node.role] += memory.pss / 2**20
+        cpu_s[node.role] += cpu_times.user + cpu_times.system
+        role_usage = usage[node.role]
+        role_usage.max_resident_mib = max(role_usage.max_resident_mib, memory.rss / 2**20)
+        role_usage.max_total_mib = max(role_usage.max_total_mib, total_mib[node.role])
+        role_usage.cpu_s = cpu_s[node.role]

@@ -1,0 +1,277 @@
+"""The supervisor of one machine's nodes. It is on no control path: nodes never call it."""
+
+import asyncio
+import logging
+import multiprocessing
+import time
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import ExitStack, asynccontextmanager, closing, suppress
+from dataclasses import dataclass, field, replace
+from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
+
+import psutil
+
+from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_changes
+from geltrun.lab.supervisor.node import NodeOptions
+from geltrun.lab.supervisor.partition import PartitionProxy
+from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
+from geltrun.model.errors import RunError
+from geltrun.model.events import FaultChanged, NodesStopped
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.node.context import STORE_FILE_NAME
+from geltrun.node.inventory import get_node_slice, read_inventory
+from geltrun.storage.deployment import read_network
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.run_directory import RunDirectory, write_json
+
+# Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
+MIN_START_INTERVAL_S = 0.5
+PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}
+# This many failed starts in a row end the run if they began before cycle 0. Later the node is
+# retried without limit, because ending the run would stop the nodes of other slices too.
+MAX_FAILED_STARTS = 3
+MIN_UPTIME_S = 30.0
+KILLING_FAULTS = {FaultKind.CONTROLLER_KILL, FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS}
+EXIT_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_KILL, Role.ROUTER: FaultKind.ROUTER_RESTART}
+PAUSE_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_PAUSE, Role.ROUTER: FaultKind.ROUTER_PAUSE}
+
+# Called with the seconds that the routers took to load.
+OnLoaded = Callable[[float], None]
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Child:
+    options: NodeOptions
+    proxy: PartitionProxy
+    process: BaseProcess | None = None
+    active_faults: set[FaultKind] = field(default_factory=set)
+    is_restartable: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+@asynccontextmanager
+async def supervise_nodes(
+    nodes: Sequence[NodeOptions], log_name: str, on_loaded: OnLoaded | None = None
+) -> AsyncIterator["Supervisor"]:
+    """Keep ``nodes`` running during the block. If ``on_loaded`` is given, none serves earlier."""
+    with ExitStack() as stack:
+        directory = nodes[0].directory
+        directory.log_directory.mkdir(exist_ok=True)
+        event_log = EventLogWriter(directory.get_event_log_path(log_name))
+        stack.callback(event_log.close)
+        group = stack.enter_context(closing(ProcessGroup()))
+        supervisor = stack.enter_context(closing(Supervisor(directory, group, event_log)))
+        await supervisor.start_nodes(nodes, on_loaded)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(supervisor.run())
+                yield supervisor
+                task.cancel()
+        except* RunError as errors:
+            error: BaseException = errors
+            while isinstance(error, BaseExceptionGroup):
+                error = error.exceptions[0]
+            raise error from None
+
+
+class Supervisor:
+    def __init__(
+        self, directory: RunDirectory, group: ProcessGroup, event_log: EventLogWriter
+    ) -> None:
+        self._directory = directory
+        self._group = group
+        self._event_log = event_log
+        self._network = read_network(directory.deployment_directory)
+        self._inventory = read_inventory(directory.inventory_path)
+        self._children: list[_Child] = []
+        self._node_faults: dict[NodeId | None, list[Fault]] = defaultdict(list)
+        for fault in directory.read_faults():
+            self._node_faults[get_fault_node(fault)].append(fault)
+
+    async def start_nodes(self, nodes: Sequence[NodeOptions], on_loaded: OnLoaded | None) -> None:
+        barriers, started_at_s, router_load_s = [], time.monotonic(), 0.0
+        nodes = sorted(nodes, key=lambda options: options.node.role is not Role.ROUTER)
+        for options in nodes:
+            child = await self._add_child(options)
+            barrier, child_barrier = multiprocessing.Pipe()
+            with child_barrier:
+                child.process = self._group.start_node(child.options, child_barrier)
+            barriers.append(barrier)
+            if on_loaded is None:
+                barrier.send(None)
+        for options, barrier in zip(nodes, barriers, strict=True):
+            await _wait_until_loaded(options, barrier)
+            if options.node.role is Role.ROUTER:
+                router_load_s = time.monotonic() - started_at_s
+        if on_loaded is not None:
+            on_loaded(router_load_s)
+            for barrier in barriers:
+                barrier.send(None)
+        self._write_process_list()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            for child in self._children:
+                tasks.create_task(self._restart_on_exit(child))
+                if child.options.node in self._node_faults:
+                    tasks.create_task(self._inject_faults(child))
+                if child.options.node.role in PAUSE_FAULTS:
+                    tasks.create_task(self._report_external_pauses(child))
+
+    def get_process_ids(self) -> dict[NodeId, int]:
+        return {
+            child.options.node: child.process.pid
+            for child in self._children
+            if child.process and child.process.pid
+        }
+
+    def close(self) -> None:
+        """Nodes are crash-safe, so they need no orderly shutdown."""
+        processes = [child.process for child in self._children if child.process]
+        for process in processes:
+            process.kill()
+        stopped_at_s = time.time()
+        for process in processes:
+            process.join()
+        self._event_log.append(NodesStopped(stopped_at_s))
+        for child in self._children:
+            child.proxy.close()
+        self._children.clear()
+        self._write_process_list()
+
+    async def _add_child(self, options: NodeOptions) -> _Child:
+        faults = self._node_faults.get(options.node, [])
+        rogue_faults = tuple(f for f in faults if f.kind is FaultKind.CONTROLLER_ROGUE)
+        child = _Child(replace(options, rogue_faults=rogue_faults), PartitionProxy())
+        self._children.append(child)
+        if any(fault.kind is FaultKind.CONTROLLER_PARTITION for fault in faults):
+            sites = self._network.find_slice_sites(options.node.index)
+            peers = [NodeId(Role.ROUTER, site) for site in sites]
+            peers.append(NodeId(Role.REPLAYER, options.node.index))
+            inventory = await child.proxy.start(options.inventory, peers)
+            child.options = replace(child.options, inventory=inventory)
+        return child
+
+    async def _restart_on_exit(self, child: _Child) -> None:
+        node, failed_start_count = child.options.node, 0
+        is_first_start = time.time() < self._directory.read_manifest().settings.epoch_s
+        while process := child.process:
+            started_at_s = time.monotonic()
+            await wait_until_readable(process.sentinel)
+            exit_code, is_external = process.exitcode or 0, child.process is not None
+            child.process = None
+            process.close()
+            self._write_process_list()
+            if is_external:
+                logger.warning("%s exited with code %d; restarting it", node, exit_code)
+                uptime_s = time.monotonic() - started_at_s
+                has_failed = exit_code > 0 and uptime_s < MIN_UPTIME_S
+                failed_start_count = failed_start_count + 1 if has_failed else 0
+                is_first_start &= has_failed
+                if is_first_start and failed_start_count == MAX_FAILED_STARTS:
+                    raise _build_start_error(child.options)
+                await self._delay_restart(node, failed_start_count, uptime_s)
+            is_first_start &= is_external
+            while child.active_faults & KILLING_FAULTS:
+                child.is_restartable.clear()
+                await child.is_restartable.wait()
+            child.process = self._group.start_node(child.options)
+            if FaultKind.CONTROLLER_PAUSE in child.active_faults:
+                _set_paused(child, is_paused=True)
+            self._write_process_list()
+
+    async def _delay_restart(self, node: NodeId, failed_start_count: int, uptime_s: float) -> None:
+        kind = EXIT_FAULTS.get(node.role)
+        if kind:
+            self._log_fault(kind, node, is_active=True, is_external=True)
+        interval_s = MIN_START_INTERVAL_S * 2 ** min(failed_start_count, MAX_FAILED_STARTS)
+        await asyncio.sleep(interval_s - uptime_s)
+        if kind:
+            self._log_fault(kind, node, is_active=False, is_external=True)
+
+    async def _inject_faults(self, child: _Child) -> None:
+        node, settings = child.options.node, self._directory.read_manifest().settings
+        # After a reboot, the faults of earlier cycles are not repeated.
+        cycle = settings.get_cycle(time.time())
+        faults = [fault for fault in self._node_faults[node] if fault.start_cycle > cycle]
+        for change in list_fault_changes(faults, settings):
+            await asyncio.sleep(change.time_s - time.time())
+            kind = change.fault.kind
+            self._log_fault(kind, node, change.is_active, is_external=False)
+            child.active_faults ^= {kind}
+            if kind is FaultKind.CONTROLLER_PARTITION:
+                child.proxy.set_cut(change.is_active)
+            elif kind is FaultKind.CONTROLLER_PAUSE:
+                _set_paused(child, change.is_active)
+            elif kind in KILLING_FAULTS and change.is_active:
+                _kill_child(child, loses_disk=kind is FaultKind.ROUTER_DISK_LOSS)
+            elif kind in KILLING_FAULTS:
+                child.is_restartable.set()
+
+    async def _report_external_pauses(self, child: _Child) -> None:
+        node, was_paused = child.options.node, False
+        while True:
+            await asyncio.sleep(PAUSE_POLL_INTERVAL_S[node.role])
+            is_paused = False
+            if child.process and FaultKind.CONTROLLER_PAUSE not in child.active_faults:
+                with suppress(psutil.NoSuchProcess):
+                    is_paused = psutil.Process(child.process.pid).status() == psutil.STATUS_STOPPED
+            if is_paused != was_paused:
+                self._log_fault(PAUSE_FAULTS[node.role], node, is_paused, is_external=True)
+            was_paused = is_paused
+
+    def _log_fault(self, kind: FaultKind, node: NodeId, is_active: bool, is_external: bool) -> None:
+        self._event_log.append(FaultChanged(time.time(), kind, node.index, is_active, is_external))
+
+    def _write_process_list(self) -> None:
+        site_names = self._network.topology.site_names
+        processes = [
+            {
+                "role": node.role,
+                "name": site_names[node.index] if node.role is Role.ROUTER else str(node),
+                "node": str(node),
+                "slice": get_node_slice(self._network, node),
+                "pid": process_id,
+                "address": self._inventory.get_entry(node).address,
+            }
+            for node, process_id in self.get_process_ids().items()
+        ]
+        path = self._directory.process_list_path
+        try:
+            write_json(processes, path)
+        except OSError as error:  # A full disk must not stop the nodes.
+            logger.warning("cannot write %s: %s", path, error)
+
+
+async def _wait_until_loaded(options: NodeOptions, barrier: Connection) -> None:
+    await wait_until_readable(barrier.fileno())
+    try:
+        barrier.recv()
+    except (EOFError, ConnectionResetError):
+        raise _build_start_error(options) from None
+
+
+def _build_start_error(options: NodeOptions) -> RunError:
+    log_path = options.data_directory / NODE_LOG_NAME
+    last_lines = "\n".join(log_path.read_text().splitlines()[-5:])
+    return RunError(f"{options.node} cannot start; {log_path} ends with:\n{last_lines}")
+
+
+def _kill_child(child: _Child, loses_disk: bool) -> None:
+    if child.process:
+        child.process.kill()
+        child.process = None
+    if loses_disk:
+        for path in child.options.data_directory.glob(f"{STORE_FILE_NAME}*"):
+            path.unlink()
+
+
+def _set_paused(child: _Child, is_paused: bool) -> None:
+    if child.process:
+        with suppress(psutil.NoSuchProcess):
+            process = psutil.Process(child.process.pid)
+            process.suspend() if is_paused else process.resume()

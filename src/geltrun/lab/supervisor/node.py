@@ -1,0 +1,161 @@
+"""The main function of a node process. A role's modules are imported only for that role."""
+
+import asyncio
+import ctypes
+import gc
+import signal
+import time
+from collections.abc import Callable, Coroutine
+from contextlib import closing, suppress
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault
+from geltrun.node.context import STORE_FILE_NAME, NodeContext
+from geltrun.node.inventory import Inventory
+from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
+from geltrun.node.monitoring.event_metrics import MonitoredEventLog
+from geltrun.node.monitoring.logs import configure_logging
+from geltrun.node.transport import Connector, read_credentials
+from geltrun.storage.deployment import read_controller_config, read_router_config
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
+from geltrun.storage.store import SqliteStore
+
+M_ARENA_MAX = -8  # a parameter of glibc's mallopt
+
+Serve = Callable[[NodeContext], Coroutine[None, None, None]]
+
+
+@dataclass(frozen=True)
+class NodeOptions:
+    directory: RunDirectory
+    inventory: Inventory
+    node: NodeId
+    listen_host: str | None = None  # default: the host in the inventory
+    is_insecure: bool = False
+    rogue_faults: tuple[Fault, ...] = ()
+    has_unix_streams: bool = False  # only if every router is on this machine and has it set
+
+    @property
+    def data_directory(self) -> Path:
+        return self.directory.root / self.inventory.get_entry(self.node).data_directory
+
+    def get_listen_address(self) -> str:
+        """Raise ``InputError`` if the node would use plain text beyond loopback unasked."""
+        entry = self.inventory.get_entry(self.node)
+        entry = replace(entry, host=self.listen_host or entry.host)
+        if not self.is_insecure and not self.directory.certificate_directory.exists():
+            for peer in (entry, *self.inventory.entries.values()):
+                if not peer.is_loopback:
+                    raise InputError(
+                        f"{peer.address} is beyond loopback and {self.directory.root} has no"
+                        " certificates; run `geltrun certify`, or pass --insecure"
+                    )
+        return entry.address
+
+
+def run_node(
+    options: NodeOptions,
+    wait_for_start: Callable[[], None] = lambda: None,
+    log_path: Path | None = None,
+) -> None:
+    """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
+    if options.node.role is Role.ROUTER:
+        _limit_malloc_arenas()
+    message_counts = configure_logging(options.node, log_path)
+    directory, listen_address = options.directory, options.get_listen_address()
+    credentials = read_credentials(directory.certificate_directory, str(options.node))
+    options.data_directory.mkdir(parents=True, exist_ok=True)
+    directory.log_directory.mkdir(exist_ok=True)
+    serve = _load_role(options)
+    gc.freeze()
+    wait_for_start()
+
+    settings = directory.read_manifest().settings
+    with closing(MonitoredEventLog(directory.get_event_log_path(options.node))) as event_log:
+        context = NodeContext(
+            options.node,
+            settings,
+            directory.deployment_directory,
+            options.data_directory,
+            event_log,
+            Connector(options.inventory, credentials),
+            listen_address,
+            has_unix_streams=options.has_unix_streams,
+        )
+        context.sample_sources.append(partial(collect_node_samples, settings, message_counts))
+        context.sample_sources.append(event_log.collect_samples)
+        asyncio.run(run_until_terminated(_serve_with_metrics(serve, context, options)))
+
+
+def _limit_malloc_arenas() -> None:
+    """With an arena per thread, each of gRPC's threads retains the buffers that it has freed."""
+    with suppress(AttributeError):  # another C library
+        ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
+
+
+async def _serve_with_metrics(serve: Serve, context: NodeContext, options: NodeOptions) -> None:
+    entry, tls = options.inventory.get_entry(options.node), None
+    if context.connector.credentials:
+        tls = build_tls_context(options.directory.certificate_directory, options.node)
+    host = options.listen_host or entry.host
+    with serve_metrics(host, entry.metrics_port, context.sample_sources, tls):
+        await serve(context)
+
+
+async def run_until_terminated(service: Coroutine[None, None, None]) -> None:
+    task = asyncio.create_task(service)
+    for signal_number in (signal.SIGINT, signal.SIGTERM):
+        asyncio.get_running_loop().add_signal_handler(signal_number, task.cancel)
+    with suppress(asyncio.CancelledError):
+        await task
+
+
+def _is_before_first_cycle(directory: RunDirectory) -> bool:
+    """``geltrun run`` leaves ``epoch_s`` at 0 until every node has loaded."""
+    settings = directory.read_manifest().settings
+    return settings.epoch_s == 0 or settings.is_before_epoch(time.time())
+
+
+def _initialize_store(options: NodeOptions, initial_record: bytes) -> None:
+    """No plan exists before cycle 0. Later a missing store cannot be told from a lost disk."""
+    if _is_before_first_cycle(options.directory):
+        store_path = options.data_directory / STORE_FILE_NAME
+        with closing(SqliteStore(store_path)) as store:
+            if store.load() is None:
+                store.save(initial_record)
+
+
+def _load_role(options: NodeOptions) -> Serve:
+    catalog, index = DeploymentCatalog(options.directory.deployment_directory), options.node.index
+    deployment_directory = catalog.get_directory(catalog.read_selection(options.node).active_id)
+    match options.node.role:
+        case Role.ROUTER:
+            from geltrun.router import core as router_core
+            from geltrun.router.service import serve_router
+
+            router_config = read_router_config(deployment_directory, index)
+            _initialize_store(options, router_core.build_initial_record(router_config))
+            return serve_router
+        case Role.CONTROLLER:
+            from geltrun.controller.core import build_initial_record
+            from geltrun.controller.service import load_kernels, serve_controller
+            from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
+
+            config = read_controller_config(deployment_directory, index)
+            _initialize_store(options, build_initial_record(config))
+            if _is_before_first_cycle(options.directory):
+                load_kernels(config, options.directory.read_manifest().settings)
+            if options.rogue_faults:
+                return partial(serve_rogue_periods, faults=options.rogue_faults)
+            return serve_controller
+        case Role.REPLAYER:
+            from geltrun.lab.emulator.replayer import serve_replayer
+            from geltrun.ops.formats.scenario import read_scenario
+
+            scenario = read_scenario(options.directory.scenario_directory)
+            return partial(serve_replayer, scenario=scenario)

@@ -1,0 +1,96 @@
+"""Child processes that never outlive their supervisor.
+
+Nodes are forked from a server that has imported the router's modules, so they share that memory.
+They join the process group of a watchdog, which kills the group when the supervisor is gone. That
+also covers a supervisor ended by SIGKILL, and a node that is paused.
+"""
+
+import asyncio
+import logging
+import multiprocessing
+import os
+import resource
+import signal
+import sys
+from multiprocessing.connection import Connection
+from multiprocessing.process import BaseProcess
+
+from geltrun.lab.supervisor.node import NodeOptions, run_node
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import Role
+
+NODE_LOG_NAME = "node.log"
+# At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
+ROUTER_NICENESS = 12
+
+logger = logging.getLogger(__name__)
+
+
+class ProcessGroup:
+    def __init__(self) -> None:
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload(["geltrun.lab.supervisor.preload"])
+        self._watchdog_pipe, child_pipe = self._context.Pipe()
+        self._context.Process(target=_run_watchdog, args=(child_pipe,)).start()
+        child_pipe.close()
+        self._group_id: int = self._watchdog_pipe.recv()
+
+    def start_node(self, options: NodeOptions, barrier: Connection | None = None) -> BaseProcess:
+        """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
+        process = self._context.Process(
+            target=_run_child, args=(options, self._group_id, barrier), name=str(options.node)
+        )
+        process.start()
+        return process
+
+    def close(self) -> None:
+        """Kill every process of the group."""
+        self._watchdog_pipe.close()
+
+
+def raise_descriptor_limit() -> None:
+    """A supervisor holds five file descriptors per node, and the usual soft limit is 1,024."""
+    hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)[1]
+    resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
+
+
+async def wait_until_readable(descriptor: int) -> None:
+    loop, is_readable = asyncio.get_running_loop(), asyncio.Event()
+    loop.add_reader(descriptor, is_readable.set)
+    try:
+        await is_readable.wait()
+    finally:
+        loop.remove_reader(descriptor)
+
+
+def _run_watchdog(supervisor_pipe: Connection) -> None:
+    os.setpgid(0, 0)
+    # The kernel sends SIGHUP to an orphaned process group that has a paused member.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    try:
+        supervisor_pipe.send(os.getpid())
+        supervisor_pipe.poll(None)
+    finally:
+        os.killpg(0, signal.SIGKILL)
+
+
+def _run_child(options: NodeOptions, group_id: int, barrier: Connection | None) -> None:
+    os.setpgid(0, group_id)
+    if options.node.role is Role.ROUTER:
+        os.nice(ROUTER_NICENESS)
+    options.data_directory.mkdir(parents=True, exist_ok=True)
+
+    def wait_for_start() -> None:
+        if barrier is not None:
+            with barrier:
+                barrier.send(None)
+                barrier.recv()
+
+    try:
+        run_node(options, wait_for_start, options.data_directory / NODE_LOG_NAME)
+    except (InputError, RunError) as error:
+        logger.error("%s", error)
+        sys.exit(1)
+    except Exception:
+        logger.exception("the node failed")
+        sys.exit(1)

@@ -1,0 +1,172 @@
+"""Promise 2: a router forwards by one complete plan of its slice, and keeps what it acknowledged.
+
+A power loss drops the unsynced end of a log, so a missing record proves nothing next to a restart.
+Every violation is a contradiction between records that exist.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+
+from geltrun.lab.verification.history import History
+from geltrun.lab.verification.node_logs import ForwardingState, NodeLog
+from geltrun.lab.verification.verdict import Verdict, build_verdict
+from geltrun.model.events import (
+    FenceAccepted,
+    LogGap,
+    PlanAccepted,
+    PlanAcknowledged,
+    PlanSent,
+    RecordSaved,
+    RouterStarted,
+)
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.scenario import FaultKind
+
+
+def check_durability(history: History) -> Verdict:
+    controller_logs: dict[int, NodeLog] = defaultdict(NodeLog)  # by headend
+    for slice_index in range(history.network.slice_count):
+        for event in history.logs.get_controller_log(slice_index).events:
+            if isinstance(event, PlanSent | PlanAcknowledged):
+                controller_logs[event.headend].events.append(event)
+    violations: list[str] = []
+    acknowledged_count = restart_count = 0
+    for site in history.states:
+        log = history.logs.get_router_log(site)
+        acknowledgments = controller_logs[site].select_events(PlanAcknowledged)
+        acknowledged_count += len(acknowledgments)
+        restart_count += len(log.select_events(RouterStarted)[1:])
+        findings = [
+            *_check_plan_order(history, site),
+            *_check_writes(log),
+            *_check_installed_paths(log),
+            *_check_plan_content(log, controller_logs[site], int(history.network.site_slice[site])),
+            *_check_acknowledgments(log, acknowledgments),
+            *_check_recoveries(history, site, acknowledgments),
+        ]
+        violations += [
+            f"{history.describe_router(site, time_s)} {text}" for time_s, text in sorted(findings)
+        ]
+    disk_loss_count = sum(fault.kind is FaultKind.ROUTER_DISK_LOSS for fault in history.faults)
+    evidence = (
+        f"{acknowledged_count} plans acknowledged; {restart_count} router restarts, "
+        f"{disk_loss_count} of them with a lost disk"
+    )
+    return build_verdict(violations, evidence, acknowledged_count > 0)
+
+
+def _check_plan_order(history: History, site: int) -> Iterator[tuple[float, str]]:
+    """Versions and election IDs never decrease, and forwarding follows the last version."""
+    version: int | None = None  # unknown
+    election_id = 0
+    for event in history.logs.get_router_log(site).events:
+        if isinstance(event, LogGap):
+            version = None
+        elif isinstance(event, RouterStarted):
+            is_same_record = event.has_store and event.version == version
+            if not is_same_record or history.has_lost_disk(site, event):
+                election_id = 0
+            version = event.version
+        elif isinstance(event, ForwardingState):
+            if version is not None and event.version != version:
+                yield event.time_s, f"forwarded by version {event.version}, expected {version}"
+        elif isinstance(event, PlanAccepted | FenceAccepted):
+            if event.election_id < election_id:
+                yield event.time_s, f"accepted election ID {event.election_id} after {election_id}"
+            election_id = event.election_id
+            if isinstance(event, PlanAccepted):
+                if version is not None and event.version <= version:
+                    yield event.time_s, f"accepted version {event.version} after {version}"
+                version = event.version
+
+
+def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
+    """Each acceptance follows a durable write of its own."""
+    is_saved = logs_writes = False  # release 0.1.0 logs neither writes nor paths_digest
+    for event in log.events:
+        logs_writes |= isinstance(event, PlanAccepted) and bool(event.paths_digest)
+        if isinstance(event, RecordSaved | LogGap):
+            is_saved = True
+        elif isinstance(event, PlanAccepted | FenceAccepted):
+            if logs_writes and not is_saved:
+                yield event.time_s, "accepted a request that its store had not saved"
+            is_saved = False
+
+
+def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
+    """Under a lease the segment lists are all those of the plan. Repairs change only rates."""
+    expected_digests: dict[int, str] = {}
+    for event in log.events:
+        if isinstance(event, PlanAccepted):
+            expected_digests[event.version] = event.paths_digest
+        elif isinstance(event, ForwardingState):
+            if not event.has_valid_paths:
+                yield event.time_s, "forwarded on a path that does not lead to its endpoint"
+            expected_digest = expected_digests.get(event.version)
+            if event.is_leased and expected_digest and event.paths_digest != expected_digest:
+                yield event.time_s, f"forwarded on paths other than version {event.version}'s"
+
+
+def _check_plan_content(
+    log: NodeLog, controller_log: NodeLog, slice_index: int
+) -> Iterator[tuple[float, str]]:
+    """A plan is of the router's slice, unexpired, and equal when sent, accepted and recovered."""
+    sent_digests: dict[int, set[str]] = defaultdict(set)
+    for sent in controller_log.select_events(PlanSent):
+        sent_digests[sent.version].add(sent.digest)
+    for event in log.events:
+        if not isinstance(event, PlanAccepted | RouterStarted):
+            continue
+        if event.digest not in sent_digests.get(event.version, {event.digest}):
+            yield event.time_s, f"held a version {event.version} that differs from the one sent"
+        if isinstance(event, PlanAccepted) and event.slice_index != slice_index:
+            yield event.time_s, f"accepted a plan of slice {event.slice_index}, not {slice_index}"
+    # A slow disk can finish a write after the lease ends; the plan must then not take effect.
+    for accepted, state in zip(log.events, log.events[1:], strict=False):
+        if (
+            isinstance(accepted, PlanAccepted)
+            and isinstance(state, ForwardingState)
+            and state.kind in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
+            and state.time_s >= accepted.safe_at_s
+        ):
+            yield state.time_s, f"installed version {state.version} after it expired"
+
+
+def _check_acknowledgments(
+    log: NodeLog, acknowledgments: list[PlanAcknowledged]
+) -> Iterator[tuple[float, str]]:
+    """A complete log holds every plan that was acknowledged before its last one."""
+    starts = log.select_events(RouterStarted)
+    if len(starts) != 1 or not starts[0].has_store or log.select_events(LogGap):
+        return
+    versions = {event.version for event in log.select_events(PlanAccepted)}
+    covered_versions = range(min(versions, default=0), max(versions, default=0))
+    for event in acknowledgments:
+        if event.version in covered_versions and event.version not in versions:
+            yield event.time_s, f"acknowledged version {event.version} without accepting it"
+
+
+def _check_recoveries(
+    history: History, site: int, acknowledgments: list[PlanAcknowledged]
+) -> Iterator[tuple[float, str]]:
+    """A restart with the same disk recovers at least the last version acknowledged before it."""
+    skew_s = 2 * history.manifest.settings.clock_error_s
+    acknowledged_versions = {event.version for event in acknowledgments}
+    expected_version, started_at_s = 0, math.inf
+    for event in history.logs.get_router_log(site).events:
+        if isinstance(event, PlanAccepted) and event.version in acknowledged_versions:
+            expected_version = max(expected_version, event.version)
+        elif isinstance(event, RouterStarted):
+            # The controller's log also covers acceptances that a power loss took from the router's.
+            for acknowledged in acknowledgments:
+                if started_at_s + skew_s < acknowledged.time_s < event.time_s - skew_s:
+                    expected_version = max(expected_version, acknowledged.version)
+            has_lost_disk = history.has_lost_disk(site, event)
+            if event.version < expected_version and not has_lost_disk:
+                text = f"restarted with version {event.version} after acknowledging"
+                yield event.time_s, f"{text} {expected_version}"
+            # A router discards a restored store, and starts again, once it finds that it is old.
+            if has_lost_disk or event.version < expected_version:
+                expected_version = 0
+            started_at_s = event.time_s

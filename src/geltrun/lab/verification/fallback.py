@@ -1,0 +1,121 @@
+"""Promise 4: a router keeps its last plan for three missed cycles, then uses its safe plan.
+
+The router's own timer counts the cycles, so this check uses its uncorrected clock.
+"""
+
+import itertools
+import math
+from collections.abc import Iterator, Sequence
+
+from geltrun.lab.verification.history import History
+from geltrun.lab.verification.node_logs import ForwardingState, NodeLog
+from geltrun.lab.verification.traffic import CycleSummary
+from geltrun.lab.verification.verdict import Verdict, build_verdict
+from geltrun.model.events import Event, LogGap, PlanAccepted, RouterStarted, TimerDelayed
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.settings import LEASE_CYCLES
+
+MAX_TIMER_DELAY_S = 1.0  # how late a lease may end if the router logged that it could not run
+ROUNDING_TOLERANCE_S = 1e-3
+
+
+def check_fallback(history: History, cycles: Sequence[CycleSummary] = ()) -> Verdict:
+    """With ``cycles``, also check that no link was overloaded while a router was in fallback."""
+    violations = [
+        f"{history.describe_router(site, time_s)} {text}"
+        for site in history.states
+        for time_s, text in (*_check_states(history, site), *_check_lease_ends(history, site))
+    ]
+    fallback_sites: set[int] = set()
+    fallback_cycles: set[int] = set()
+    for site, states in history.states.items():
+        for state, following in itertools.pairwise([*states, Event(history.end_s)]):
+            if is_fallback(state) and state.time_s < history.end_s:
+                times_s = state.time_s, following.time_s
+                first_cycle, last_cycle = map(history.manifest.settings.get_cycle, times_s)
+                fallback_cycles.update(range(first_cycle, last_cycle + 1))
+                fallback_sites.add(site)
+    violations += [
+        f"a link reached {cycle.max_utilization:.1%} during fallback in cycle {cycle.cycle}"
+        for cycle in cycles
+        if cycle.is_overloaded and cycle.cycle in fallback_cycles
+    ]
+    evidence = "no lease expired"
+    if fallback_sites:
+        evidence = (
+            f"{len(fallback_sites)} routers moved to their safe plans when their leases ended"
+        )
+    return build_verdict(violations, evidence, bool(fallback_sites))
+
+
+def is_fallback(event: Event) -> bool:
+    """Return whether ``event`` is a safe state that follows a plan, unlike the initial one."""
+    return (
+        isinstance(event, ForwardingState)
+        and event.lease_state is ForwardingKind.SAFE
+        and event.version > 0
+    )
+
+
+def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]]:
+    """The safe plan is in force after three missed cycles, whatever lease the last plan had."""
+    settings = history.manifest.settings
+    log, outages = history.logs.get_router_log(site), history.find_router_faults(site)
+    expires_at_s: dict[int, float] = {}
+    state: ForwardingState | None = None
+    for event in [*log.events, LogGap(history.end_s, history.end_s)]:
+        if isinstance(event, PlanAccepted):
+            cycle = min(event.cycle, settings.get_cycle(event.time_s + 2 * settings.clock_error_s))
+            expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES)
+        elif isinstance(event, RouterStarted) and not event.has_store:
+            expires_at_s[0] = settings.compute_lease_bound(event.time_s)
+        if not isinstance(event, ForwardingState | LogGap):
+            continue
+        if state is not None and state.version in expires_at_s:
+            start_s = max(state.time_s, expires_at_s[state.version])
+            end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
+            down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
+            overdue_s = end_s - start_s - down_s
+            tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
+            if overdue_s > tolerance_s and not _is_timer_delay(log, start_s, end_s - tolerance_s):
+                held = f"version {state.version}" if state.version else "no policies"
+                yield start_s, f"kept {held} for {overdue_s:.2f} s past its lease"
+        state = None
+        if isinstance(event, ForwardingState) and event.lease_state is not ForwardingKind.SAFE:
+            state = event
+
+
+def _is_timer_delay(log: NodeLog, start_s: float, end_s: float) -> bool:
+    """Return whether the router had a timer due at ``start_s``, but no CPU until ``end_s``."""
+    return any(
+        delay.due_at_s <= start_s and end_s <= delay.time_s <= start_s + MAX_TIMER_DELAY_S
+        for delay in log.select_events(TimerDelayed)
+    )
+
+
+def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
+    """The precomputed paths take effect only after a whole lease, of a plan or of a lost store."""
+    settings = history.manifest.settings
+    safe_at_s: dict[int, float] = {}
+    empty_until_s: float | None = None  # set from a lost store until the next plan
+    for event in history.logs.get_router_log(site).events:
+        if isinstance(event, PlanAccepted):
+            safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES)
+        elif isinstance(event, RouterStarted) and not event.has_store:
+            cycle = settings.get_cycle(event.time_s)
+            empty_until_s = settings.get_cycle_start(cycle + LEASE_CYCLES)
+        if not isinstance(event, ForwardingState):
+            continue
+        if event.version > 0:
+            empty_until_s = None
+        if empty_until_s is None:
+            if event.kind is ForwardingKind.EMPTY:
+                yield event.time_s, "dropped all policies although it had its store"
+        elif event.time_s < empty_until_s - ROUNDING_TOLERANCE_S and event.admits_traffic:
+            yield event.time_s, "admitted traffic without a plan within a lease of losing its store"
+        if event.lease_state is ForwardingKind.SAFE:
+            if not event.has_safe_paths:
+                yield event.time_s, "fell back to paths other than those of its safe plan"
+            remaining_s = safe_at_s.get(event.version, -math.inf) - event.time_s
+            if remaining_s > ROUNDING_TOLERANCE_S:
+                yield event.time_s, f"fell back {remaining_s:.2f} s before its lease ended"

@@ -1,0 +1,278 @@
+"""When each fault was in effect: scheduled, logged by a supervisor, or inferred from a log."""
+
+import dataclasses
+import itertools
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Iterable, Iterator, Sequence
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+
+from geltrun.lab.verification.node_logs import NodeLog, NodeLogs
+from geltrun.model.deployment import Network
+from geltrun.model.events import (
+    ControllerStarted,
+    FaultChanged,
+    LinkStatusChanged,
+    NeighbourLost,
+    PlanAcknowledged,
+    PlanSent,
+    RouterStarted,
+)
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
+from geltrun.storage.run_directory import RunManifest
+
+ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
+ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}
+CONTROLLER_FAULTS = frozenset(FaultKind) - ROUTER_FAULTS - {FaultKind.LINK_DOWN}
+INFERRED_STEPS_PER_CYCLE = 50
+PAUSE_DETECTION_DELAY_S = 0.5  # a supervisor finds a stopped router by polling
+
+SignalLosses = dict[int, list[tuple[float, float]]]
+
+
+@dataclass(frozen=True)
+class FaultInterval:
+    kind: FaultKind
+    target: int  # a slice, link or site index, according to kind
+    start_s: float  # node clock
+    end_s: float  # exclusive; inf if the fault never ended
+    origin: Literal["scenario", "external", "inferred", "migration"]
+
+    def covers_time(self, time_s: float) -> bool:
+        return self.start_s <= time_s < self.end_s
+
+    def compute_overlap(self, start_s: float, end_s: float) -> float:
+        """Return the seconds in common with ``start_s`` to ``end_s``; negative if disjoint."""
+        return min(self.end_s, end_s) - max(self.start_s, start_s)
+
+    def compute_possible_overlap(self, start_s: float, end_s: float) -> float:
+        """Like ``compute_overlap``, but at least 0, and with the time that detection can take."""
+        delay_s = PAUSE_DETECTION_DELAY_S if self.kind is FaultKind.ROUTER_PAUSE else 0.0
+        return max(min(self.end_s, end_s) - max(self.start_s - delay_s, start_s), 0.0)
+
+
+def find_faults(
+    network: Network, manifest: RunManifest, scheduled_faults: Iterable[Fault], logs: NodeLogs
+) -> list[FaultInterval]:
+    """Return the faults that overlap the run, ascending in start time."""
+    settings = manifest.settings
+    faults = [
+        _build_link_interval(fault, network, settings, logs)
+        for fault in scheduled_faults
+        if fault.kind is FaultKind.LINK_DOWN
+    ]
+    faults += [_correct_end(fault, logs) for fault in _pair_fault_changes(logs)]
+    if not manifest.is_simulated:
+        topology = network.topology
+        losses = [
+            _list_signal_losses(logs.get_router_log(site), topology)
+            for site in range(topology.site_count)
+        ]
+        faults += list(_infer_link_failures(topology, settings, losses, faults))
+        down_sites = {f.target for f in faults if f.kind in ROUTER_FAULTS and f.end_s == math.inf}
+        outages = _infer_final_outages(topology, logs, losses)
+        faults += [fault for fault in outages if fault.target not in down_sites]
+    heard_at_s = _collect_heard_times(logs)
+    for site in range(network.topology.site_count):
+        known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
+        faults += _infer_restarts(logs.get_router_log(site), site, known, heard_at_s[site])
+    for index in range(network.slice_count):
+        log = logs.get_controller_log(index)
+        known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
+        restarts = list(_infer_restarts(log, index, known))
+        faults += restarts
+        if not manifest.is_simulated:
+            faults += _infer_silences(log, index, known + restarts, manifest)
+    end_s = settings.get_cycle_start(manifest.cycle_count)
+    faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
+    return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def _build_link_interval(
+    fault: Fault, network: Network, settings: ClusterSettings, logs: NodeLogs
+) -> FaultInterval:
+    start_s = settings.get_cycle_start(fault.start_cycle)
+    end_s = math.inf if fault.end_cycle is None else settings.get_cycle_start(fault.end_cycle)
+    # A machine whose clock is ahead restores the link early, and routers then use it.
+    earliest_end_s = max(start_s, end_s - settings.clock_error_s)
+    for site in (
+        network.topology.link_source[fault.target],
+        network.topology.link_target[fault.target],
+    ):
+        for event in logs.get_router_log(int(site)).select_events(LinkStatusChanged):
+            if event.link == fault.target and event.is_up and event.time_s > earliest_end_s:
+                end_s = min(end_s, event.time_s)
+    return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
+
+
+def _infer_link_failures(
+    topology: Topology,
+    settings: ClusterSettings,
+    losses: Sequence[SignalLosses],
+    known_faults: list[FaultInterval],
+) -> Iterator[FaultInterval]:
+    """Yield the unscheduled times when both ends had lost a link, as across a network partition."""
+    # A partition takes hundreds of links. Rounding inward makes them fail at a few instants.
+    step_s = settings.cycle_s / INFERRED_STEPS_PER_CYCLE
+    for link, (source, target) in enumerate(
+        zip(topology.link_source, topology.link_target, strict=True)
+    ):
+        for first, second in itertools.product(losses[source][link], losses[target][link]):
+            start_s = float(np.ceil(max(first[0], second[0]) / step_s) * step_s)
+            end_s = float(np.floor(min(first[1], second[1]) / step_s) * step_s)
+            is_known = any(
+                (fault.kind, fault.target) == (FaultKind.LINK_DOWN, link)
+                and fault.compute_overlap(start_s, end_s) > 0
+                for fault in known_faults
+            )
+            if start_s < end_s and not is_known:
+                yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+
+
+def _infer_final_outages(
+    topology: Topology, logs: NodeLogs, losses: Sequence[SignalLosses]
+) -> Iterator[FaultInterval]:
+    """Yield the routers that a neighbour lost for good, and that logged nothing afterwards."""
+    heard_at_s = defaultdict(list)
+    for site, site_losses in enumerate(losses):
+        links = [link for link, each in site_losses.items() if each and each[-1][1] == math.inf]
+        lost_sites = {*topology.link_source[links], *topology.link_target[links]}
+        for timeout in logs.get_router_log(site).select_events(NeighbourLost):
+            for last_event in logs.get_router_log(timeout.neighbour).events[-1:]:
+                if timeout.neighbour in lost_sites and last_event.time_s < timeout.time_s:
+                    heard_at_s[timeout.neighbour].append(max(timeout.heard_at_s, last_event.time_s))
+    for site, times_s in heard_at_s.items():
+        start_s = statistics.median_low(times_s)
+        yield FaultInterval(FaultKind.ROUTER_RESTART, site, start_s, math.inf, "inferred")
+
+
+def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
+    """Return the start and end of each time that a router had no signal, by link.
+
+    A link to a silent neighbour failed when the neighbour was last heard, not when it timed out.
+    """
+    losses = defaultdict(list)
+    lost_at_s: dict[int, float] = {}
+    timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
+
+    def find_failure_time(event: LinkStatusChanged) -> float:
+        for site in topology.link_source[event.link], topology.link_target[event.link]:
+            timeout = timeouts.get((event.time_s, site))
+            if timeout and math.isfinite(timeout.heard_at_s):
+                return timeout.heard_at_s
+        return event.time_s
+
+    for event in [*log.events, RouterStarted(math.inf, True, 0, "")]:
+        if isinstance(event, RouterStarted):
+            for link in list(lost_at_s):
+                losses[link].append((lost_at_s.pop(link), event.time_s))
+        elif not isinstance(event, LinkStatusChanged) or event.link >= topology.link_count:
+            continue
+        elif not event.is_up:
+            lost_at_s.setdefault(event.link, find_failure_time(event))
+        elif event.link in lost_at_s:
+            losses[event.link].append((lost_at_s.pop(event.link), event.time_s))
+    return losses
+
+
+def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
+    for log in logs.by_writer.values():
+        active: dict[tuple[FaultKind, int], FaultInterval] = {}
+        for event in log.select_events(FaultChanged):
+            if event.kind is FaultKind.LINK_DOWN and not event.is_external:
+                continue
+            if fault := active.pop((event.kind, event.target), None):
+                yield dataclasses.replace(fault, end_s=event.time_s)
+            if event.is_active:
+                active[event.kind, event.target] = FaultInterval(
+                    event.kind,
+                    event.target,
+                    event.time_s,
+                    math.inf,
+                    "external" if event.is_external else "scenario",
+                )
+        yield from active.values()
+
+
+def _correct_end(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
+    """A killed node is down until it logs its start. A router that logs anything is not paused."""
+    if fault.kind in ROUTER_FAULTS:
+        log = logs.get_router_log(fault.target)
+    elif fault.kind is FaultKind.CONTROLLER_KILL:
+        log = logs.get_controller_log(fault.target)
+    else:
+        return fault
+    events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
+    if fault.kind is FaultKind.ROUTER_PAUSE:
+        return dataclasses.replace(fault, end_s=min([fault.end_s, *(e.time_s for e in events)]))
+    starts = [event for event in events if isinstance(event, RouterStarted | ControllerStarted)]
+    if not starts:
+        return fault
+    start = min(starts, key=lambda event: abs(event.time_s - fault.end_s))
+    # A supervisor sees that a process died, but not what happened to its disk.
+    if isinstance(start, RouterStarted) and not start.has_store and fault.origin == "external":
+        fault = dataclasses.replace(fault, kind=FaultKind.ROUTER_DISK_LOSS)
+    return dataclasses.replace(fault, end_s=start.time_s)
+
+
+def _collect_heard_times(logs: NodeLogs) -> dict[int, list[float]]:
+    """Return, by site, when each neighbour that lost the router had last heard it."""
+    heard_at_s = defaultdict(list)
+    for log in logs.by_writer.values():
+        for event in log.select_events(NeighbourLost):
+            heard_at_s[event.neighbour].append(event.heard_at_s)
+    return heard_at_s
+
+
+def _infer_restarts(
+    log: NodeLog, target: int, known_faults: list[FaultInterval], heard_at_s: Sequence[float] = ()
+) -> Iterator[FaultInterval]:
+    """Yield each start that no known fault explains.
+
+    The node was down since its last record, unless neighbours heard it later: a power loss drops
+    the end of a log. The median of their times tolerates a wrong clock.
+    """
+    for previous, event in itertools.pairwise(log.events):
+        if isinstance(event, RouterStarted):
+            kind = FaultKind.ROUTER_RESTART if event.has_store else FaultKind.ROUTER_DISK_LOSS
+        elif isinstance(event, ControllerStarted):
+            kind = FaultKind.CONTROLLER_KILL
+        else:
+            continue
+        if all(fault.compute_overlap(previous.time_s, event.time_s) < 0 for fault in known_faults):
+            times_s = [time_s for time_s in heard_at_s if previous.time_s < time_s < event.time_s]
+            start_s = statistics.median_low(times_s or [previous.time_s])
+            yield FaultInterval(kind, target, start_s, event.time_s, "inferred")
+
+
+def _infer_silences(
+    log: NodeLog, slice_index: int, known_faults: list[FaultInterval], manifest: RunManifest
+) -> Iterator[FaultInterval]:
+    """Yield the cycles in which a controller logged nothing, or no router answered its plans."""
+    settings = manifest.settings
+    logged_types: dict[int, set[type]] = {}
+    for event in log.events:
+        logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))
+
+    def classify_cycle(cycle: int) -> FaultKind | None:
+        middle_s = settings.get_cycle_start(cycle) + settings.cycle_s / 2
+        if any(fault.covers_time(middle_s) for fault in known_faults):
+            return None
+        if cycle not in logged_types:
+            has_resumed = cycle < max(logged_types, default=-1)
+            return FaultKind.CONTROLLER_PAUSE if has_resumed else FaultKind.CONTROLLER_KILL
+        if PlanSent in logged_types[cycle] and PlanAcknowledged not in logged_types[cycle]:
+            return FaultKind.CONTROLLER_PARTITION
+        return None
+
+    for kind, group in itertools.groupby(range(manifest.cycle_count), classify_cycle):
+        cycles = list(group)
+        if kind is not None:
+            start_s, end_s = map(settings.get_cycle_start, (cycles[0], cycles[-1] + 1))
+            yield FaultInterval(kind, slice_index, start_s, end_s, "inferred")

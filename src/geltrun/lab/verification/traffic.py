@@ -1,0 +1,103 @@
+"""Promises 3 and 5, which are checked on the replay of true demand through the logged policies."""
+
+from collections.abc import Sequence
+from dataclasses import dataclass
+
+from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
+
+MAX_UTILIZATION = 1.05
+MAX_OVERLOADED_FRACTION = 0.001
+MIN_THROUGHPUT_VS_CENTRAL = 0.95
+UTILIZATION_TOLERANCE = 1e-6  # routers log their measurements in single precision
+
+
+@dataclass(frozen=True)
+class CycleSummary:
+    """One cycle of the report. Rates are means over the cycle; see docs/report.md."""
+
+    cycle: int
+    offered_gbps: float
+    delivered_gbps: float
+    max_utilization: float
+    central_gbps: float | None = None
+    optimum_gbps: float | None = None
+    are_controllers_up: bool = True
+    max_share_excess: float = 0.0  # a healthy slice's rate limits over capacity, less its share
+    max_total_excess: float = 0.0  # the same, summed over the slices on one link at one instant
+    rogue_damage_gbps: float = 0.0  # healthy slices' congestion drops while a rogue was active
+    unservable_gbps: float = 0.0
+    rate_limited_gbps: float = 0.0
+    dropped_gbps: float = 0.0
+    excess_gbps: float = 0.0
+    healthy_policer_drop_gbps: float = 0.0
+    rogue_policer_drop_gbps: float = 0.0
+    scavenger_gbps: float = 0.0
+    max_priority_utilization: float = 0.0
+    max_first_second_utilization: float = 0.0
+    latency_stretch: float = 1.0
+    churn: float = 0.0
+    pair_satisfaction_p1: float = 1.0
+    starved_pair_count: int = 0
+    estimate_disagreement: float | None = None
+
+    @property
+    def is_overloaded(self) -> bool:
+        return self.max_utilization > 1 + UTILIZATION_TOLERANCE
+
+    @property
+    def throughput_vs_central(self) -> float | None:
+        if self.central_gbps is None:
+            return None
+        return compute_ratio(self.delivered_gbps, self.central_gbps)
+
+
+def compute_ratio(value: float, reference: float) -> float:
+    """Return 1 for a ``reference`` of 0: without traffic, none is lost."""
+    return float(value / reference) if reference > 0 else 1.0
+
+
+def find_worst_cycle(cycles: Sequence[CycleSummary]) -> tuple[float, int] | None:
+    """Return the lowest throughput over central with every controller up, and its cycle."""
+    return min(
+        (
+            (cycle.throughput_vs_central, cycle.cycle)
+            for cycle in cycles
+            if cycle.are_controllers_up and cycle.throughput_vs_central is not None
+        ),
+        default=None,
+    )
+
+
+def check_overload(cycles: Sequence[CycleSummary]) -> Verdict:
+    peak = max(cycles, key=lambda cycle: cycle.max_utilization)
+    overloaded_count = sum(cycle.is_overloaded for cycle in cycles)
+    evidence = (
+        f"worst link {peak.max_utilization:.1%} in cycle {peak.cycle}; "
+        f"{overloaded_count} of {len(cycles)} cycles above 100%"
+    )
+    excess, excess_cycle = max((cycle.max_total_excess, cycle.cycle) for cycle in cycles)
+    if excess > UTILIZATION_TOLERANCE:
+        evidence += (
+            f"; rate limits exceeded the shares by {excess:.3%} of a link in cycle {excess_cycle}"
+        )
+    # The promise covers the worst pattern of demand, which fills every rate limit and share.
+    peaks = [max(cycle.max_utilization, 1 + cycle.max_total_excess) for cycle in cycles]
+    failed_count = sum(each > 1 + UTILIZATION_TOLERANCE for each in peaks)
+    is_violated = max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * len(
+        peaks
+    )
+    return build_verdict([evidence] if is_violated else [], evidence, True)
+
+
+def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
+    worst = find_worst_cycle(cycles)
+    if worst is None:
+        detail = "no cycle had both a central baseline and every controller up"
+        return Verdict(PromiseStatus.NOT_EXERCISED, detail)
+    ratios = [cycle.throughput_vs_central for cycle in cycles if cycle.are_controllers_up]
+    low_count = sum(ratio is not None and ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
+    evidence = (
+        f"worst {worst[0]:.1%} of central in cycle {worst[1]}; "
+        f"{low_count} of {len(ratios)} cycles below {MIN_THROUGHPUT_VS_CENTRAL:.0%}"
+    )
+    return build_verdict([evidence] if low_count else [], evidence, True)

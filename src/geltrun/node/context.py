@@ -1,0 +1,99 @@
+"""What a node's service receives from the process that hosts it."""
+
+from collections.abc import AsyncIterator, Callable, Collection
+from contextlib import asynccontextmanager
+from dataclasses import dataclass, field, replace
+from pathlib import Path
+from typing import Any
+
+import grpc
+
+from geltrun.model.errors import RunError
+from geltrun.model.node import NodeId
+from geltrun.model.settings import ClusterSettings
+from geltrun.node.decoding import DecodingInterceptor
+from geltrun.node.inventory import Inventory, read_inventory
+from geltrun.node.metrics import SampleSource
+from geltrun.node.transport import SERVER_OPTIONS, Connector
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.run_directory import RunDirectory
+
+STORE_FILE_NAME = "store.sqlite"
+MAX_CONCURRENT_RPCS = 4096
+
+Call = grpc.aio.ServicerContext[Any, Any]
+
+
+@dataclass(frozen=True)
+class NodeContext:
+    node: NodeId
+    settings: ClusterSettings
+    deployment_directory: Path
+    data_directory: Path
+    event_log: EventLogWriter
+    connector: Connector
+    listen_address: str
+    sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
+    has_unix_streams: bool = False  # see protocol.unix_streams
+
+    @property
+    def store_path(self) -> Path:
+        return self.data_directory / STORE_FILE_NAME
+
+    def reload_inventory(self) -> "NodeContext":
+        """Return this context with the nodes that a migration has added to the inventory."""
+        path = RunDirectory(self.deployment_directory.parent).inventory_path
+        if not path.exists():
+            return self
+        inventory = Inventory(read_inventory(path).entries | self.connector.inventory.entries)
+        return replace(self, connector=replace(self.connector, inventory=inventory))
+
+    def open_channel(self, node: NodeId) -> grpc.aio.Channel:
+        return self.connector.open_channel(node)
+
+    def is_remote(self, node: NodeId) -> bool:
+        """Return whether the inventory assigns ``node`` to another host than this node's."""
+        inventory = self.connector.inventory
+        return inventory.get_entry(node).host != inventory.get_entry(self.node).host
+
+    @asynccontextmanager
+    async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
+        """Listen for the duration of the ``async with`` block."""
+        server = grpc.aio.server(
+            interceptors=[DecodingInterceptor()],
+            options=list(SERVER_OPTIONS.items()),
+            maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
+        )
+        add_services(server)
+        try:
+            self._add_port(server)
+        except RuntimeError as error:
+            raise RunError(f"{self.node} cannot listen on {self.listen_address}") from error
+        await server.start()
+        try:
+            yield
+        finally:
+            await server.stop(grace=None)
+
+    async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> None:
+        """Abort ``call`` unless its certificate names one of ``allowed``, or TLS is not in use."""
+        if self.connector.credentials is None:
+            return
+        peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
+        if peer_name not in map(str, allowed):
+            await call.abort(
+                grpc.StatusCode.PERMISSION_DENIED,
+                f"certificate {peer_name!r} may not make this call on {self.node}",
+            )
+
+    def _add_port(self, server: grpc.aio.Server) -> None:
+        credentials = self.connector.credentials
+        if credentials is None:
+            server.add_insecure_port(self.listen_address)
+            return
+        server_credentials = grpc.ssl_server_credentials(
+            [(credentials.private_key, credentials.certificate)],
+            credentials.authority,
+            require_client_auth=True,
+        )
+        server.add_secure_port(self.listen_address, server_credentials)

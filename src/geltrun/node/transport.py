@@ -1,0 +1,96 @@
+"""gRPC channels and servers with bounded messages, keepalives, backoff and mutual TLS."""
+
+from dataclasses import dataclass, field
+from pathlib import Path
+
+import grpc
+
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.model.node import NodeId
+from geltrun.node.inventory import Inventory, read_inventory
+from geltrun.storage.run_directory import RunDirectory
+
+# Certificate names of clients that are not nodes. An observer can only read.
+OBSERVER = "observer"
+OPERATOR = "operator"
+
+_CONNECTION_OPTIONS = {
+    "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
+    "grpc.keepalive_time_ms": 10_000,
+    "grpc.keepalive_timeout_ms": 10_000,
+    "grpc.http2.ping_timeout_ms": 10_000,
+    "grpc.keepalive_permit_without_calls": 1,
+    "grpc.http2.max_pings_without_data": 0,
+    # A fixed flow-control window. Probing for it costs a fifth of a router's CPU time in pings.
+    "grpc.http2.bdp_probe": 0,
+    "grpc.http2.lookahead_bytes": 8 * 2**20,
+    # A connection otherwise retains a read buffer as large as its largest message.
+    "grpc.experimental.tcp_max_read_buffer_size": 2**15,
+}
+SERVER_OPTIONS = _CONNECTION_OPTIONS | {
+    "grpc.http2.min_ping_interval_without_data_ms": 5_000,
+    "grpc.max_concurrent_streams": 64,
+    # With SO_REUSEPORT a second instance of a node would silently take half of its connections.
+    "grpc.so_reuseport": 0,
+}
+CHANNEL_OPTIONS = _CONNECTION_OPTIONS | {
+    # gRPC multiplies the backoff by 1.6 after each attempt, with 20% jitter.
+    "grpc.initial_reconnect_backoff_ms": 100,
+    "grpc.max_reconnect_backoff_ms": 1_000,
+    # Despite its name, this option is the timeout of one connection attempt.
+    "grpc.min_reconnect_backoff_ms": 8_000,
+    # By default a channel retries the old address of a replaced host for up to 30 s.
+    "grpc.dns_min_time_between_resolutions_ms": 2_000,
+    "grpc.enable_http_proxy": 0,
+    # Every caller retries by itself. For its own retries gRPC would retain 256 KiB of each stream.
+    "grpc.enable_retries": 0,
+}
+
+
+@dataclass(frozen=True)
+class Credentials:
+    """PEM contents."""
+
+    authority: bytes
+    certificate: bytes
+    private_key: bytes = field(repr=False)
+
+
+def read_credentials(directory: Path, name: str) -> Credentials | None:
+    """Return the credentials issued to ``name``, or None if the cluster has no certificates."""
+    if not directory.exists():
+        return None
+    try:
+        file_names = ("authority.pem", f"{name}.pem", f"{name}.key")
+        return Credentials(*((directory / file_name).read_bytes() for file_name in file_names))
+    except OSError as error:
+        raise InputError(f"cannot read the credentials of {name}: {error}") from error
+
+
+@dataclass(frozen=True)
+class Connector:
+    """Opens channels to the nodes of one cluster, under one identity."""
+
+    inventory: Inventory
+    credentials: Credentials | None
+
+    @classmethod
+    def from_directory(cls, directory: RunDirectory, name: str) -> "Connector":
+        return cls(
+            read_inventory(directory.inventory_path),
+            read_credentials(directory.certificate_directory, name),
+        )
+
+    def open_channel(self, node: NodeId) -> grpc.aio.Channel:
+        """Return a channel that connects on first use and reconnects until it is closed."""
+        address = self.inventory.get_entry(node).address
+        options: list[tuple[str, int | str]] = list(CHANNEL_OPTIONS.items())
+        if self.credentials is None:
+            return grpc.aio.insecure_channel(address, options)
+        # The server must prove that it is this node, on whichever host it runs.
+        options.append(("grpc.default_authority", str(node)))
+        credentials = grpc.ssl_channel_credentials(
+            self.credentials.authority, self.credentials.private_key, self.credentials.certificate
+        )
+        return grpc.aio.secure_channel(address, credentials, options)

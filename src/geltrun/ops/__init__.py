@@ -1,0 +1,1 @@
+"""The operator's tools: commands, inspection, the web page and file formats."""

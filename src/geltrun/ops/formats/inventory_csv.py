@@ -1,0 +1,59 @@
+"""The inventory file that an operator writes: one row per node."""
+
+import ipaddress
+import re
+from pathlib import Path, PurePosixPath
+
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_PORT
+from geltrun.model.node import NodeId
+from geltrun.node.inventory import Inventory, InventoryEntry
+from geltrun.ops.formats.table import Row, read_table
+
+
+def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
+    """Each of ``nodes`` must have one row, with an address and a data directory of its own."""
+    missing_names = dict.fromkeys(map(str, nodes))
+    entries: dict[str, InventoryEntry] = {}
+    owners: dict[tuple[str, object], tuple[str, str]] = {}
+    for row in read_table(path, ["node", "host", "port", "data_directory"]):
+        name = row.get_text("node").lower()
+        if name not in missing_names:
+            raise row.build_error("node", "a node of the deployment that has no earlier row")
+        del missing_names[name]
+        port = _parse_port(row, "port")
+        metrics_port = _parse_port(row, "metrics_port") if row.get_text("metrics_port") else None
+        if not row.get_text("data_directory") or "\0" in row.get_text("data_directory"):
+            raise row.build_error("data_directory", "a path")
+        data_directory = str(PurePosixPath(row.get_text("data_directory")))
+        entry = InventoryEntry(_parse_host(row), port, data_directory, metrics_port)
+        for column in ("port", "metrics_port", "data_directory"):
+            value = getattr(entry, column)
+            owner = owners.setdefault((entry.host, value), (name, column))
+            if value is not None and owner != (name, column):
+                expected = f"a value that {owner[0]} does not use on {entry.host}"
+                raise row.build_error(column, expected)
+        entries[name] = entry
+    if missing_names:
+        raise InputError(
+            f"{path} has no row for {len(missing_names)} of the {len(nodes)} nodes,"
+            f" the first being {next(iter(missing_names))}"
+        )
+    return Inventory(entries)
+
+
+def _parse_host(row: Row) -> str:
+    host = row.get_text("host").lower()
+    if not re.fullmatch(r"[\w.-]{1,253}", host):
+        try:
+            ipaddress.IPv6Address(host)
+        except ValueError:
+            raise row.build_error("host", "a host name or an IP address, without a port") from None
+    return host
+
+
+def _parse_port(row: Row, column: str) -> int:
+    port = row.parse_number(column, 1, MAX_PORT)
+    if not port.is_integer():
+        raise row.build_error(column, "an integer")
+    return int(port)

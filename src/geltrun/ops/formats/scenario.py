@@ -1,0 +1,213 @@
+"""Read, validate and write a scenario directory. See docs/scenarios.md."""
+
+import logging
+import tomllib
+from dataclasses import asdict
+from pathlib import Path
+from typing import Annotated, Any
+
+import msgspec
+import tomli_w
+from msgspec import Meta
+
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_PATHS_PER_DEMAND, check_count
+from geltrun.model.node import Role
+from geltrun.model.scenario import (
+    SCHEDULABLE_FAULTS,
+    Fault,
+    FaultKind,
+    Scenario,
+    TelemetryModel,
+    TelemetrySettings,
+)
+from geltrun.model.topology import Topology
+from geltrun.ops.formats.table import normalize_cell, read_text
+from geltrun.ops.formats.topology_csv import read_topology, write_topology
+from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
+
+FORMAT_VERSION = 1
+FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
+OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if this line remains.\n"
+MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
+# tomllib takes 1 KiB per part of a dotted key, and more with the square of one key's parts.
+MAX_DOT_COUNT = 100_000
+MAX_DOTS_PER_LINE = 64
+
+_TELEMETRY_TYPES = {
+    "model": TelemetryModel,
+    "max_divergence": Annotated[float, Meta(ge=0, le=100)],
+    "peak_read_loss": Annotated[float, Meta(ge=0, le=1)],
+}
+_TARGET_KEYS = {"controller": "slice", "link": "link", "router": "site"}
+
+logger = logging.getLogger(__name__)
+
+
+def get_default_slice_count(topology: Topology) -> int:
+    return min(Scenario.slice_count, topology.site_count)
+
+
+def read_scenario(directory: Path | str) -> Scenario:
+    """Raise ``InputError``, naming the file, row and value, if the scenario is malformed."""
+    directory = Path(directory)
+    if not directory.is_dir():
+        raise InputError(f"scenario {directory} is not a directory")
+    topology = read_topology(directory)
+    settings = _read_settings(directory / "scenario.toml", topology)
+    traffic = read_traffic(directory / "traffic.npz", topology)
+    history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
+    return Scenario(topology, traffic, history, **settings)
+
+
+def write_scenario(scenario: Scenario, directory: Path) -> None:
+    """Create ``directory``, or replace a scenario that this function wrote there."""
+    if directory.is_file():
+        raise InputError(f"{directory} is a file; expected a directory for the scenario")
+    settings_path = directory / "scenario.toml"
+    if not (settings_path.exists() and read_text(settings_path).startswith(OWNERSHIP_COMMENT)):
+        for name in FILE_NAMES:
+            if (directory / name).exists():
+                raise InputError(
+                    f"{directory / name} exists and geltrun did not write it; "
+                    "choose another directory"
+                )
+    directory.mkdir(parents=True, exist_ok=True)
+    settings_path.write_text(_format_settings(scenario), encoding="utf-8")
+    write_topology(scenario.topology, directory)
+    write_traffic(scenario.traffic, scenario.topology, directory / "traffic.npz")
+    write_traffic(scenario.history, scenario.topology, directory / "history.npz")
+
+
+def _read_toml(path: Path) -> dict[str, Any]:
+    text = read_text(path, MAX_SETTINGS_BYTES)
+    check_count(path, "dots", text.count("."), 0, MAX_DOT_COUNT)
+    for number, line in enumerate(text.split("\n"), start=1):
+        if not line.lstrip().startswith("#"):
+            check_count(f"{path}, line {number}", "dots", line.count("."), 0, MAX_DOTS_PER_LINE)
+    try:
+        return tomllib.loads(text)
+    except (ValueError, RecursionError) as error:
+        raise InputError(f"{path}: {error}") from error
+
+
+def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
+    """Return keyword arguments for ``Scenario``."""
+    document = _read_toml(path) if path.exists() else {}
+    types = {
+        "format_version": _build_integer_type(1, FORMAT_VERSION),
+        "slice_count": _build_integer_type(1),
+        "paths_per_demand": _build_integer_type(1, MAX_PATHS_PER_DEMAND),
+        "seed": _build_integer_type(-(2**63)),
+        "telemetry": dict,
+        "events": list[dict[str, Any]],
+    }
+    settings = _convert_table(str(path), document, types)
+    settings.pop("format_version", None)
+    slice_count = settings.setdefault("slice_count", get_default_slice_count(topology))
+    settings["telemetry"] = TelemetrySettings(
+        **_convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
+    )
+    faults = [
+        _parse_fault(f"{path}, event {number}", table, topology, slice_count)
+        for number, table in enumerate(settings.pop("events", []), start=1)
+    ]
+    if slice_count > topology.site_count:
+        logger.warning("%s: slice_count is %d; using one slice per site", path, slice_count)
+        settings["slice_count"] = slice_count = topology.site_count
+    settings["faults"] = tuple(fault for fault in faults if _has_effect(fault, slice_count))
+    return settings
+
+
+def _has_effect(fault: Fault, slice_count: int) -> bool:
+    if fault.kind.role is Role.CONTROLLER and fault.target >= slice_count:
+        return False
+    return fault.kind.role is Role.ROUTER or fault.end_cycle != fault.start_cycle
+
+
+def _parse_fault(
+    location: str, table: dict[str, Any], topology: Topology, slice_count: int
+) -> Fault:
+    if table.get("kind") not in SCHEDULABLE_FAULTS:
+        kinds = ", ".join(SCHEDULABLE_FAULTS)
+        raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
+    kind = FaultKind(table["kind"])
+    target_key = _get_target_key(kind)
+    target_types = {
+        "slice": _build_integer_type(0, slice_count - 1),
+        "link": _build_integer_type(0, topology.link_count - 1),
+        "site": str,
+    }
+    types = {
+        "kind": FaultKind,
+        target_key: target_types[target_key],
+        "start_cycle": _build_integer_type(0),
+        "end_cycle": _build_integer_type(0),
+    }
+    if kind is FaultKind.CONTROLLER_ROGUE:
+        types["creeping"] = bool
+    values = _convert_table(location, table, types)
+    for key in (target_key, "start_cycle"):
+        if key not in values:
+            raise InputError(f"{location}: {kind} requires the key {key}")
+    target, start_cycle, end_cycle = (
+        values[target_key],
+        values["start_cycle"],
+        values.get("end_cycle"),
+    )
+    if end_cycle is not None and end_cycle < start_cycle:
+        raise InputError(
+            f"{location}: end_cycle is {end_cycle}; expected at least start_cycle, {start_cycle}"
+        )
+    if target_key == "site":
+        target = normalize_cell(target)
+        if target not in topology.site_names:
+            raise InputError(f"{location}: site is {target!r}; expected a site of the topology")
+        target = topology.get_site_index(target)
+    return Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False))
+
+
+def _get_target_key(kind: FaultKind) -> str:
+    return _TARGET_KEYS[kind.partition("_")[0]]
+
+
+def _build_integer_type(minimum: int, maximum: int = 2**63 - 1) -> object:
+    return Annotated[int, Meta(ge=minimum, le=maximum)]
+
+
+def _convert_table(location: str, table: dict[str, Any], types: dict[str, Any]) -> dict[str, Any]:
+    values = {}
+    for key, value in table.items():
+        if key not in types:
+            raise InputError(f"{location}: unknown key {key!r}; expected one of {', '.join(types)}")
+        try:
+            values[key] = msgspec.convert(value, types[key])
+        except msgspec.ValidationError as error:
+            raise InputError(f"{location}: {key} is {value!r}. {error}") from error
+    return values
+
+
+def _format_settings(scenario: Scenario) -> str:
+    text = OWNERSHIP_COMMENT + tomli_w.dumps(
+        {
+            "format_version": FORMAT_VERSION,
+            "slice_count": scenario.slice_count,
+            "paths_per_demand": scenario.paths_per_demand,
+            "seed": scenario.seed,
+            "telemetry": asdict(scenario.telemetry),
+        }
+    )
+    # tomli_w would write an inline array, to which a user cannot append an [[events]] table.
+    for fault in scenario.faults:
+        key = _get_target_key(fault.kind)
+        table = {
+            "kind": fault.kind.value,
+            key: scenario.topology.site_names[fault.target] if key == "site" else int(fault.target),
+            "start_cycle": int(fault.start_cycle),
+        }
+        if fault.end_cycle is not None:
+            table["end_cycle"] = int(fault.end_cycle)
+        if fault.is_creeping:
+            table["creeping"] = True
+        text += "\n[[events]]\n" + tomli_w.dumps(table)
+    return text

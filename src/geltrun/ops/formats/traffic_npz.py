@@ -1,0 +1,145 @@
+"""``traffic.npz`` and ``history.npz``."""
+
+import zipfile
+import zlib
+from pathlib import Path
+from tokenize import TokenError
+from typing import Any
+
+import numpy as np
+
+from geltrun.model import limits
+from geltrun.model.arrays import IntArray
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import TrafficSeries, compute_pair_keys
+from geltrun.ops.formats.table import normalize_cell
+from geltrun.ops.formats.topology_csv import index_names
+
+KEYS = ("source", "target", "rate_gbps", "start_time", "interval_s")
+MAX_UNCOMPRESSED_BYTES = 2**31
+# What zipfile and numpy raise for a damaged, encrypted or pickled archive.
+_ARCHIVE_ERRORS = (
+    OSError,
+    EOFError,
+    ValueError,
+    MemoryError,
+    RuntimeError,
+    TokenError,
+    zipfile.BadZipFile,
+    zlib.error,
+)
+
+_Arrays = dict[str, np.ndarray[Any, Any]]
+
+
+def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> TrafficSeries:
+    """With ``may_be_empty``, a file without rows is read as one row of zero rates."""
+    arrays = _load_arrays(path)
+    site_index = index_names(topology.site_names)
+    source = _parse_sites(path, arrays, "source", site_index)
+    target = _parse_sites(path, arrays, "target", site_index)
+    rate_gbps = arrays["rate_gbps"]
+    if len(source) != len(target):
+        raise InputError(f"{path}: source has {len(source)} entries, but target has {len(target)}")
+    if may_be_empty and rate_gbps.shape[:1] == (0,):
+        rate_gbps = np.zeros((1, len(source)))
+    if rate_gbps.shape[1:] != source.shape or rate_gbps.dtype.kind not in "fiu":
+        raise InputError(
+            f"{path}: rate_gbps is {rate_gbps.dtype} of shape {rate_gbps.shape}; "
+            f"expected numbers of shape (rows, {len(source)})"
+        )
+    if rate_gbps.dtype != np.float32:
+        rate_gbps = rate_gbps.astype(np.float64, copy=False)
+    start_time_s = _parse_seconds(path, arrays, "start_time", -MAX_TIME_S)
+    interval_s = _parse_seconds(path, arrays, "interval_s", MIN_INTERVAL_S)
+    series = TrafficSeries(source, target, rate_gbps, start_time_s, interval_s)
+    return normalize_traffic(path, series, topology)
+
+
+def normalize_traffic(origin: object, series: TrafficSeries, topology: Topology) -> TrafficSeries:
+    """Return ``series`` with its pairs sorted. Refuse a repeated pair or an invalid rate."""
+
+    def describe_pair(pair: int) -> str:
+        names = topology.site_names
+        return f"pair {pair} ({names[series.source[pair]]} to {names[series.target[pair]]})"
+
+    limits.check_traffic_size(origin, series.row_count, len(series.source))
+    is_valid = (series.rate_gbps >= 0) & (series.rate_gbps <= limits.MAX_RATE_GBPS)
+    if not is_valid.all():
+        row, pair = divmod(int(is_valid.argmin()), len(series.source))
+        raise InputError(
+            f"{origin}, row {row}, {describe_pair(pair)}: rate_gbps is "
+            f"{series.rate_gbps[row, pair]}; expected a number from 0 to {limits.MAX_RATE_GBPS:g}"
+        )
+    keys = compute_pair_keys(series.source, series.target)
+    order = np.argsort(keys, kind="stable")
+    repeated = order[1:][np.diff(keys[order]) == 0]
+    if len(repeated):
+        raise InputError(f"{origin}: {describe_pair(repeated[0])} repeats an earlier pair")
+    return TrafficSeries(
+        series.source[order],
+        series.target[order],
+        series.rate_gbps.take(order, axis=1),
+        series.start_time_s,
+        series.interval_s,
+    )
+
+
+def write_traffic(series: TrafficSeries, topology: Topology, path: Path) -> None:
+    names = np.array(topology.site_names)
+    np.savez_compressed(
+        path,
+        source=names[series.source],
+        target=names[series.target],
+        rate_gbps=series.rate_gbps,
+        start_time=series.start_time_s,
+        interval_s=series.interval_s,
+    )
+
+
+def _load_arrays(path: Path) -> _Arrays:
+    try:
+        with path.open("rb") as file, np.lib.npyio.NpzFile(file, allow_pickle=False) as archive:
+            assert archive.zip is not None
+            size = sum(member.file_size for member in archive.zip.infolist())
+            limits.check_count("it", "uncompressed bytes", size, 0, MAX_UNCOMPRESSED_BYTES)
+            if missing_keys := [key for key in KEYS if key not in archive]:
+                raise InputError(f"it has no array named {', '.join(missing_keys)}")
+            return {key: np.asarray(archive[key]) for key in KEYS}
+    except _ARCHIVE_ERRORS as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+
+
+def _parse_sites(path: Path, arrays: _Arrays, key: str, site_index: dict[str, int]) -> IntArray:
+    names = arrays[key]
+    if names.ndim != 1 or (names.size and names.dtype.kind not in "US"):
+        raise InputError(
+            f"{path}: {key} is {names.dtype} of shape {names.shape}; expected one string per pair"
+        )
+    limits.check_traffic_size(path, 1, len(names))
+    if names.dtype.kind == "S":
+        names = np.char.decode(names, "utf-8", "replace")
+    index = np.array(
+        [site_index.get(normalize_cell(name), -1) for name in names.tolist()], np.int32
+    )
+    if (index < 0).any():
+        pair = index.argmin()
+        raise InputError(
+            f"{path}: {key}[{pair}] is {str(names[pair])!r}; expected a site of the topology"
+        )
+    return index
+
+
+def _parse_seconds(path: Path, arrays: _Arrays, key: str, minimum: float) -> float:
+    value = arrays[key]
+    if (
+        value.size != 1
+        or value.dtype.kind not in "fiu"
+        or not minimum <= value.item() <= MAX_TIME_S
+    ):
+        raise InputError(
+            f"{path}: {key} is {value}; expected one number from {minimum:g} to {MAX_TIME_S:g}"
+        )
+    return float(value.item())

@@ -1,0 +1,131 @@
+"""One router or one bundle of a snapshot. Field names are the keys of ``geltrun show --json``."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.errors import RunError
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import ForwardingKind
+from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
+from geltrun.ops.inspection.status import ArcRow, DemandRow, describe_arc, list_limited_demands
+
+
+@dataclass(frozen=True)
+class RouterDetail:
+    site: str
+    node: str
+    slice: int
+    deployment_id: str
+    lease_state: ForwardingKind
+    plan_version: int
+    lease_remaining_s: float | None
+    policy_count: int
+    offered_gbps: float
+    admitted_gbps: float
+    outgoing_links: list[ArcRow]
+    most_limited_demands: list[DemandRow]
+
+
+@dataclass(frozen=True)
+class MemberRow:
+    link: int
+    capacity_gbps: float
+    latency_ms: float
+    state: str
+
+
+@dataclass(frozen=True)
+class ShareRow:
+    slice: int
+    share: float
+    budget_gbps: float
+    load_gbps: float
+    policer_drop_gbps: float
+
+
+@dataclass(frozen=True)
+class FlowRow:
+    source: str
+    target: str
+    flow_gbps: float
+
+
+@dataclass(frozen=True)
+class LinkDetail:
+    """``slices`` and ``largest_flows`` are of the first direction."""
+
+    directions: list[ArcRow]
+    members: list[MemberRow]
+    slices: list[ShareRow]
+    largest_flows: list[FlowRow]
+
+
+def get_router(snapshot: Snapshot, site: int) -> RouterSnapshot:
+    node = NodeId(Role.ROUTER, site)
+    if node in snapshot.node_errors:
+        name = snapshot.cluster.network.topology.site_names[site]
+        raise RunError(f"{node} at {name!r} is unreachable: {snapshot.node_errors[node]}")
+    return snapshot.routers[site]
+
+
+def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDetail:
+    network, router = snapshot.cluster.network, get_router(snapshot, site)
+    return RouterDetail(
+        network.topology.site_names[site],
+        str(NodeId(Role.ROUTER, site)),
+        int(network.site_slice[site]),
+        router.deployment_id,
+        router.lease_state,
+        router.version,
+        router.safe_at_s - snapshot.time_s if router.has_lease else None,
+        len(router.policies.endpoint),
+        float(router.offered_gbps.sum()),
+        float(router.admitted_gbps.sum()),
+        [describe_arc(snapshot, arc) for arc in network.topology.find_outgoing_arcs(site)],
+        list_limited_demands(snapshot, [site], row_count),
+    )
+
+
+def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
+    topology, link_state = snapshot.cluster.network.topology, snapshot.link_state
+    states = dict.fromkeys(link_state.drained_links, "drained")
+    states |= dict.fromkeys(link_state.down_links, "down")
+    members = [
+        MemberRow(
+            link,
+            float(topology.link_capacity_gbps[link]),
+            float(topology.link_latency_ms[link]),
+            states.get(link, "up"),
+        )
+        for link in np.flatnonzero(topology.link_bundle == arc // 2).tolist()
+    ]
+    slices = [
+        ShareRow(
+            index,
+            float(share),
+            float(share * snapshot.capacity_gbps[arc]),
+            float(snapshot.slice_load_gbps[index, arc]),
+            float(snapshot.policer_drop_gbps[index, arc]),
+        )
+        for index, share in enumerate(snapshot.cluster.share[:, arc])
+    ]
+    directions = [describe_arc(snapshot, arc), describe_arc(snapshot, arc ^ 1)]
+    return LinkDetail(directions, members, slices, _list_flows(snapshot, arc)[:row_count])
+
+
+def _list_flows(snapshot: Snapshot, arc: int) -> list[FlowRow]:
+    """Return what each demand sends towards ``arc``, largest first."""
+    names, rows = snapshot.cluster.network.topology.site_names, []
+    is_selected = np.zeros(len(snapshot.capacity_gbps))
+    is_selected[arc] = 1.0
+    for site, router in snapshot.routers.items():
+        policies, paths = router.policies, router.policies.paths
+        if arc in paths.arc:
+            path_flow_gbps = policies.compute_path_flow(router.offered_gbps)
+            flow_gbps = paths.sum_by_demand(path_flow_gbps * paths.sum_along_paths(is_selected))
+            rows += [
+                FlowRow(names[site], names[policies.endpoint[policy]], float(flow_gbps[policy]))
+                for policy in np.flatnonzero(flow_gbps)
+            ]
+    return sorted(rows, key=lambda row: -row.flow_gbps)

@@ -1,0 +1,174 @@
+"""Snapshots of a running cluster: one call per node, as the observer."""
+
+import asyncio
+import time
+from collections.abc import AsyncIterator, Collection
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from dataclasses import replace
+from functools import cache, partial
+
+import grpc
+import numpy as np
+
+from geltrun.model.deployment import Network
+from geltrun.model.errors import InputError
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import RouterState
+from geltrun.model.node import NodeId, Role
+from geltrun.node.transport import OBSERVER, Connector
+from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
+from geltrun.protocols.rpc.clients import RouterClient, fetch_freeze
+from geltrun.storage.deployment import MANIFEST_NAME
+from geltrun.storage.run_directory import RunDirectory
+
+# A first call takes four round trips with TLS, and all calls share this process's CPU time.
+BASE_TIMEOUT_S = 2.0
+TIMEOUT_PER_NODE_S = 0.004
+# Staggered calls finish steadily on a busy machine. A call counts for at most BASE_TIMEOUT_S.
+MAX_NEW_CALLS = 128
+# Added to the timeout as each call's deadline, which bounds a poll whose answers keep arriving.
+MAX_EXTENSION_S = 60.0
+
+# A router's state, whether another node is frozen, or an error.
+Reply = RouterState | bool | str
+
+
+@asynccontextmanager
+async def open_poller(
+    cluster: Cluster, timeout_s: float | None, sites: Collection[int] = ()
+) -> AsyncIterator["Poller"]:
+    """Poll the routers of ``sites``, or every node if it is empty."""
+    connector = Connector.from_directory(cluster.directory, OBSERVER)
+    all_nodes = map(NodeId.from_name, connector.inventory.entries)
+    nodes = [NodeId(Role.ROUTER, site) for site in sites] or all_nodes
+    async with AsyncExitStack() as stack:
+        channels = {
+            node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
+        }
+        timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
+        yield Poller(cluster.directory, channels, timeout_s)
+
+
+class Poller:
+    def __init__(
+        self, directory: RunDirectory, channels: dict[NodeId, grpc.aio.Channel], timeout_s: float
+    ) -> None:
+        self._directory = directory
+        self._channels = channels
+        self._timeout_s = timeout_s
+        self._read_cluster = cache(partial(Cluster.from_directory, directory))
+
+    async def poll_snapshot(self) -> Snapshot:
+        time_s = time.time()
+        replies = list(zip(self._channels, await self._poll_nodes(), strict=True))
+        node_errors = {node: reply for node, reply in replies if isinstance(reply, str)}
+        states = {node: reply for node, reply in replies if isinstance(reply, RouterState)}
+        cluster = self._choose_cluster(states.values())
+        for node, state in list(states.items()):
+            if state.status.site != node.index or not _fits_network(state, cluster.network):
+                status = states.pop(node).status
+                node_errors[node] = (
+                    f"it answered as router-{status.site} of deployment {status.deployment_id},"
+                    f" which does not fit deployment {cluster.deployment_id}"
+                )
+        snapshot = _build_snapshot(cluster, time_s, list(states.values()), node_errors)
+        frozen_slices = frozenset(node.index for node, reply in replies if reply is True)
+        return replace(snapshot, frozen_slices=frozen_slices)
+
+    def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
+        """Of the deployments whose topology fits most routers, return the one that most run."""
+        manifest_paths = sorted(self._directory.migration_directory.glob(f"[!.]*/{MANIFEST_NAME}"))
+        directories = [self._directory.deployment_directory]
+        directories += [path.parent for path in manifest_paths]
+        return max(
+            map(self._read_cluster, directories),
+            key=lambda cluster: (
+                sum(_fits_network(state, cluster.network) for state in states),
+                sum(state.status.deployment_id == cluster.deployment_id for state in states),
+            ),
+        )
+
+    async def _poll_nodes(self) -> list[Reply]:
+        """The timeout restarts at every answer, since a backlog may be this process's own."""
+        calls: list[asyncio.Task[Reply]] = []
+        new_calls = asyncio.Semaphore(MAX_NEW_CALLS)
+
+        async def release_call(call: asyncio.Task[Reply]) -> None:
+            await asyncio.wait([call], timeout=min(BASE_TIMEOUT_S, self._timeout_s))
+            new_calls.release()
+
+        async with asyncio.TaskGroup() as tasks:
+            for node in self._channels:
+                await new_calls.acquire()
+                calls.append(tasks.create_task(self._poll_node(node)))
+                tasks.create_task(release_call(calls[-1]))
+            with suppress(TimeoutError):
+                for next_reply in asyncio.as_completed(calls):
+                    async with asyncio.timeout(self._timeout_s):
+                        await next_reply
+            for call in calls:
+                call.cancel()
+        error = f"no answer in {self._timeout_s:.1f} s"
+        return [error if call.cancelled() else call.result() for call in calls]
+
+    async def _poll_node(self, node: NodeId) -> Reply:
+        channel, timeout_s = self._channels[node], self._timeout_s + MAX_EXTENSION_S
+        try:
+            if node.role is Role.ROUTER:
+                return await RouterClient(channel).get_state(timeout_s)
+            return await fetch_freeze(channel, timeout_s)
+        except InputError as error:
+            return str(error)
+        except grpc.aio.AioRpcError as error:
+            # A replayer lacks the method. The refusal comes from its event loop, so it is alive.
+            if error.code() is grpc.StatusCode.UNIMPLEMENTED and node.role is Role.REPLAYER:
+                return False
+            if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
+                return f"no answer in {timeout_s:.1f} s"
+            return str(error.details()).rpartition("last error: ")[2]
+
+
+def _fits_network(state: RouterState, network: Network) -> bool:
+    """A migration only appends sites and arcs, so indexes in range mean the same."""
+    arc_arrays = state.outgoing_arc, state.policies.paths.arc, state.allowance.arc
+    return (
+        len(state.offered_gbps) <= network.topology.site_count
+        and len(state.slice_load_gbps) == network.slice_count
+        and all(arcs.max(initial=-1) < network.topology.arc_count for arcs in arc_arrays)
+    )
+
+
+def _build_snapshot(
+    cluster: Cluster, time_s: float, states: list[RouterState], node_errors: dict[NodeId, str]
+) -> Snapshot:
+    topology = cluster.network.topology
+    database = LinkStateDatabase(topology)
+    database.merge_advertisements(item for state in states for item in state.status.advertisements)
+    capacity_gbps = topology.compute_arc_capacity(database.link_state.down_links)
+    load_gbps, drop_gbps = np.full((2, cluster.network.slice_count, topology.arc_count), np.nan)
+    routers = {}
+    for state in states:
+        capacity_gbps[state.outgoing_arc] = state.capacity_gbps
+        load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
+        drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
+        routers[state.status.site] = RouterSnapshot(
+            state.status.deployment_id,
+            state.status.kind,
+            state.status.version,
+            state.status.safe_at_s,
+            state.policies,
+            state.allowance,
+            np.pad(state.offered_gbps, (0, topology.site_count - len(state.offered_gbps))),
+        )
+    return Snapshot(
+        cluster,
+        time_s,
+        is_live=True,
+        routers=routers,
+        link_state=database.link_state,
+        capacity_gbps=capacity_gbps,
+        slice_load_gbps=load_gbps,
+        policer_drop_gbps=drop_gbps,
+        node_errors=node_errors,
+        delivered_gbps=sum(state.delivered_gbps for state in states),
+    )

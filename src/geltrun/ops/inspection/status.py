@@ -1,0 +1,154 @@
+"""The overview of a snapshot. Field names are the keys of ``geltrun status --json``."""
+
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass
+from typing import Literal
+
+import numpy as np
+
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.ops.inspection.snapshot import Snapshot
+
+# Weights are rounded down to 1/65,536, so a demand that fits can lose this fraction.
+ROUNDING_LOSS = 1e-3
+
+
+@dataclass(frozen=True)
+class SliceRow:
+    slice: int
+    controller: str  # "up", "frozen" or "unreachable"
+    routers: dict[str, int]  # by lease state, or "unreachable"
+    plan_age_cycles: int | None  # of the oldest lease in force
+    lease_remaining_s: float | None  # until the first router falls back
+    offered_gbps: float
+    limited_gbps: float
+    policer_drop_gbps: float
+
+
+@dataclass(frozen=True)
+class ArcRow:
+    source: str
+    target: str
+    capacity_gbps: float
+    load_gbps: float
+    utilization: float
+
+
+@dataclass(frozen=True)
+class DemandRow:
+    source: str
+    target: str
+    offered_gbps: float
+    admitted_gbps: float
+    limited_gbps: float
+
+
+@dataclass(frozen=True)
+class NodeError:
+    node: str
+    site: str | None
+    error: str
+
+
+@dataclass(frozen=True)
+class ClusterStatus:
+    origin: Literal["live", "logs"]
+    cycle: int
+    mode: Mode
+    deployments: dict[str, int]  # routers by deployment ID
+    offered_gbps: float
+    limited_gbps: float
+    delivered_gbps: float | None
+    max_utilization: float
+    down_links: list[int]
+    drained_links: list[int]
+    drained_sites: list[str]
+    slices: list[SliceRow]
+    busiest_links: list[ArcRow]
+    most_limited_demands: list[DemandRow]
+    unreachable_nodes: list[NodeError]
+
+
+def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
+    """Totals cover the routers that answered."""
+    network = snapshot.cluster.network
+    names = network.topology.site_names
+    router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
+    slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
+    arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
+    arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
+    return ClusterStatus(
+        origin="live" if snapshot.is_live else "logs",
+        cycle=snapshot.cycle,
+        mode=snapshot.cluster.manifest.settings.mode,
+        deployments=dict(Counter(router.deployment_id for router in snapshot.routers.values())),
+        offered_gbps=sum(row.offered_gbps for row in slices),
+        limited_gbps=sum(row.limited_gbps for row in slices),
+        delivered_gbps=snapshot.delivered_gbps,
+        max_utilization=float(snapshot.utilization[arcs].max(initial=0.0)),
+        down_links=sorted(snapshot.link_state.down_links),
+        drained_links=sorted(snapshot.link_state.drained_links),
+        drained_sites=[names[site] for site in sorted(snapshot.link_state.drained_sites)],
+        slices=slices,
+        busiest_links=[describe_arc(snapshot, arc) for arc in arcs],
+        most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
+        unreachable_nodes=[
+            NodeError(str(node), router_names.get(node), error)
+            for node, error in sorted(snapshot.node_errors.items())
+        ],
+    )
+
+
+def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
+    topology = snapshot.cluster.network.topology
+    return ArcRow(
+        topology.site_names[topology.arc_tail[arc]],
+        topology.site_names[topology.arc_head[arc]],
+        float(snapshot.capacity_gbps[arc]),
+        float(snapshot.load_gbps[arc]),
+        float(snapshot.utilization[arc]),
+    )
+
+
+def list_limited_demands(
+    snapshot: Snapshot, sources: Iterable[int], row_count: int
+) -> list[DemandRow]:
+    """Return the demands that lose most at their headends. Self pairs are left out."""
+    names, rows = snapshot.cluster.network.topology.site_names, []
+    for source in sources:
+        router = snapshot.routers[source]
+        limited_gbps = router.offered_gbps - router.admitted_gbps
+        limited_gbps[source] = 0.0
+        targets = np.flatnonzero(limited_gbps > ROUNDING_LOSS * router.offered_gbps)
+        rates_gbps = np.stack([router.offered_gbps, router.admitted_gbps, limited_gbps])
+        for target in targets[np.argsort(-limited_gbps[targets])[:row_count]]:
+            rows.append(DemandRow(names[source], names[target], *rates_gbps[:, target].tolist()))
+    return sorted(rows, key=lambda row: -row.limited_gbps)[:row_count]
+
+
+def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
+    settings = snapshot.cluster.manifest.settings
+    sites = snapshot.cluster.network.find_slice_sites(slice_index)
+    routers = [snapshot.routers[site] for site in sites if site in snapshot.routers]
+    state_counts = Counter(router.lease_state.value for router in routers)
+    state_counts += {"unreachable": len(sites) - len(routers)}
+    age_cycles = remaining_s = None
+    if lease_ends_s := [router.safe_at_s for router in routers if router.has_lease]:
+        plan_cycle = settings.get_cycle(min(lease_ends_s) + settings.cycle_s / 2) - LEASE_CYCLES
+        age_cycles = max(snapshot.cycle - plan_cycle, 0)
+        remaining_s = min(lease_ends_s) - snapshot.time_s
+    controller_state = "frozen" if slice_index in snapshot.frozen_slices else "up"
+    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors:
+        controller_state = "unreachable"
+    return SliceRow(
+        slice_index,
+        controller_state,
+        dict(state_counts),
+        age_cycles,
+        remaining_s,
+        float(sum(router.offered_gbps.sum() for router in routers)),
+        float(sum((router.offered_gbps - router.admitted_gbps).sum() for router in routers)),
+        float(np.nansum(snapshot.policer_drop_gbps[slice_index])),
+    )

@@ -1,0 +1,1 @@
+"""The wire protocols: the gRPC contract between nodes, gNMI and BGP."""

@@ -1,0 +1,112 @@
+"""Keeps a GoBGP daemon's SR Policies equal to a slice's acknowledged, unexpired plans.
+
+The controller only records plans here, so it never waits for GoBGP. A slow daemon receives each
+router's latest plan and skips the earlier ones.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Iterable
+from contextlib import suppress
+
+import grpc
+
+from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable
+from geltrun.protocols.bgp import sr_policy
+from geltrun.protocols.rpc.generated import gobgp_pb2, gobgp_pb2_grpc
+
+POLL_INTERVAL_S = 0.1
+RETRY_DELAY_S = 1.0
+CALL_TIMEOUT_S = 30.0
+FAMILY = gobgp_pb2.Family(afi=sr_policy.AFI_IPV4, safi=sr_policy.SAFI_SR_POLICY)
+# GoBGP requires a kind of event, and those of peers are the rarest.
+WATCH_REQUEST = gobgp_pb2.WatchEventRequest(peer={})
+
+logger = logging.getLogger(__name__)
+
+
+class Announcer:
+    def __init__(self, sites: Iterable[int], inherited_until_s: float) -> None:
+        """An earlier process's policies stay until replaced, or until ``inherited_until_s``."""
+        self._inherited_until_s = inherited_until_s
+        self._plans: dict[int, Plan] = {}
+        # What the daemon holds, by site: the table, and its segment lists by NLRI.
+        self._announced_tables: dict[int, PolicyTable] = {}
+        self._announced: dict[int, dict[bytes, bytes]] = {site: {} for site in sites}
+
+    def record_acknowledged(self, plan: Plan) -> None:
+        # Replies can arrive out of order.
+        if plan.version >= self._plans.get(plan.headend, plan).version:
+            self._plans[plan.headend] = plan
+
+    async def run_forever(self, api_port: int) -> None:
+        while True:
+            async with open_api_channel(api_port) as channel:
+                stub = gobgp_pb2_grpc.GobgpApiStub(channel)
+                watch = asyncio.create_task(_wait_for_exit(stub))
+                try:
+                    await self.read_table(stub)
+                    while not watch.done():
+                        await self.send_changes(stub, time.time())
+                        await asyncio.sleep(POLL_INTERVAL_S)
+                except grpc.aio.AioRpcError as error:
+                    logger.warning("call to GoBGP on port %d failed: %s", api_port, error.details())
+                finally:
+                    watch.cancel()
+            await asyncio.sleep(RETRY_DELAY_S)
+
+    async def read_table(self, stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
+        """Learn which of the slice's policies the daemon holds; each is replaced or withdrawn."""
+        self._announced_tables = {}
+        self._announced = {site: {} for site in self._announced}
+        request = gobgp_pb2.ListPathRequest(family=FAMILY, enable_only_binary=True)
+        async for response in stub.ListPath(request, timeout=CALL_TIMEOUT_S):
+            for path in response.destination.paths:
+                if (site := sr_policy.decode_headend(path.nlri_binary)) in self._announced:
+                    self._announced[site][path.nlri_binary] = b""
+
+    async def send_changes(self, stub: gobgp_pb2_grpc.GobgpApiStub, now_s: float) -> int:
+        """Return the number of policies that were announced or withdrawn."""
+        change_count = 0
+        for site in self._announced:
+            table = self._get_intended_table(site, now_s)
+            if table is None or table is self._announced_tables.get(site):
+                continue
+            intended = sr_policy.encode_policies(site, table)
+            request = _build_changes(site, self._announced[site], intended)
+            if request.paths:
+                await stub.AddPathStream([request], timeout=CALL_TIMEOUT_S)
+            self._announced_tables[site], self._announced[site] = table, intended
+            change_count += len(request.paths)
+        return change_count
+
+    def _get_intended_table(self, site: int, now_s: float) -> PolicyTable | None:
+        if plan := self._plans.get(site):
+            return plan.routing.policies if now_s < plan.safe_at_s else NO_POLICIES
+        return None if now_s < self._inherited_until_s else NO_POLICIES
+
+
+def open_api_channel(api_port: int) -> grpc.aio.Channel:
+    """GoBGP 3.10 does not authenticate API clients, so its API belongs on loopback."""
+    return grpc.aio.insecure_channel(f"127.0.0.1:{api_port}", [("grpc.enable_http_proxy", 0)])
+
+
+async def _wait_for_exit(stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
+    """A channel reconnects silently, so only the end of an open call reveals a restart."""
+    with suppress(grpc.aio.AioRpcError):
+        async for _ in stub.WatchEvent(WATCH_REQUEST):
+            pass
+
+
+def _build_changes(
+    site: int, announced: dict[bytes, bytes], intended: dict[bytes, bytes]
+) -> gobgp_pb2.AddPathStreamRequest:
+    request = gobgp_pb2.AddPathStreamRequest()
+    for nlri, segment_lists in intended.items():
+        if announced.get(nlri) != segment_lists:
+            attributes = sr_policy.build_attributes(site, segment_lists)
+            request.paths.add(family=FAMILY, nlri_binary=nlri, pattrs_binary=attributes)
+    for nlri in announced.keys() - intended.keys():
+        request.paths.add(family=FAMILY, nlri_binary=nlri, is_withdraw=True)
+    return request

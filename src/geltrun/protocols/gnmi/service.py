@@ -1,0 +1,129 @@
+"""A router's read-only gNMI service."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing
+
+import grpc
+from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
+
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.messages import RouterState
+from geltrun.model.node import NodeId, Role
+from geltrun.node.context import Call, NodeContext
+from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
+from geltrun.protocols.gnmi.selection import RequestError, select_paths
+from geltrun.protocols.gnmi.subscription import Subscription
+from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, build_columns
+
+# ruff: noqa: N802 (gRPC dictates the method names)
+
+GNMI_VERSION = "0.8.0"
+MAX_REQUEST_BYTES = 64 * 2**10
+MAX_GET_LEAF_COUNT = 5000
+MAX_SUBSCRIPTION_COUNT = 8
+
+
+class GnmiService:
+    def __init__(
+        self, context: NodeContext, config: RouterConfig, get_state: Callable[[], RouterState]
+    ) -> None:
+        self._context = context
+        self._get_state = get_state
+        self._columns = build_columns(config.network.topology)
+        controllers = [
+            NodeId(Role.CONTROLLER, index) for index in range(config.network.slice_count)
+        ]
+        # Every controller estimates the whole traffic matrix, so it reads every router.
+        self._readers: list[NodeId | str] = [OBSERVER, OPERATOR, *controllers]
+        self._subscribers = (OBSERVER, OPERATOR, controllers[config.slice_index])
+        self._subscription_count = 0
+        # One Get at a time per certificate bounds memory, and no client waits for another.
+        self._get_locks: dict[tuple[bytes, ...], asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    def add_to_server(self, server: grpc.aio.Server) -> None:
+        gnmi_pb2_grpc.add_gNMIServicer_to_server(self, server)
+
+    async def Capabilities(
+        self, _: gnmi_pb2.CapabilityRequest, call: Call
+    ) -> gnmi_pb2.CapabilityResponse:
+        await self._context.authorize(call, self._readers)
+        response = gnmi_pb2.CapabilityResponse(
+            supported_encodings=ENCODINGS,
+            gNMI_version=GNMI_VERSION,
+        )
+        for name, version in VERSION_BY_MODULE.items():
+            organization = "OpenConfig working group" if name.startswith("openconfig") else name
+            response.supported_models.add(name=name, organization=organization, version=version)
+        return response
+
+    async def Get(self, request: gnmi_pb2.GetRequest, call: Call) -> gnmi_pb2.GetResponse:
+        await self._context.authorize(call, self._readers)
+        try:
+            _check_request(request)
+            async with self._get_locks[tuple(call.peer_identities() or ())]:
+                return await self._build_get_response(request)
+        except RequestError as error:
+            await call.abort(error.code, str(error))
+
+    async def Set(self, _: gnmi_pb2.SetRequest, call: Call) -> None:
+        detail = "Set is unsupported; only a plan from the slice's controller changes a router"
+        await call.abort(grpc.StatusCode.UNIMPLEMENTED, detail)
+
+    async def Subscribe(
+        self, messages: AsyncIterator[gnmi_pb2.SubscribeRequest], call: Call
+    ) -> None:
+        await self._context.authorize(call, self._subscribers)
+        if self._subscription_count >= MAX_SUBSCRIPTION_COUNT:
+            detail = f"{MAX_SUBSCRIPTION_COUNT} subscriptions are already open"
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+        self._subscription_count += 1
+        try:
+            requests = aiter(messages)
+            # Any other first message has an empty subscription list, which is refused.
+            request = await anext(requests, gnmi_pb2.SubscribeRequest())
+            _check_request(request)
+            subscription = Subscription(
+                self._columns,
+                self._get_state,
+                request.subscribe,
+                self._context.settings.gnmi_max_updates,
+            )
+            async with aclosing(subscription.generate_responses(requests)) as responses:
+                async for response in responses:
+                    await call.write(response)
+        except RequestError as error:
+            await call.abort(error.code, str(error))
+        finally:
+            self._subscription_count -= 1
+
+    async def _build_get_response(self, request: gnmi_pb2.GetRequest) -> gnmi_pb2.GetResponse:
+        check_encoding(request.encoding)
+        paths = request.path or [gnmi_pb2.Path()]
+        state, response, leaf_count = self._get_state(), gnmi_pb2.GetResponse(), 0
+        for index, selections in enumerate(select_paths(self._columns, request, paths)):
+            notification = response.notification.add()
+            builder = NotificationBuilder(notification, request, state.time_s)
+            # The whole tree is operational state.
+            for selection in [] if request.type == gnmi_pb2.GetRequest.CONFIG else selections:
+                async for rows in selection.read_batches(state):
+                    leaf_count += len(rows)
+                    if leaf_count > MAX_GET_LEAF_COUNT:
+                        detail = f"the paths have over {MAX_GET_LEAF_COUNT} leaves; use Subscribe"
+                        raise RequestError(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+                    builder.add_subtrees(selection, rows)
+            if not notification.update:
+                raise RequestError(grpc.StatusCode.NOT_FOUND, f"path[{index}] has no data")
+            builder.finish()
+        return response
+
+
+def _check_request(request: gnmi_pb2.GetRequest | gnmi_pb2.SubscribeRequest) -> None:
+    if (byte_count := request.ByteSize()) > MAX_REQUEST_BYTES:
+        detail = f"the request has {byte_count} bytes; the maximum is {MAX_REQUEST_BYTES}"
+        raise RequestError(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+    # Ignoring one can give a wrong answer: current values for a History request, for example.
+    if request.extension:
+        raise RequestError(grpc.StatusCode.UNIMPLEMENTED, "gNMI extensions are unsupported")

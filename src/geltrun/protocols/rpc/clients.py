@@ -1,0 +1,91 @@
+"""Clients that take and return model values.
+
+Every call raises ``grpc.aio.AioRpcError`` if it fails or times out, and ``InputError`` if the
+response is malformed.
+"""
+
+from collections.abc import AsyncGenerator
+
+import grpc
+
+from geltrun.model.messages import RouterReply, RouterRequest, RouterState, RouterStatus
+from geltrun.model.traffic import Telemetry
+from geltrun.protocols.rpc.control_messages import (
+    decode_reply,
+    decode_state,
+    decode_status,
+    encode_request,
+)
+from geltrun.protocols.rpc.generated import (
+    control_pb2,
+    control_pb2_grpc,
+    operations_pb2,
+    operations_pb2_grpc,
+    telemetry_pb2,
+    telemetry_pb2_grpc,
+)
+from geltrun.protocols.rpc.telemetry_messages import decode_telemetry
+
+
+class RouterClient:
+    """All clients of one controller must share one ``flow_generations``, initially empty.
+
+    It is a vector clock that tells the emulated data plane which acknowledgments preceded a plan.
+    """
+
+    def __init__(
+        self, channel: grpc.aio.Channel, flow_generations: dict[int, int] | None = None
+    ) -> None:
+        self._stub = control_pb2_grpc.RouterStub(channel)
+        self._flow_generations = {} if flow_generations is None else flow_generations
+
+    async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
+        """Wait up to ``timeout_s`` for a connection and the reply."""
+        message = encode_request(request)
+        message.flow_generations.update(self._flow_generations)
+        reply = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
+        self._record_generation(reply.status)
+        return decode_reply(reply)
+
+    async def watch_status(self) -> AsyncGenerator[RouterStatus]:
+        """Wait for a connection, then yield the status and its changes until it breaks."""
+        call = self._stub.WatchStatus(control_pb2.WatchStatusRequest(), wait_for_ready=True)
+        try:
+            async for message in call:
+                self._record_generation(message)
+                yield decode_status(message)
+        finally:
+            call.cancel()
+
+    async def get_state(self, timeout_s: float = 5.0) -> RouterState:
+        request = control_pb2.GetStateRequest()
+        return decode_state(await self._stub.GetState(request, timeout=timeout_s))
+
+    def _record_generation(self, status: control_pb2.RouterStatus) -> None:
+        known_generation = self._flow_generations.get(status.site, 0)
+        self._flow_generations[status.site] = max(known_generation, status.flow_generation)
+
+
+class TelemetryClient:
+    def __init__(self, channel: grpc.aio.Channel, site_count: int) -> None:
+        self._stub = telemetry_pb2_grpc.TelemetryStub(channel)
+        self._site_count = site_count
+
+    async def read(self, first_cycle: int, last_cycle: int, timeout_s: float) -> list[Telemetry]:
+        """Return the inclusive range, oldest first, once ``last_cycle`` has started."""
+        request = telemetry_pb2.ReadRequest(first_cycle=first_cycle, last_cycle=last_cycle)
+        call = self._stub.Read(request, timeout=timeout_s, wait_for_ready=True)
+        try:
+            return [decode_telemetry(message, self._site_count) async for message in call]
+        finally:
+            call.cancel()
+
+
+async def fetch_freeze(
+    channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
+) -> bool:
+    """Return whether the controller on ``channel`` is frozen."""
+    stub = operations_pb2_grpc.ControllerOperationsStub(channel)
+    request = operations_pb2.GetFreezeRequest()
+    response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
+    return bool(response.is_frozen)

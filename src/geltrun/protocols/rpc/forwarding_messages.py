@@ -1,0 +1,112 @@
+"""Conversions between model values and the messages of ``forwarding.proto``.
+
+A decoder raises ``InputError`` unless the message is valid for the receiving ``site``.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import resize_with_zeros
+from geltrun.model.errors import InputError
+from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, Flows, FlowUpdate, SiteConditions
+from geltrun.model.link_state import MAX_SEQUENCE
+from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.topology import Topology
+from geltrun.protocols.rpc.control_messages import decode_advertisement, encode_advertisement
+from geltrun.protocols.rpc.generated import forwarding_pb2
+from geltrun.protocols.rpc.packed_arrays import (
+    FLOAT64,
+    INT32,
+    INT64,
+    check_range,
+    pack_array,
+    unpack_array,
+    unpack_rates,
+)
+
+
+def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
+    return forwarding_pb2.FlowUpdate(
+        header=update.flows.header.tobytes(),
+        rate_gbps=pack_array(update.flows.rate_gbps, FLOAT64),
+        segment=pack_array(update.flows.segment, INT32),
+        min_generation=pack_array(update.min_generation, INT64),
+        site_count=len(update.min_generation),
+    )
+
+
+def decode_flow_update(
+    message: forwarding_pb2.FlowUpdate, topology: Topology, site: int
+) -> FlowUpdate:
+    header = unpack_array(message, "header", FLOW_HEADER)
+    check_range(header["headend"], "headend", topology.site_count)
+    segment = unpack_array(message, "segment", INT32, int(header["segment_count"].sum()))
+    check_range(segment, "segment", topology.arc_count)
+    flows = Flows(header, unpack_rates(message, "rate_gbps", len(header)), segment)
+    # Whole segment lists are checked, or the next router would discard this router's update.
+    expected_tail = np.empty(len(segment) + 1, np.int32)
+    expected_tail[1:] = topology.arc_head[segment]
+    expected_tail[flows.segment_offset] = site
+    is_detached = topology.arc_tail[segment] != expected_tail[:-1]
+    if is_detached.any():
+        raise InputError(f"segment {segment[is_detached][0]} does not continue its flow's path")
+    min_generation = resize_with_zeros(
+        unpack_array(message, "min_generation", INT64, message.site_count or topology.site_count),
+        topology.site_count,
+    )
+    check_range(min_generation, "min_generation", MAX_GENERATION)
+    return FlowUpdate(flows, min_generation)
+
+
+def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
+    return forwarding_pb2.LinkStateUpdate(
+        advertisements=map(encode_advertisement, update.advertisements),
+        record_sequence=update.record_sequence,
+        witnessed_sequence=update.witnessed_sequence,
+        needs_confirmation=update.needs_confirmation,
+    )
+
+
+def decode_link_state(
+    message: forwarding_pb2.LinkStateUpdate, topology: Topology
+) -> LinkStateUpdate:
+    """Check only the sizes. The link-state database validates each advertisement."""
+    if len(message.advertisements) > topology.site_count:
+        raise InputError(f"{len(message.advertisements)} advertisements exceed the site count")
+    for entry in message.advertisements:
+        if max(len(entry.down_links), len(entry.drained_links)) > topology.link_count:
+            raise InputError(f"origin {entry.origin} lists more than {topology.link_count} links")
+    sequences = message.record_sequence, message.witnessed_sequence
+    if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
+        raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
+    advertisements = tuple(map(decode_advertisement, message.advertisements))
+    return LinkStateUpdate(advertisements, *sequences, message.needs_confirmation)
+
+
+def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:
+    return forwarding_pb2.SiteConditions(
+        effective_at_s=conditions.effective_at_s,
+        offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
+        down_links=conditions.down_links,
+        site_count=len(conditions.offered_gbps),
+    )
+
+
+def decode_conditions(
+    message: forwarding_pb2.SiteConditions, topology: Topology, site: int
+) -> SiteConditions:
+    if not math.isfinite(message.effective_at_s):
+        raise InputError(f"field effective_at_s holds {message.effective_at_s}")
+    down_links = np.array(message.down_links, np.int32)
+    check_range(down_links, "down_links", topology.link_count)
+    is_own = (topology.link_source[down_links] == site) | (topology.link_target[down_links] == site)
+    if not is_own.all():
+        raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
+    offered_gbps = resize_with_zeros(
+        unpack_rates(message, "offered_gbps", message.site_count or topology.site_count),
+        topology.site_count,
+    )
+    return SiteConditions(
+        message.effective_at_s, offered_gbps, tuple(np.unique(down_links).tolist())
+    )

@@ -1,0 +1,53 @@
+from geltrun.protocols.rpc.generated import control_pb2 as _control_pb2
+from google.protobuf.internal import containers as _containers
+from google.protobuf import descriptor as _descriptor
+from google.protobuf import message as _message
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
+
+DESCRIPTOR: _descriptor.FileDescriptor
+
+class FlowUpdate(_message.Message):
+    __slots__ = ("header", "rate_gbps", "segment", "min_generation", "site_count")
+    HEADER_FIELD_NUMBER: _ClassVar[int]
+    RATE_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SEGMENT_FIELD_NUMBER: _ClassVar[int]
+    MIN_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    header: bytes
+    rate_gbps: bytes
+    segment: bytes
+    min_generation: bytes
+    site_count: int
+    def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ...) -> None: ...
+
+class LinkStateUpdate(_message.Message):
+    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation")
+    ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
+    RECORD_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    WITNESSED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    NEEDS_CONFIRMATION_FIELD_NUMBER: _ClassVar[int]
+    advertisements: _containers.RepeatedCompositeFieldContainer[_control_pb2.LinkAdvertisement]
+    record_sequence: int
+    witnessed_sequence: int
+    needs_confirmation: bool
+    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ...) -> None: ...
+
+class SiteConditions(_message.Message):
+    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count")
+    EFFECTIVE_AT_S_FIELD_NUMBER: _ClassVar[int]
+    OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
+    DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
+    SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    effective_at_s: float
+    offered_gbps: bytes
+    down_links: _containers.RepeatedScalarFieldContainer[int]
+    site_count: int
+    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ...) -> None: ...
+
+class StreamSummary(_message.Message):
+    __slots__ = ("discarded_count", "last_error")
+    DISCARDED_COUNT_FIELD_NUMBER: _ClassVar[int]
+    LAST_ERROR_FIELD_NUMBER: _ClassVar[int]
+    discarded_count: int
+    last_error: str
+    def __init__(self, discarded_count: _Optional[int] = ..., last_error: _Optional[str] = ...) -> None: ...

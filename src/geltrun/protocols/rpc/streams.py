@@ -1,0 +1,113 @@
+"""Both ends of the long-lived streams of ``forwarding.proto``."""
+
+import asyncio
+import logging
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from contextlib import aclosing, suppress
+from typing import Any, TypeVar
+
+import grpc
+from google.protobuf.message import Message
+
+from geltrun.model.errors import InputError
+from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.node import NodeId
+from geltrun.model.topology import Topology
+from geltrun.protocols.rpc.forwarding_messages import (
+    decode_link_state,
+    encode_conditions,
+    encode_flow_update,
+    encode_link_state,
+)
+from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
+
+SENDER_METADATA_KEY = "geltrun-sender"
+# Between a stream's end and the next. The channel has its own backoff for connection attempts.
+REOPEN_DELAY_S = 0.2
+EXCHANGE_TIMEOUT_S = 10.0
+
+Value = TypeVar("Value")
+# Called once per stream. It yields the whole state first, then each change.
+ValueSource = Callable[[], AsyncGenerator[Value]]
+
+logger = logging.getLogger(__name__)
+
+
+class ForwardingClient:
+    """A ``stream_*`` method keeps a stream open, across the router's restarts, until cancelled."""
+
+    def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
+        self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
+        self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
+
+    async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
+        await self._maintain_stream("StreamFlows", source, encode_flow_update)
+
+    async def stream_link_state(self, source: ValueSource[LinkStateUpdate]) -> None:
+        await self._maintain_stream("StreamLinkState", source, encode_link_state)
+
+    async def stream_conditions(self, source: ValueSource[SiteConditions]) -> None:
+        await self._maintain_stream("StreamConditions", source, encode_conditions)
+
+    async def exchange_link_state(
+        self, update: LinkStateUpdate, topology: Topology
+    ) -> LinkStateUpdate:
+        """Return the answer. Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is none."""
+        try:
+            answer = await self._stub.ExchangeLinkState(
+                encode_link_state(update),
+                metadata=self._metadata,
+                timeout=EXCHANGE_TIMEOUT_S,
+                wait_for_ready=True,
+            )
+        except grpc.aio.AioRpcError as error:
+            if error.code() is not grpc.StatusCode.UNIMPLEMENTED:
+                raise
+            # A router of version 0.1 sends its database on its stream only.
+            return LinkStateUpdate()
+        return decode_link_state(answer, topology)
+
+    async def _maintain_stream(
+        self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
+    ) -> None:
+        while True:
+            await self._run_stream(method_name, source, encode)
+            await asyncio.sleep(REOPEN_DELAY_S)
+
+    async def _run_stream(
+        self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
+    ) -> None:
+        async def write_values(call: grpc.aio.StreamUnaryCall[Any, Any]) -> None:
+            # Both errors mean that the call has ended, which its status reports below.
+            with suppress(grpc.aio.AioRpcError, asyncio.InvalidStateError):
+                await call.wait_for_connection()
+                async with aclosing(source()) as values:
+                    async for value in values:
+                        await call.write(encode(value))
+
+        call = getattr(self._stub, method_name)(metadata=self._metadata, wait_for_ready=True)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                writer = tasks.create_task(write_values(call))
+                logger.debug("stream ended: %s", await call.details())
+                writer.cancel()
+        finally:
+            call.cancel()
+
+
+async def consume_stream(
+    messages: AsyncIterator[Value], sender: NodeId, handle_message: Callable[[Value], None]
+) -> forwarding_pb2.StreamSummary:
+    """Handle each message. One that raises ``InputError`` is counted; the first is logged."""
+    summary = forwarding_pb2.StreamSummary()
+    async for message in messages:
+        try:
+            handle_message(message)
+        except InputError as error:
+            if not summary.discarded_count:
+                logger.warning("discarded a message from %s: %s", sender, error)
+            summary.discarded_count += 1
+            summary.last_error = str(error)
+        del message  # It would otherwise stay in memory until the next one arrives.
+    return summary

@@ -1,0 +1,129 @@
+"""The streams between neighbouring routers of one ``geltrun run``, over Unix sockets.
+
+They carry the same messages to the same handlers as gRPC does, without its threads, whose wake-ups
+cost more than handling a message. They have no authentication. See journal/data-plane.md.
+
+A stream is a sequence of length-prefixed frames: the method's name, the sender's, then messages.
+"""
+
+import asyncio
+import logging
+import struct
+from collections.abc import AsyncIterator, Callable
+from contextlib import aclosing, asynccontextmanager, closing, suppress
+from dataclasses import dataclass
+from typing import NoReturn
+
+import grpc
+from google.protobuf.message import DecodeError, Message
+
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.model.node import NodeId
+from geltrun.protocols.rpc.generated import forwarding_pb2
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient, Value, ValueSource
+
+FRAME_LENGTH = struct.Struct("<I")
+MESSAGE_TYPES: dict[str, type[Message]] = {
+    "StreamFlows": forwarding_pb2.FlowUpdate,
+    "StreamLinkState": forwarding_pb2.LinkStateUpdate,
+}
+
+logger = logging.getLogger(__name__)
+
+
+def get_socket_path(address: str) -> str:
+    """Return a name in Linux's abstract namespace, which is released when its process exits."""
+    return f"\0geltrun/{address}"
+
+
+class UnixForwardingClient(ForwardingClient):
+    def __init__(self, channel: grpc.aio.Channel, sender: NodeId, address: str) -> None:
+        super().__init__(channel, sender)
+        self._sender = sender
+        self._path = get_socket_path(address)
+
+    async def _run_stream(
+        self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
+    ) -> None:
+        async def write_values() -> None:
+            with suppress(OSError):
+                await _write_frame(writer, method_name.encode())
+                await _write_frame(writer, str(self._sender).encode())
+                async with aclosing(source()) as values:
+                    async for value in values:
+                        await _write_frame(writer, encode(value).SerializeToString())
+
+        try:
+            reader, writer = await asyncio.open_unix_connection(self._path)
+        except OSError as error:
+            logger.debug("cannot open %s: %s", method_name, error)
+            return
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                task = tasks.create_task(write_values())
+                with suppress(OSError):
+                    await reader.read(1)
+                task.cancel()
+        finally:
+            writer.transport.abort()
+
+
+@dataclass(frozen=True, eq=False)
+class _UnixCall:
+    """The part of ``grpc.aio.ServicerContext`` that a handler uses without TLS."""
+
+    sender_name: str
+
+    def invocation_metadata(self) -> list[tuple[str, str]]:
+        return [(SENDER_METADATA_KEY, self.sender_name)]
+
+    async def abort(self, _: grpc.StatusCode, detail: str) -> NoReturn:
+        raise InputError(detail)
+
+
+@asynccontextmanager
+async def serve_unix_streams(address: str, service: object) -> AsyncIterator[None]:
+    """Pass each stream to its method of ``service``, a ``Forwarding`` servicer."""
+    tasks: set[asyncio.Task[None]] = set()
+
+    def accept_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        tasks.add(task := asyncio.create_task(_handle_stream(reader, service)))
+        task.add_done_callback(tasks.remove)
+        task.add_done_callback(lambda _: writer.close())
+
+    try:
+        with closing(await asyncio.start_unix_server(accept_stream, get_socket_path(address))):
+            yield
+    finally:
+        for task in tasks:
+            task.cancel()
+
+
+async def _write_frame(writer: asyncio.StreamWriter, content: bytes) -> None:
+    writer.write(FRAME_LENGTH.pack(len(content)) + content)
+    await writer.drain()
+
+
+async def _handle_stream(reader: asyncio.StreamReader, service: object) -> None:
+    async def read_messages() -> AsyncIterator[Message]:
+        while True:
+            yield MESSAGE_TYPES[method_name].FromString(await _read_frame(reader))
+
+    try:
+        method_name = (await _read_frame(reader)).decode()
+        if method_name not in MESSAGE_TYPES:
+            raise InputError(f"method {method_name[:40]!r} is not one of {list(MESSAGE_TYPES)}")
+        call = _UnixCall((await _read_frame(reader)).decode())
+        await getattr(service, method_name)(read_messages(), call)
+    except (asyncio.IncompleteReadError, ConnectionError) as error:
+        logger.debug("stream ended: %s", error)
+    except (InputError, DecodeError, UnicodeDecodeError) as error:
+        logger.warning("closed a stream: %.200s", error)
+
+
+async def _read_frame(reader: asyncio.StreamReader) -> bytes:
+    (length,) = FRAME_LENGTH.unpack(await reader.readexactly(FRAME_LENGTH.size))
+    if length > MAX_MESSAGE_BYTES:
+        raise InputError(f"a frame has {length} bytes; expected at most {MAX_MESSAGE_BYTES}")
+    return await reader.readexactly(length)

@@ -1,0 +1,130 @@
+"""The result of planning one matrix, with sites by name."""
+
+from dataclasses import dataclass, field, replace
+from functools import cached_property
+from itertools import pairwise
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, select_rows
+from geltrun.model.topology import Topology, compute_utilization
+from geltrun.model.traffic import Demands
+from geltrun.solver.paths import compute_distances
+from geltrun.te.offline.routing import NetworkRouting
+
+
+@dataclass(frozen=True, slots=True)
+class PathSplit:
+    sites: tuple[str, ...]  # from the source to the target
+    fraction: float  # of the demand's carried traffic
+    latency_ms: float
+
+
+@dataclass(frozen=True, slots=True)
+class DemandPlan:
+    source: str
+    target: str
+    offered_gbps: float
+    carried_gbps: float
+    paths: tuple[PathSplit, ...]  # empty if nothing is carried
+
+
+@dataclass(frozen=True, slots=True)
+class LinkLoad:
+    """One direction of a bundle of parallel links."""
+
+    source: str
+    target: str
+    capacity_gbps: float  # of the live members
+    load_gbps: float
+    utilization: float  # 0 if the capacity is 0
+
+
+@dataclass(frozen=True)
+class PlanSummary:
+    offered_gbps: float
+    carried_gbps: float
+    unreachable_gbps: float  # offered between sites that no live path joins
+    upper_bound_gbps: float  # no routing carries more
+    max_utilization: float
+    latency_stretch: float  # carried traffic's latency over that of lowest-latency paths
+
+
+@dataclass(frozen=True)
+class TrafficPlan:
+    """Demands of rate 0, and those from a site to itself, use no link and are left out."""
+
+    summary: PlanSummary
+    links: tuple[LinkLoad, ...]
+    _topology: Topology = field(repr=False)
+    _matrix: Demands = field(repr=False)
+    _routing: NetworkRouting = field(repr=False)
+
+    @cached_property
+    def demands(self) -> tuple[DemandPlan, ...]:
+        """Built on first use, which takes seconds for 250,000 demands."""
+        return _build_demand_plans(self._topology, self._matrix, self._routing)
+
+    def find_limited_demands(self, count: int) -> tuple[DemandPlan, ...]:
+        """Return ``count`` demands: those that lose the most traffic, and then the largest."""
+        matrix, routing = self._matrix, self._routing
+        lost_gbps = matrix.rate_gbps - routing.paths.sum_by_demand(routing.flow_gbps)
+        rows = np.lexsort((-matrix.rate_gbps, -lost_gbps.round(6)))[:count]
+        _, path_indexes = select_rows(routing.paths.demand_offset, rows)
+        paths, flow_gbps = routing.paths.select_demands(rows), routing.flow_gbps[path_indexes]
+        return _build_demand_plans(
+            self._topology,
+            Demands(matrix.source[rows], matrix.target[rows], matrix.rate_gbps[rows]),
+            replace(routing, paths=paths, flow_gbps=flow_gbps),
+        )
+
+
+def build_traffic_plan(
+    topology: Topology, capacity_gbps: FloatArray, demands: Demands, routing: NetworkRouting
+) -> TrafficPlan:
+    load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
+    utilization = compute_utilization(load_gbps, capacity_gbps)
+    live_latency_ms = np.where(capacity_gbps > 0, topology.arc_latency_ms, np.inf)
+    distance_ms = compute_distances(topology, live_latency_ms, demands.source, demands.target)
+    min_delay = float(routing.flow_gbps @ distance_ms[routing.paths.path_demand])
+    summary = PlanSummary(
+        offered_gbps=float(demands.rate_gbps.sum()),
+        carried_gbps=float(routing.flow_gbps.sum()),
+        unreachable_gbps=float(demands.rate_gbps[np.isinf(distance_ms)].sum()),
+        upper_bound_gbps=float(routing.upper_bound_gbps),
+        max_utilization=float(utilization.max(initial=0)),
+        latency_stretch=float(load_gbps @ topology.arc_latency_ms) / min_delay
+        if min_delay
+        else 1.0,
+    )
+    names = np.array(topology.site_names, object)
+    columns = (
+        names[topology.arc_tail],
+        names[topology.arc_head],
+        capacity_gbps,
+        load_gbps,
+        utilization,
+    )
+    links = tuple(map(LinkLoad, *(column.tolist() for column in columns)))
+    return TrafficPlan(summary, links, topology, demands, routing)
+
+
+def _build_demand_plans(
+    topology: Topology, demands: Demands, routing: NetworkRouting
+) -> tuple[DemandPlan, ...]:
+    paths, names = routing.paths, np.array(topology.site_names, object)
+    carried_gbps = paths.sum_by_demand(routing.flow_gbps)
+    hop_names = names[topology.arc_head[paths.arc]].tolist()
+    splits = tuple(
+        PathSplit((source, *hop_names[start:end]), fraction, latency_ms)
+        for source, (start, end), fraction, latency_ms in zip(
+            names[demands.source[paths.path_demand]],
+            pairwise(paths.path_offset.tolist()),
+            (routing.flow_gbps / carried_gbps[paths.path_demand]).tolist(),
+            paths.sum_along_paths(topology.arc_latency_ms).tolist(),
+            strict=True,
+        )
+    )
+    columns = names[demands.source], names[demands.target], demands.rate_gbps, carried_gbps
+    demand_splits = (splits[start:end] for start, end in pairwise(paths.demand_offset.tolist()))
+    return tuple(map(DemandPlan, *(column.tolist() for column in columns), demand_splits))

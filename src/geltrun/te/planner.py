@@ -1,0 +1,159 @@
+"""One controller's planning step: from a demand estimate to a verified routing per headend."""
+
+from collections.abc import Sequence
+from dataclasses import replace
+from functools import cached_property
+
+import numpy as np
+from numpy.typing import ArrayLike
+
+from geltrun.model.arrays import FloatArray, take_matches
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.plan import Allowance, Routing
+from geltrun.model.settings import Mode
+from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.solver.flows import solve_flows
+from geltrun.solver.paths import match_paths
+from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
+from geltrun.te.allowances import build_policies
+from geltrun.te.objective import compute_curvature, compute_relative_latency
+from geltrun.te.pairs import complete_estimate
+from geltrun.te.path_finder import PathFinder
+from geltrun.te.plan_check import PlanningError, verify_paths
+from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
+from geltrun.te.slice_routing import SliceRouting, route_slice
+
+__all__ = ["Planner", "PlanningError", "SliceRouting"]
+
+
+class Planner:
+    """Its only state is the last solution of each solve, so equal inputs give equal plans."""
+
+    def __init__(
+        self,
+        config: ControllerConfig,
+        mode: Mode,
+        settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
+    ) -> None:
+        self._network = config.network
+        self._model = config.planning_model
+        self._mode = mode
+        if mode is Mode.LP:
+            settings = replace(settings, link_penalty=0.0, split_penalty=0.0)
+        self._settings = settings
+        self._network_solution: FlowSolution | None = None
+        self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
+        self._slice_solution: FlowSolution | None = None
+
+    def compute_routings(
+        self,
+        estimate: DemandEstimate,
+        capacity_gbps: FloatArray,
+        available_share: FloatArray,
+        sites: Sequence[int],
+        drained_sites: frozenset[int] = frozenset(),
+    ) -> SliceRouting:
+        """Return a routing for each of ``sites``, or raise ``PlanningError``."""
+        _require_non_negative(
+            rate_gbps=estimate.demands.rate_gbps,
+            log_deviation=estimate.log_deviation,
+            capacity_gbps=capacity_gbps,
+            available_share=available_share,
+        )
+        if self._mode is not Mode.BUDGETED:
+            solution = self.solve_network(estimate.demands, capacity_gbps, drained_sites)
+            return SliceRouting(
+                self._build_unlimited_routings(estimate, solution, sites, drained_sites),
+                {
+                    "network_gap": solution.gap,
+                    "network_iteration_count": float(solution.iteration_count),
+                },
+            )
+        result = route_slice(
+            self._network,
+            estimate,
+            self._model.paths,
+            capacity_gbps,
+            available_share,
+            sites,
+            drained_sites=drained_sites,
+            previous=self._slice_solution,
+            settings=self._settings,
+        )
+        self._slice_solution = result.solution
+        return result
+
+    def solve_network(
+        self,
+        demands: Demands,
+        capacity_gbps: FloatArray,
+        drained_sites: frozenset[int] = frozenset(),
+    ) -> FlowSolution:
+        """Route every slice's demands at full capacity, as this controller sees them."""
+        inputs: tuple[ArrayLike, ...] = (
+            demands.source,
+            demands.target,
+            capacity_gbps > 0,
+            sorted(drained_sites),
+        )
+        if self._network_solution and all(map(np.array_equal, inputs, self._path_inputs)):
+            paths = self._network_solution.problem.paths
+        else:
+            finder = PathFinder(self._network, demands, capacity_gbps, drained_sites)
+            paths = finder.collect_paths(self._model.paths, self._arc_cost)
+        # The anchor is the lowest-latency path. It depends on no history, so controllers with
+        # equal views solve equal problems.
+        is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]
+        settings = self._settings
+        problem = FlowProblem(
+            paths,
+            paths.sum_along_paths(self._arc_cost),
+            demands.rate_gbps[:, None],
+            np.ones(1),
+            capacity_gbps,
+            compute_curvature(capacity_gbps, self._model.is_regularized, settings.link_penalty),
+            np.zeros(len(capacity_gbps)),
+            settings.split_penalty,
+            demands.rate_gbps[paths.path_demand] * is_shortest,
+        )
+        solver_settings = SolverSettings(settings.gap_tolerance, settings.max_iterations)
+        self._network_solution = solve_flows(problem, self._network_solution, solver_settings)
+        self._path_inputs = inputs
+        return self._network_solution
+
+    @cached_property
+    def _arc_cost(self) -> FloatArray:
+        """Not in ``__init__``, where loading the first kernel would delay the fences."""
+        return self._settings.latency_cost * compute_relative_latency(self._network.topology)
+
+    def _build_unlimited_routings(
+        self,
+        estimate: DemandEstimate,
+        solution: FlowSolution,
+        sites: Sequence[int],
+        drained_sites: frozenset[int],
+    ) -> dict[int, Routing]:
+        """Return the splits of ``solution``. A pair without flow takes its lowest-latency path."""
+        demands = complete_estimate(estimate, sites, self._network.topology.site_count).demands
+        finder = PathFinder(self._network, demands, solution.problem.limit_gbps, drained_sites)
+        paths = finder.collect_paths(self._model.paths, self._arc_cost)
+        flow_gbps = take_matches(
+            solution.flow_gbps, match_paths(paths, solution.problem.paths), 0.0
+        )
+        is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
+        flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
+        routings = {}
+        for site in sites:
+            policies = build_policies(site, demands, paths, flow_gbps)
+            verify_paths(self._network, site, policies)
+            policies = replace(policies, rate_limit_gbps=np.full(len(policies.endpoint), np.inf))
+            routings[site] = Routing(policies, Allowance.from_dense(np.zeros(0)))
+        return routings
+
+
+def _require_non_negative(**arrays: FloatArray) -> None:
+    for name, array in arrays.items():
+        is_valid = np.isfinite(array) & (array >= 0)
+        if not is_valid.all():
+            index = int(np.argmin(is_valid))
+            raise PlanningError(f"{name}[{index}] is {array[index]}; expected a finite value >= 0")

@@ -1,0 +1,138 @@
+"""Compute a deployment from a topology and its traffic history. Equal inputs give equal output."""
+
+from dataclasses import dataclass
+
+import joblib
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import Deployment, Network, PlanningModel
+from geltrun.model.errors import InputError
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import TrafficSeries
+from geltrun.solver.paths import compute_distances
+from geltrun.solver.problem import FlowSolution
+from geltrun.te.provision.forecast import compute_forecast, compute_log_deviation, remove_self_pairs
+from geltrun.te.provision.reference import (
+    compute_group_load,
+    select_candidates,
+    solve_reference_routing,
+)
+from geltrun.te.provision.safe_plans import compute_safe_routings
+from geltrun.te.provision.slicing import compute_affinity, partition_sites
+from geltrun.te.provision.stress import STRESS_MIXES, Stress, schedule_stresses
+from geltrun.te.provision.training import compute_initial_shares, train_shares
+from geltrun.te.provision.workers import start_workers
+
+MIN_SEGMENT_DEPTH = 12
+MIN_POLICY_COUNT = 1024
+# An arc is regularized if the reference routing loads it this much, and no slice dominates it.
+MIN_REGULARIZED_UTILIZATION = 0.3
+MAX_DOMINANT_SHARE = 0.95
+# Below this size, starting worker processes takes longer than the work.
+MIN_PARALLEL_PATH_COUNT = 10_000
+# Sampled failures converge slowly, so a network gets more samples where they cost less.
+SAMPLE_COUNT_RANGE = (120, 480)
+SAMPLED_RATE_COUNT = 3_600_000  # samples times pairs
+
+
+@dataclass(frozen=True)
+class ProvisionSettings:
+    slice_count: int = 8
+    paths_per_demand: int = 4
+    max_segment_depth: int | None = None  # None: twice the diameter in hops, and at least 12
+    site_slice: tuple[int, ...] | None = None  # None: partition the sites
+    training_sample_count: int | None = None  # None: by the network's size; 0: no training
+    stress_mix: tuple[Stress, ...] = STRESS_MIXES["all"]
+    worker_count: int | None = None  # None: one per core. It does not affect the result
+    show_progress: bool = False  # on standard error
+
+
+def provision_deployment(
+    topology: Topology, history: TrafficSeries, settings: ProvisionSettings
+) -> Deployment:
+    _check_slices(topology, settings)
+    history = remove_self_pairs(history)
+    forecast = compute_forecast(history)
+    depth = _select_segment_depth(topology, settings.max_segment_depth)
+    reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
+    site_slice = _assign_slices(topology, history, reference, settings)
+    max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
+    network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count)
+    load_gbps = compute_group_load(reference, site_slice[forecast.source], settings.slice_count)
+    model = PlanningModel(
+        forecast,
+        compute_log_deviation(history),
+        select_candidates(reference, settings.paths_per_demand),
+        _select_regularized_arcs(topology, load_gbps),
+    )
+
+    is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
+    worker_count = min(settings.worker_count or joblib.cpu_count(), settings.slice_count)
+    sample_count = _select_sample_count(len(forecast.source), settings.training_sample_count)
+    stresses = schedule_stresses(settings.stress_mix, sample_count, history.row_count)
+    with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
+        share = compute_initial_shares(load_gbps, topology.compute_arc_capacity())
+        share = train_shares(network, model, history, share, stresses, workers)
+        safe_routings = compute_safe_routings(network, model, share, workers)
+    parts = network, share, model, safe_routings
+    return Deployment(compute_digest(parts), *parts)
+
+
+def _check_slices(topology: Topology, settings: ProvisionSettings) -> None:
+    slice_count, site_slice = settings.slice_count, settings.site_slice
+    if not 1 <= slice_count <= topology.site_count:
+        raise InputError(
+            f"slice_count is {slice_count}; expected 1 to {topology.site_count}, the site count"
+        )
+    if site_slice is not None and (
+        len(site_slice) != topology.site_count or set(site_slice) != set(range(slice_count))
+    ):
+        raise InputError(
+            f"site_slice puts {len(site_slice)} sites in slices {sorted(set(site_slice))}; "
+            f"expected {topology.site_count} sites in slices 0 to {slice_count - 1}, none empty"
+        )
+
+
+def _select_segment_depth(topology: Topology, max_segment_depth: int | None) -> int:
+    source, target = np.indices((topology.site_count, topology.site_count)).reshape(2, -1)
+    arc_weight = np.where(topology.compute_arc_capacity() > 0, 1.0, np.inf)
+    hop_count = compute_distances(topology, arc_weight, source, target)
+    pair = np.where(np.isfinite(hop_count), hop_count, 0).argmax()
+    diameter = int(hop_count[pair])
+    if max_segment_depth is None:
+        return max(2 * diameter, MIN_SEGMENT_DEPTH)  # the detour around a cut ring fits
+    if max_segment_depth < diameter:
+        raise InputError(
+            f"max_segment_depth is {max_segment_depth}; expected at least {diameter}, the hops "
+            f"from {topology.site_names[source[pair]]!r} to {topology.site_names[target[pair]]!r}"
+        )
+    return max_segment_depth
+
+
+def _select_sample_count(pair_count: int, sample_count: int | None) -> int:
+    if sample_count is None:
+        sample_count = int(np.clip(SAMPLED_RATE_COUNT // max(pair_count, 1), *SAMPLE_COUNT_RANGE))
+    return min(sample_count, pair_count)  # a tiny network has few shares to learn
+
+
+def _assign_slices(
+    topology: Topology, history: TrafficSeries, reference: FlowSolution, settings: ProvisionSettings
+) -> IntArray:
+    if settings.site_slice is not None:
+        return np.array(settings.site_slice, np.int32)
+    mean_gbps = history.rate_gbps.mean(axis=0, dtype=np.float64)
+    sourced_gbps = sum_by_index(history.source, mean_gbps, topology.site_count)
+    affinity = compute_affinity(compute_group_load(reference, history.source, topology.site_count))
+    if settings.stress_mix == STRESS_MIXES["failures"]:
+        # Separate sites that use the same arcs, so that each slice has a share of parallel trunks.
+        affinity = -affinity
+    return partition_sites(topology, sourced_gbps, affinity, settings.slice_count)
+
+
+def _select_regularized_arcs(topology: Topology, slice_load_gbps: FloatArray) -> BoolArray:
+    load_gbps = slice_load_gbps.sum(axis=0)
+    is_shared: BoolArray = slice_load_gbps.max(axis=0) < MAX_DOMINANT_SHARE * load_gbps
+    is_busy: BoolArray = load_gbps > MIN_REGULARIZED_UTILIZATION * topology.compute_arc_capacity()
+    return is_shared & is_busy

@@ -1,0 +1,52 @@
+import numpy as np
+import pytest
+
+from checking.contended_network import build_contended_network
+from geltrun.controller.reservations import ReservationTable
+from geltrun.model.messages import RouterReply, RouterStatus
+from geltrun.model.plan import NO_POLICIES, Allowance, ForwardingKind, Routing
+from geltrun.model.settings import ClusterSettings
+
+SETTINGS = ClusterSettings()
+ARC = 1  # sites 2 to 6 share 0.9 of it
+SAFE_FRACTION = 0.17982  # of each site
+
+
+@pytest.mark.parametrize(
+    ("fractions", "safe_cycles", "expected"),
+    [
+        pytest.param([0.1, 0.3, 0.0], [5, 5, 5], 0.4, id="the plans hold least"),
+        pytest.param([0.1, 0.7, 0.0], [5, 5, 5], 3 * SAFE_FRACTION, id="the safe plans hold least"),
+        pytest.param([0.0, 0.45, 0.0], [5, 4, 5], SAFE_FRACTION, id="one lease ends first"),
+    ],
+)
+def test_rebuild_with_missing_routers_grants_the_least_sum_of_any_cycle(
+    fractions, safe_cycles, expected
+):
+    config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
+    ledger, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(2) + 10
+    for site, fraction, safe_cycle in zip([2, 3, 6], fractions, safe_cycles, strict=True):
+        safe_at_s = SETTINGS.get_cycle_start(safe_cycle)
+        lease = ForwardingKind.PLAN, ledger.compute_bridge_time(safe_at_s), safe_at_s
+        status = RouterStatus(site, config.deployment_id, 0, 1, 1, *lease, ())
+        routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
+        ledger.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
+    ledger.finish_rebuild({4, 5}, now_s)
+    assert ledger.compute_available_share([4, 5], now_s)[ARC] == pytest.approx(expected)
+
+
+def test_rebuild_counts_only_the_bridge_of_a_router_whose_clock_failed_after_its_report():
+    config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
+    ledger, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(5) + 10
+    safe_at_s = SETTINGS.get_cycle_start(4)
+    lease = ForwardingKind.SAFE, ledger.compute_bridge_time(safe_at_s), safe_at_s
+    status = RouterStatus(2, config.deployment_id, 0, 1, 1, *lease, ())
+    routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([0.6])))
+    reply = RouterReply(1, 0, status, routing=routing)
+    empty_lease = ForwardingKind.EMPTY, 0.0, SETTINGS.compute_lease_bound(now_s)
+    empty_status = RouterStatus(3, config.deployment_id, 0, 1, 0, *empty_lease, ())
+    ledger.record_fenced(RouterReply(1, 0, empty_status), False, now_s)
+    ledger.record_fenced(reply, False, now_s)
+    ledger.record_clock_fault(reply)
+    ledger.finish_rebuild({4, 5, 6}, now_s)
+    assert ledger.compute_available_share([4, 5, 6], now_s)[ARC] == pytest.approx(SAFE_FRACTION)

@@ -1,0 +1,88 @@
+import numpy as np
+import pytest
+
+from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.model.codec import encode_value
+from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
+from geltrun.model.traffic import TrafficSeries
+from tests.topologies import build_topology
+
+SITE_COUNT = 60
+PAIR_COUNT = SITE_COUNT**2
+
+
+def build_feeds(row_gbps=(2.0,) * 40, slice_count=3, faults=(), **telemetry):
+    topology = build_topology([(site, site + 1, 400, 1) for site in range(SITE_COUNT - 1)])
+    source, target = np.divmod(np.arange(PAIR_COUNT, dtype=np.int32), SITE_COUNT)
+    traffic = TrafficSeries(source, target, np.outer(row_gbps, np.ones(PAIR_COUNT)), 0.0, 300.0)
+    scenario = Scenario(
+        topology, traffic, traffic, telemetry=TelemetrySettings(**telemetry), faults=faults
+    )
+    site_slice = np.arange(SITE_COUNT) % slice_count
+    return [TelemetryFeed(scenario, site_slice, index) for index in range(slice_count)]
+
+
+def compute_raw_rates(reads):
+    return np.diff([sample.byte_count for sample in reads], axis=0) * 8e-9 / 300
+
+
+def test_raw_estimates_differ_by_ten_percent_on_a_quarter_of_pairs():
+    first, second, _ = (compute_raw_rates(f.read(0, 30)) for f in build_feeds(peak_read_loss=0))
+    ratio = np.maximum(first, second) / np.minimum(first, second)
+    assert np.mean(ratio >= 1.1) == pytest.approx(0.25, abs=0.02)
+
+
+def test_bias_has_a_correlation_time_of_twelve_cycles():
+    error = np.log(compute_raw_rates(build_feeds(peak_read_loss=0)[0].read(0, 39)) / 2)
+    assert np.mean(error[12:] * error[:-12]) == pytest.approx(0.042**2 / np.e, rel=0.1)
+
+
+def test_a_read_counts_the_traffic_of_earlier_cycles_only():
+    reads = build_feeds([1.0, 5.0, 9.0], peak_read_loss=0)[0].read(-2, 2)
+    assert compute_raw_rates(reads).mean(axis=1) == pytest.approx([1, 1, 1, 5], rel=0.01)
+
+
+def test_counters_wrap():
+    first, *_, last = build_feeds(peak_read_loss=0)[0].read(0, 39)
+    assert np.any(last.byte_count < first.byte_count)
+
+
+def test_loss_follows_load_and_half_of_it_takes_whole_routers():
+    reads = build_feeds([2.0] + [1.0] * 200, peak_read_loss=0.2)[0].read(1, 200)
+    pair_loss = 1 - np.mean([len(sample.source) for sample in reads]) / PAIR_COUNT
+    router_loss = 1 - np.mean([len(np.unique(sample.source)) for sample in reads]) / SITE_COUNT
+    assert (pair_loss, router_loss) == pytest.approx((0.1, 0.05), abs=0.006)
+
+
+@pytest.mark.parametrize(("end_cycle", "restart_cycle"), [(None, 3), (5, 5)])
+def test_a_restart_resets_the_counters_of_one_router(end_cycle, restart_cycle):
+    faults = (Fault(FaultKind.ROUTER_RESTART, 7, 3, end_cycle),)
+    *outage, restart = build_feeds(faults=faults, peak_read_loss=0)[0].read(3, restart_cycle)
+    assert all(7 not in sample.source for sample in outage)
+    assert list(restart.source[restart.byte_count == 0]) == [7] * SITE_COUNT
+
+
+@pytest.mark.parametrize("model", TelemetryModel)
+def test_telemetry_does_not_depend_on_earlier_requests(model):
+    used_feed, fresh_feed = build_feeds(model=model)[1], build_feeds(model=model)[1]
+    used_feed.read(35, 39)
+    assert encode_value(used_feed.read(-3, 4)) == encode_value(fresh_feed.read(-3, 4))
+
+
+@pytest.mark.parametrize("slice_count", [1, 2, 5])
+@pytest.mark.parametrize("model", list(TelemetryModel)[1:])
+def test_views_bracket_the_true_demand_within_the_divergence(model, slice_count):
+    feeds = build_feeds(slice_count=slice_count, model=model)
+    rate_gbps = np.array([[view.demands.rate_gbps for view in f.read(0, 20)] for f in feeds])
+    low, high = rate_gbps.min(axis=0), rate_gbps.max(axis=0)
+    assert np.all((low <= 2.0) & (high >= 2.0) & (high <= low * 1.15 + 1e-12))
+    assert slice_count == 1 or np.max(high / low) > 1.1
+
+
+@pytest.mark.parametrize(
+    ("model", "expected"), [(TelemetryModel.OWN_HIGH, 1.15), (TelemetryModel.OWN_LOW, 1 / 1.15)]
+)
+def test_own_pairs_are_at_one_extreme(model, expected):
+    demands = build_feeds(model=model)[0].read(0, 0)[0].demands
+    own_gbps, other_gbps = (demands.rate_gbps[demands.source == site] for site in (0, 1))
+    assert own_gbps / other_gbps == pytest.approx(expected)

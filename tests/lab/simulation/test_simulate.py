@@ -1,0 +1,150 @@
+import json
+from collections import defaultdict
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from checking.contended_network import (
+    EDGE_SLICE,
+    build_adversarial_controller,
+    build_contended_network,
+)
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.main import main
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, HOP_PROCESSING_S
+from geltrun.lab.simulation.runner import simulate_scenario
+from geltrun.lab.simulation.scenario_faults import ScenarioFaults
+from geltrun.lab.simulation.world import World
+from geltrun.model.codec import compute_digest
+from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import write_deployment
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RunDirectory
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+
+SETTINGS = ClusterSettings()
+
+
+@pytest.fixture(scope="module")
+def demo():
+    scenario = generate_scenario("demo")
+    settings = ProvisionSettings(scenario.slice_count)
+    return scenario, provision_deployment(scenario.topology, scenario.history, settings)
+
+
+def simulate_contended_network(faults, slices=(EDGE_SLICE,), cycle_count=8):
+    """Return the logs by writer. Sites 2 and 3 are the edge slice."""
+    scenario, deployment = build_contended_network(2, is_saturated=False)
+    logs = defaultdict(list)
+    world = World(
+        replace(scenario, faults=tuple(faults)),
+        deployment,
+        SETTINGS,
+        slices,
+        lambda writer: logs[writer].append,
+        build_controller=build_adversarial_controller,
+    )
+    ScenarioFaults(world).schedule_faults()
+    world.start_nodes()
+    world.scheduler.run_until(SETTINGS.get_cycle_start(cycle_count))
+    return logs
+
+
+def list_changes(log):
+    return [event for event in log if isinstance(event, ForwardingChanged)]
+
+
+def list_change_times(log, kind):
+    return [change.time_s for change in list_changes(log) if change.kind is kind]
+
+
+@pytest.mark.parametrize(
+    "kind", [FaultKind.CONTROLLER_KILL, FaultKind.CONTROLLER_PAUSE, FaultKind.CONTROLLER_PARTITION]
+)
+def test_an_outage_precedes_the_read_and_ends_in_safe_plans_after_three_cycles(kind):
+    logs = simulate_contended_network([Fault(kind, EDGE_SLICE, 2, 7)])
+    estimates = [event for event in logs["controller-0"] if isinstance(event, DemandEstimated)]
+    assert [estimate.cycle for estimate in estimates] == [0, 1, 7]
+    assert list_change_times(logs["router-2"], ForwardingKind.SAFE) == [0, 5 * 300]
+    assert 7 * 300 < list_change_times(logs["router-2"], ForwardingKind.PLAN)[-1] < 7 * 300 + 5
+
+
+def test_overlapping_controller_faults_end_with_the_last_one():
+    faults = [
+        Fault(FaultKind.CONTROLLER_PAUSE, EDGE_SLICE, 0, 5),
+        Fault(FaultKind.CONTROLLER_KILL, EDGE_SLICE, 1, 3),
+        Fault(FaultKind.CONTROLLER_KILL, EDGE_SLICE, 2, 4),
+        Fault(FaultKind.CONTROLLER_PARTITION, EDGE_SLICE, 3, 6),
+    ]
+    plan_times_s = list_change_times(
+        simulate_contended_network(faults)["router-2"], ForwardingKind.PLAN
+    )
+    assert SETTINGS.get_cycle(plan_times_s[0]) == 6
+
+
+def test_a_headend_repairs_after_detection_and_propagation():
+    log = simulate_contended_network([Fault(FaultKind.LINK_DOWN, 1, 1)])["router-2"]
+    nearest_hub_latency_s = 0.011
+    expected_s = 300 + DETECTION_DELAY_S + HOP_PROCESSING_S + nearest_hub_latency_s
+    assert list_change_times(log, ForwardingKind.REPAIR)[0] == pytest.approx(expected_s, abs=1e-6)
+
+
+def test_a_router_is_empty_after_a_lost_disk_but_not_after_a_restart():
+    faults = [Fault(FaultKind.ROUTER_DISK_LOSS, 2, 1), Fault(FaultKind.ROUTER_RESTART, 3, 1)]
+    logs = simulate_contended_network(faults)
+    assert list_change_times(logs["router-2"], ForwardingKind.EMPTY) == [300]
+    assert list_change_times(logs["router-3"], ForwardingKind.EMPTY) == []
+
+
+def test_a_world_of_one_slice_forwards_like_its_part_of_the_whole():
+    faults = [Fault(FaultKind.LINK_DOWN, 1, 1, 3), Fault(FaultKind.ROUTER_RESTART, 0, 4, 6)]
+    part, whole = (simulate_contended_network(faults, slices) for slices in ([0], [0, 1]))
+    for writer in "router-2", "router-3":
+        assert compute_digest(list_changes(part[writer])) == compute_digest(
+            list_changes(whole[writer])
+        )
+
+
+def test_the_logs_do_not_depend_on_the_number_of_workers(demo, tmp_path):
+    def simulate_logs(worker_count):
+        directory = RunDirectory(tmp_path / str(worker_count))
+        simulate_scenario(*demo, SETTINGS, 3, directory, worker_count=worker_count)
+        return {
+            path.stem: [
+                compute_digest(e) for e in read_events(path) if not isinstance(e, CycleTimed)
+            ]
+            for path in directory.log_directory.iterdir()
+        }
+
+    serial_logs = simulate_logs(1)
+    assert serial_logs["router-0"]
+    assert serial_logs == simulate_logs(2)
+
+
+def test_simulate_keeps_the_safety_promises_under_every_kind_of_event(demo, tmp_path):
+    scenario, deployment = demo
+    faults = (
+        Fault(FaultKind.CONTROLLER_ROGUE, 0, 1, 3),
+        Fault(FaultKind.CONTROLLER_KILL, 0, 4, 6),
+        Fault(FaultKind.CONTROLLER_PAUSE, 0, 6, 7),
+        Fault(FaultKind.CONTROLLER_PARTITION, 0, 7, 9),
+        Fault(FaultKind.LINK_DOWN, 3, 5, 8),
+        Fault(FaultKind.ROUTER_RESTART, 1, 5),
+        Fault(FaultKind.ROUTER_DISK_LOSS, 2, 6),
+    )
+    write_scenario(replace(scenario, faults=faults), tmp_path / "scenario")
+    write_deployment(deployment, tmp_path / "deployment")
+    output = tmp_path / "output"
+    options = ["--deployment", tmp_path / "deployment", "--output", output, "--trace"]
+    status = main([str(word) for word in ["simulate", tmp_path / "scenario", *options]])
+    report = json.loads((output / "report.json").read_text())
+    assert {promise["status"] for promise in report["promises"].values()} == {"held"}
+    assert status == ExitStatus.SUCCESS
+    with np.load(output / "trace" / "cycle-00007.npz") as trace:
+        assert "safe" in trace["change_kind"]

@@ -1,0 +1,137 @@
+import json
+import os
+import shutil
+import signal
+
+import psutil
+import pytest
+
+from geltrun.cli.main import main
+from geltrun.lab.emulator.fault_schedule import list_fault_changes
+from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
+from geltrun.model.events import (
+    ControllerStarted,
+    FaultChanged,
+    ForwardingChanged,
+    PlanAccepted,
+    RouterStarted,
+)
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ClusterSettings
+from geltrun.storage.deployment import read_network
+from tests.commands import list_events, read_process_ids, start_command, wait_until
+
+
+def is_running(process):
+    try:
+        return process.status() != psutil.STATUS_ZOMBIE
+    except psutil.NoSuchProcess:
+        return False
+
+
+def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_scenario, tmp_path):
+    faults = [
+        Fault(FaultKind.CONTROLLER_PARTITION, 0, 2, 7),
+        Fault(FaultKind.CONTROLLER_PAUSE, 1, 2, 3),
+        Fault(FaultKind.CONTROLLER_ROGUE, 1, 4, 5),
+        Fault(FaultKind.CONTROLLER_KILL, 1, 6, 7),
+        Fault(FaultKind.LINK_DOWN, 0, 3, 5),
+        Fault(FaultKind.ROUTER_RESTART, 1, 8),
+        Fault(FaultKind.ROUTER_DISK_LOSS, 4, 9),
+    ]
+    output = tmp_path / "output"
+    scenario = write_ring_scenario(14, faults)
+    with start_command("run", scenario, "--output", output, "--cycle-seconds", 2) as run:
+        text = run.communicate()[0]
+    assert run.returncode in (0, 1), text  # Throughput depends on this machine's speed.
+    assert sum(line.startswith("cycle ") for line in text.splitlines()) >= 14
+    report = json.loads((output / "report.json").read_text())
+    for name in ("durability", "overload", "fallback"):
+        assert report["promises"][name]["status"] == "held", text
+    assert report["max_share_excess"] <= UTILIZATION_TOLERANCE, text
+
+    network = read_network(output / "deployment")
+    for slice_index, silent_cycles in ((0, {2, 3, 4, 5, 6}), (1, {2, 6})):
+        router = f"router-{network.find_slice_sites(slice_index)[0]}"
+        planned_cycles = {event.cycle for event in list_events(output, router, PlanAccepted)}
+        assert not planned_cycles & silent_cycles
+        assert max(planned_cycles) > 7
+    assert len(list_events(output, "controller-0", ControllerStarted)) == 1
+    for router, expected in (("router-1", [True, True]), ("router-4", [True, False])):
+        assert [event.has_store for event in list_events(output, router, RouterStarted)] == expected
+    assert read_process_ids(output) == {}
+
+
+@pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
+def test_external_faults_are_reported_and_no_process_outlives_the_run(
+    write_ring_scenario, tmp_path, signal_number
+):
+    output = tmp_path / "output"
+    with start_command("run", write_ring_scenario(300), "--output", output) as run:
+        wait_until(lambda: list_events(output, "router-2", PlanAccepted))
+        process_ids = read_process_ids(output)
+        assert len(process_ids) == 10
+        os.kill(process_ids["router-2"], signal.SIGKILL)
+        os.kill(process_ids["controller-1"], signal.SIGSTOP)
+        os.kill(process_ids["router-3"], signal.SIGSTOP)
+        wait_until(lambda: len(list_events(output, "supervisor", FaultChanged)) == 4)
+        wait_until(lambda: len(list_events(output, "router-2", RouterStarted)) == 2)
+        wait_until(lambda: read_process_ids(output).get("router-2"))
+        assert read_process_ids(output)["router-2"] != process_ids["router-2"]
+        faults = list_events(output, "supervisor", FaultChanged)
+        assert {(fault.kind, fault.target, fault.is_external) for fault in faults} == {
+            (FaultKind.ROUTER_RESTART, 2, True),
+            (FaultKind.CONTROLLER_PAUSE, 1, True),
+            (FaultKind.ROUTER_PAUSE, 3, True),
+        }
+        assert main(["simulate", "--output", str(output)]) == 2
+
+        descendants = psutil.Process(run.pid).children(recursive=True)
+        assert len(descendants) > 10
+        run.send_signal(signal_number)
+        wait_until(lambda: not any(map(is_running, descendants)), timeout_s=30)
+
+
+def test_router_restored_from_a_backup_admits_nothing_by_its_old_plan(
+    write_ring_scenario, tmp_path
+):
+    def list_router_events(event_type):
+        return list_events(output, "router-2", event_type)
+
+    output = tmp_path / "output"
+    with start_command("run", write_ring_scenario(300), "--output", output):
+        wait_until(lambda: list_router_events(PlanAccepted))
+        process = psutil.Process(read_process_ids(output)["router-2"])
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+        shutil.copytree(output / "nodes/router-2", tmp_path / "backup")
+        plan_count = len(list_router_events(PlanAccepted))
+        process.resume()
+        wait_until(lambda: len(list_router_events(PlanAccepted)) > plan_count + 2)
+        process.suspend()
+        wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+        shutil.copytree(tmp_path / "backup", output / "nodes/router-2", dirs_exist_ok=True)
+        process.kill()
+        restored = wait_until(lambda: list_router_events(RouterStarted)[1:])[0]
+        wait_until(lambda: list_router_events(PlanAccepted)[-1].time_s > restored.time_s)
+    assert [event.has_store for event in list_router_events(RouterStarted)] == [True, True, False]
+    assert not any(
+        event.policies.rate_limit_gbps.any()
+        for event in list_router_events(ForwardingChanged)
+        if event.time_s >= restored.time_s and event.version == restored.version
+    )
+
+
+def test_output_directory_with_other_files_is_left_alone(tmp_path, capsys):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs" / "syslog").write_text("content")
+    assert main(["run", "--output", str(tmp_path)]) == 2
+    assert "logs exists and would be replaced" in capsys.readouterr().err
+    assert (tmp_path / "logs" / "syslog").read_text() == "content"
+
+
+def test_overlapping_faults_merge_into_one_outage():
+    kind = FaultKind.CONTROLLER_KILL
+    faults = [Fault(kind, 0, 1, 4), Fault(kind, 0, 2, 3), Fault(kind, 0, 4, 5)]
+    changes = list_fault_changes(faults, ClusterSettings(cycle_s=100))
+    assert [(change.time_s, change.is_active) for change in changes] == [(98, True), (500, False)]

@@ -1,0 +1,91 @@
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from checking import operator
+from checking.contended_network import build_contended_network
+from checking.invariants import InvariantError
+from geltrun.model.deployment import Network
+from geltrun.model.errors import InputError
+from geltrun.model.messages import Fence, Refusal
+from geltrun.model.migration import Selection, Step, check_compatible, extend_slices
+from geltrun.model.settings import ClusterSettings
+from geltrun.router import migration
+from geltrun.router.core import Router, build_initial_record
+from tests.topologies import build_topology
+
+LINKS = [(0, 1, 100, 1), (1, 2, 100, 1)]
+
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+def run_schedules():
+    """Return each schedule's cycles to recovery, or raise ``InvariantError``."""
+    return [operator.OperatorSchedule(seed).run() for seed in range(1, 30)]
+
+
+def build_network(links, site_slice=(0, 1, 1)):
+    return Network(build_topology(links), 2, np.array(site_slice), 8, 8)
+
+
+def test_commands_in_any_permitted_order_are_safe_under_faults():
+    assert np.median(run_schedules()) == 1
+
+
+@pytest.mark.parametrize(
+    ("module", "name", "replacement"),
+    [
+        (operator, "check_step", lambda *_: None),
+        (migration, "compute_usable_share", lambda config: config.share),
+        (migration, "compute_safe_allowance", lambda config: config.safe_routing.allowance),
+    ],
+)
+def test_each_rule_of_a_migration_is_needed(monkeypatch, module, name, replacement):
+    monkeypatch.setattr(module, name, replacement)
+    with pytest.raises(InvariantError, match=r"capacity|policer"):
+        run_schedules()
+
+
+@pytest.mark.parametrize(
+    ("selection", "step"),
+    [
+        (Selection("old"), Step.COMMIT),
+        (Selection("old", "new", is_prepared=True), Step.FINISH),
+        (Selection("old", "third", is_prepared=True), Step.PREPARE),
+        (Selection("old", "new"), Step.COMMIT),
+    ],
+)
+def test_router_refuses_a_step_out_of_order(selection, step):
+    with pytest.raises(InputError, match=f"cannot {step}"):
+        selection.apply_step(step, "new")
+
+
+def test_fence_is_refused_if_the_router_migrates_during_its_write():
+    config = build_contended_network(2, is_saturated=True)[1].build_router_config(2)
+    record, logged = build_initial_record(config), []
+    router = Router(config, ClusterSettings(), record, logged.append, 0.0, 1, is_first_start=True)
+    fence = Fence(
+        config.deployment_id, 0, headend=2, election_id=7, previous_election_id=0, request_id=1
+    )
+    pending = router.begin_request(fence, 1.0)
+    router.set_config(replace(config, deployment_id="new", other=config), 2.0)
+    reply = router.finish_request(pending, True, 3.0)
+    assert (reply.refusal, reply.routing) == (Refusal.FOREIGN, None)
+
+
+def test_networks_must_agree_on_indexes_and_slices():
+    network = build_network(LINKS)
+    for target, message in (
+        (build_network(LINKS[::-1]), "links must be appended"),
+        (build_network(LINKS, (0, 0, 1)), "moves from slice 1 to 0"),
+        (replace(network, slice_count=3), "slice_count is 3"),
+    ):
+        with pytest.raises(InputError, match=message):
+            check_compatible(network, target)
+
+
+def test_added_site_joins_the_slice_of_its_largest_bundle():
+    topology = build_topology([*LINKS, (3, 2, 100, 1), (3, 0, 400, 1)])
+    assert extend_slices(build_network(LINKS), topology) == (0, 1, 1, 0)

@@ -1,0 +1,134 @@
+import asyncio
+import math
+import signal
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.messages import Fence
+from geltrun.model.node import NodeId, Role
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import NO_ALLOWANCE, Plan, PolicyTable, Routing
+from geltrun.node.transport import Connector
+from geltrun.protocols.bgp.announcer import WATCH_REQUEST, Announcer, open_api_channel
+from geltrun.protocols.rpc.clients import RouterClient
+from geltrun.protocols.rpc.generated.gobgp_pb2_grpc import GobgpApiStub
+from geltrun.storage.deployment import read_router_config
+from geltrun.storage.run_directory import RunDirectory
+from tests.bottleneck_network import start_tls_cluster
+from tests.commands import wait_until
+from tests.protocols.bgp.gobgp_pair import (
+    list_expected_policies,
+    start_gobgp_pair,
+    wait_for_policies,
+)
+
+TABLE = PolicyTable(
+    np.int32([1, 2, 300]),
+    np.ones(3),
+    PathSet.from_lists([[[0], [2, 399_999], [4, 5]], [[6]], [[7, 8, 9]]]),
+    np.uint32([65_535, 1, 0, 0, 9]),
+)
+
+
+@pytest.fixture
+def daemons(tmp_path):
+    with start_gobgp_pair(tmp_path) as pair:
+        yield pair
+
+
+def build_plan(site, version, table, safe_at_s=math.inf):
+    return Plan("test", 0, site, 1, version, 0, 0.0, safe_at_s, 0, Routing(table, NO_ALLOWANCE))
+
+
+def send_changes(announcer, speaker, now_s=0.0, is_connecting=False):
+    async def call_api():
+        async with open_api_channel(speaker.api_port) as channel:
+            await channel.channel_ready()
+            if is_connecting:
+                await announcer.read_table(GobgpApiStub(channel))
+            return await announcer.send_changes(GobgpApiStub(channel), now_s)
+
+    return asyncio.run(call_api())
+
+
+def test_only_changes_reach_the_receiver(daemons):
+    speaker, receiver = daemons
+    announcer, other_slice = Announcer([0, 5], 0.0), Announcer([7], 0.0)
+    announcer.record_acknowledged(build_plan(0, 1, TABLE))
+    announcer.record_acknowledged(build_plan(5, 1, TABLE, safe_at_s=10.0))
+    other_slice.record_acknowledged(build_plan(7, 1, TABLE))
+    assert (send_changes(announcer, speaker), send_changes(other_slice, speaker)) == (4, 2)
+    wait_for_policies(receiver, {0: TABLE, 5: TABLE, 7: TABLE})
+    expected = [(65_535, [100_000]), (1, [100_002, 499_999])]
+    assert receiver.read_policies()["10.0.0.6", "10.0.0.2"] == expected
+
+    announcer.record_acknowledged(build_plan(0, 2, replace(TABLE, rate_limit_gbps=np.zeros(3))))
+    assert send_changes(announcer, speaker) == 0
+
+    moved = replace(TABLE, weight=np.uint32([65_535, 1, 0, 3, 0]))
+    announcer.record_acknowledged(build_plan(0, 4, moved))
+    announcer.record_acknowledged(build_plan(0, 3, TABLE))
+    assert send_changes(announcer, speaker) == 2
+    assert send_changes(announcer, speaker, now_s=10.0) == 2
+    wait_for_policies(receiver, {0: moved, 7: TABLE})
+
+    restarted = Announcer([0, 5], inherited_until_s=20.0)
+    assert send_changes(restarted, speaker, now_s=19.0, is_connecting=True) == 0
+    assert send_changes(restarted, speaker, now_s=20.0) == 2
+    wait_for_policies(receiver, {7: TABLE})
+
+    # 39 lists of 11 segments have 3,900 bytes, and one more list exceeds an UPDATE.
+    paths = PathSet.from_lists([[list(range(11))] * 39, [list(range(11))] * 40])
+    large = PolicyTable(np.int32([1, 2]), np.ones(2), paths, np.ones(79, np.uint32))
+    other_slice.record_acknowledged(build_plan(7, 2, large))
+    send_changes(other_slice, speaker)
+    wait_for_policies(receiver, {7: replace(large, weight=np.uint32(paths.path_demand == 0))})
+
+
+def test_gobgp_accepts_the_watch_request(daemons):
+    """GoBGP 3.10 discards the error of an invalid request, and then sends no event."""
+
+    async def read_event():
+        async with open_api_channel(daemons[0].api_port) as channel:
+            call = GobgpApiStub(channel).WatchEvent(WATCH_REQUEST, timeout=60, wait_for_ready=True)
+            return await call.read()
+
+    assert asyncio.run(read_event()).ByteSize() > 0
+
+
+async def read_accepted_plan(directory, site):
+    """Repeat the fence in force, whose reply has the routing before the headend's own fitting."""
+    config = read_router_config(directory.deployment_directory, site)
+    connector = Connector.from_directory(directory, f"controller-{config.slice_index}")
+    async with connector.open_channel(NodeId(Role.ROUTER, site)) as channel:
+        client, fence = (
+            RouterClient(channel),
+            Fence(config.deployment_id, config.slice_index, site, 0),
+        )
+        election_id = (await client.send_request(fence, 120)).status.election_id
+        return await client.send_request(replace(fence, election_id=election_id), 120)
+
+
+def test_a_cluster_announces_its_plans_again_after_gobgp_restarts(daemons, tmp_path):
+    speaker, receiver = daemons
+    with start_tls_cluster(tmp_path, "--gobgp-port", speaker.api_port) as root:
+
+        def read_reply(site):
+            return asyncio.run(read_accepted_plan(RunDirectory(root), site))
+
+        def is_synchronized():
+            routings = [read_reply(site).routing for site in range(4)]
+            tables = {site: routing.policies for site, routing in enumerate(routings) if routing}
+            policies = receiver.read_policies()
+            return len(policies) >= 2 and policies == list_expected_policies(tables)
+
+        wait_until(is_synchronized)
+        speaker.process.send_signal(signal.SIGSTOP)
+        cycle_s, status = RunDirectory(root).read_manifest().settings.cycle_s, read_reply(0).status
+        wait_until(lambda: read_reply(0).status.safe_at_s > status.safe_at_s + 1.5 * cycle_s)
+        speaker.kill_process()
+        wait_until(lambda: not receiver.read_policies())
+        speaker.start_process()
+        wait_until(is_synchronized)

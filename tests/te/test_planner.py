@@ -1,0 +1,202 @@
+import copy
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import ControllerConfig, Network, PlanningModel
+from geltrun.model.settings import Mode
+from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.router.headend import fit_policies
+from geltrun.solver.paths import find_diverse_paths
+from geltrun.te.plan_check import verify_routings
+from geltrun.te.planner import Planner, PlanningError
+from geltrun.te.slice_routing import MAX_PATHS_PER_POLICY, route_slice
+from tests.topologies import build_topology
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+# From site 0 to site 3 there are a direct link, a path of two hops and a path of three hops.
+LADDER = build_topology(
+    [(0, 3, 10, 1), (0, 1, 10, 1), (1, 3, 10, 1), (0, 2, 10, 1), (2, 4, 10, 1), (4, 3, 10, 1)],
+    site_count=6,
+)
+DEMO = generate_scenario("demo", cycle_count=20, load=1.3)
+DEMO_SITES = list(range(DEMO.topology.site_count))
+
+
+def build_estimate(demands):
+    if isinstance(demands, dict):
+        source, target = np.array(list(demands), np.int32).reshape(-1, 2).T
+        demands = Demands(source, target, np.array(list(demands.values()), float))
+    return DemandEstimate(0, demands, np.full(len(demands.source), 0.1))
+
+
+def build_config(topology, estimate, path_count=1, max_segment_depth=8):
+    forecast, arc_count = estimate.demands, topology.arc_count
+    paths = find_diverse_paths(
+        topology,
+        topology.arc_latency_ms,
+        forecast.source,
+        forecast.target,
+        path_count,
+        max_segment_depth,
+    )
+    network = Network(topology, 1, np.zeros(topology.site_count, int), max_segment_depth, 100)
+    model = PlanningModel(forecast, estimate.log_deviation, paths, np.ones(arc_count, bool))
+    return ControllerConfig("test", network, 0, np.ones(arc_count), model, {})
+
+
+def plan_ladder(rates, mode=Mode.BUDGETED, down_links=(), share=1.0, drained=(), **options):
+    estimate = build_estimate(rates)
+    return (
+        Planner(build_config(LADDER, estimate, **options), mode)
+        .compute_routings(
+            estimate,
+            LADDER.compute_arc_capacity(down_links),
+            np.full(LADDER.arc_count, share),
+            [0, 1],
+            frozenset(drained),
+        )
+        .routings
+    )
+
+
+def get_limits(routing):
+    return dict(zip(routing.policies.endpoint, routing.policies.rate_limit_gbps, strict=True))
+
+
+@pytest.mark.parametrize("mode", Mode)
+@pytest.mark.parametrize("rates", [{}, {(0, 0): 5, (0, 3): 1000, (0, 4): 0, (0, 5): 5}])
+def test_every_reachable_endpoint_has_a_path_and_a_positive_limit(mode, rates):
+    policies = plan_ladder(rates, mode)[0].policies
+    assert list(policies.endpoint) == [1, 2, 3, 4]
+    assert np.all(policies.paths.sum_by_demand(policies.compute_path_flow(np.ones(6))) > 0)
+    assert np.all(np.isfinite(policies.rate_limit_gbps) == (mode is Mode.BUDGETED))
+
+
+@pytest.mark.parametrize(
+    ("options", "expected_gbps"),
+    [
+        ({}, 30),
+        ({"max_segment_depth": 2}, 20),
+        ({"max_segment_depth": 1}, 10),
+        ({"down_links": [0]}, 20),
+        ({"drained": [1]}, 20),
+        ({"drained": [0, 3]}, 30),
+        ({"share": 0.5}, 15),
+        ({"share": 0.0}, 0),
+    ],
+)
+def test_generated_paths_reach_the_maximum_flow(options, expected_gbps):
+    limits = get_limits(plan_ladder({(0, 3): 40}, **options)[0])
+    assert limits[3] == pytest.approx(expected_gbps, rel=0.01)
+
+
+@pytest.mark.parametrize("mode", Mode)
+def test_no_path_uses_a_dead_link_or_transits_a_drained_site(mode):
+    routings = plan_ladder({(0, 3): 40, (1, 3): 1}, mode, [0], drained=[1], path_count=3)
+    arcs = routings[0].policies.paths.arc
+    assert not {0, 1} & set(arcs)
+    assert 1 not in LADDER.arc_tail[arcs]
+    assert list(routings[1].policies.endpoint) == [0, 2, 3, 4]
+
+
+def test_long_pair_does_not_starve_behind_two_short_pairs():
+    routings = plan_ladder({(0, 1): 20, (0, 3): 10, (1, 3): 20}, down_links=[0, 3])
+    assert get_limits(routings[0])[3] == pytest.approx(2, rel=0.05)
+
+
+def test_budget_below_the_protected_fraction_serves_every_pair():
+    rates = {(0, 1): 200, (0, 3): 200, (1, 3): 200}
+    routings = plan_ladder(rates, down_links=[0, 3])
+    for (source, target), rate_gbps in rates.items():
+        assert get_limits(routings[source])[target] >= 0.019 * rate_gbps
+
+
+@pytest.mark.parametrize("mode", Mode)
+def test_light_traffic_takes_the_lowest_latency_path(mode):
+    policies = plan_ladder({(0, 3): 1}, mode, path_count=3)[0].policies
+    flow_gbps = policies.compute_path_flow(np.eye(6)[3])
+    assert policies.paths.compute_arc_load(flow_gbps, LADDER.arc_count)[0] > 0.95
+
+
+def test_headend_repairs_a_failure_with_its_standbys():
+    routing = plan_ladder({(0, 3): 8, (1, 3): 1}, path_count=2)[0]
+    budget_gbps = routing.allowance.to_dense(LADDER.arc_count) * LADDER.compute_arc_capacity([0])
+    offered_gbps = 8 * np.eye(6)[3]
+    repaired = fit_policies(routing.policies, budget_gbps, offered_gbps)
+    assert repaired.compute_path_flow(offered_gbps).sum() == pytest.approx(8, rel=1e-4)
+
+
+def test_allowances_sum_to_the_whole_share_of_each_used_arc():
+    routings = plan_ladder({(0, 3): 2, (1, 3): 1}, share=0.4).values()
+    total = sum(routing.allowance.to_dense(LADDER.arc_count) for routing in routings)
+    used_arcs = np.concatenate([routing.policies.paths.arc for routing in routings])
+    assert total[used_arcs] == pytest.approx(0.4)
+    assert total.max() <= 0.4
+
+
+@pytest.mark.parametrize("mode", Mode)
+def test_copied_planner_gives_equal_plans_whatever_the_original_computes(mode):
+    first, second = (build_estimate(DEMO.traffic.get_demands(row)) for row in range(2))
+    config = build_config(DEMO.topology, first, 2)
+    budget = DEMO.topology.compute_arc_capacity(), config.share
+    planner = Planner(config, mode)
+    planner.compute_routings(first, *budget, DEMO_SITES)
+    early_copy, late_copy = copy.copy(planner), copy.copy(planner)
+    expected = compute_digest(early_copy.compute_routings(second, *budget, DEMO_SITES).routings)
+    assert planner.compute_routings(second, *budget, []).routings == {}
+    assert (
+        compute_digest(late_copy.compute_routings(second, *budget, DEMO_SITES).routings) == expected
+    )
+
+
+def test_generated_paths_do_not_accumulate():
+    config = build_config(DEMO.topology, build_estimate(DEMO.traffic.get_demands(0)))
+    rng, solution, path_counts = np.random.default_rng(1), None, []
+    for row in range(DEMO.traffic.row_count):
+        result = route_slice(
+            config.network,
+            build_estimate(DEMO.traffic.get_demands(row)),
+            config.planning_model.paths,
+            DEMO.topology.compute_arc_capacity(),
+            rng.uniform(0, 1, DEMO.topology.arc_count).round(1),
+            DEMO_SITES,
+            previous=solution,
+        )
+        solution = result.solution
+        path_counts.append(solution.problem.paths.path_count)
+        for routing in result.routings.values():
+            assert np.diff(routing.policies.paths.demand_offset).max() <= MAX_PATHS_PER_POLICY
+    assert max(path_counts[-5:]) < 1.3 * max(path_counts[:5])
+
+
+@pytest.mark.parametrize("rate_gbps", [np.nan, np.inf, -1])
+def test_invalid_estimate_is_a_planning_error(rate_gbps):
+    with pytest.raises(PlanningError, match=r"rate_gbps\[0\]"):
+        plan_ladder({(0, 3): rate_gbps})
+
+
+def test_verification_refuses_each_kind_of_invalid_plan():
+    routing = plan_ladder({(0, 3): 40})[0]
+    policies = routing.policies
+    network = build_config(LADDER, build_estimate({})).network
+
+    def verify_changed_plan(network=network, share=1.0, **changes):
+        routings = {0: replace(routing, policies=replace(policies, **changes))}
+        shares = np.full(LADDER.arc_count, share)
+        verify_routings(network, routings, LADDER.compute_arc_capacity(), shares)
+
+    verify_changed_plan()
+    for factor in (1.01, np.nan):
+        with pytest.raises(PlanningError, match="load in Gbps of headend 0"):
+            verify_changed_plan(rate_limit_gbps=factor * policies.rate_limit_gbps)
+    with pytest.raises(PlanningError, match="sum of allowances"):
+        verify_changed_plan(share=0.9)
+    with pytest.raises(PlanningError, match="does not lead to its endpoint"):
+        verify_changed_plan(paths=replace(policies.paths, arc=policies.paths.arc ^ 1))
+    with pytest.raises(PlanningError, match="max_segment_depth is 2"):
+        verify_changed_plan(replace(network, max_segment_depth=2))
