@@ -88,6 +88,12 @@ class LinkLoadChanged(Event, frozen=True):
     delivered_gbps: float  # traffic whose endpoint is this router
 
 
+class SharesChanged(Event, frozen=True):
+    """A router programmed its slice policers. Until the first, they hold the provisioned shares."""
+
+    share: FloatArray  # [slice, outgoing arc], fractions of live capacity
+
+
 class ControllerStarted(Event, frozen=True):
     has_ledger: bool  # False after a lost or corrupt store
 
