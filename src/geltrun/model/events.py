@@ -31,6 +31,14 @@ class MigrationStepApplied(Event, frozen=True):
     deployment_id: str  # the router's active deployment after the step
 
 
+class IntentChanged(Event, frozen=True):
+    """All drains and freezes that a router knows. After a ``RouterStarted`` it knows none."""
+
+    drained_links: tuple[int, ...]
+    drained_sites: tuple[int, ...]
+    frozen_slices: tuple[int, ...]
+
+
 class PlanAccepted(Event, frozen=True):
     slice_index: int
     election_id: int
