@@ -16,6 +16,7 @@ reverts in one cycle is fitted by least squares over all pairs, so it is 0 where
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import NO_CLASSES
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
@@ -24,7 +25,7 @@ from geltrun.model.traffic import (
     Demands,
     DemandView,
     Telemetry,
-    compute_pair_keys,
+    split_pair_keys,
 )
 
 # The number of past cycles that a starting controller reads.
@@ -69,7 +70,8 @@ class Estimator:
 
     def __init__(self, config: ControllerConfig, interval_s: float) -> None:
         topology = config.network.topology
-        forecast = config.planning_model.forecast
+        forecast = config.planning_model.build_estimate().demands
+        self._has_classes = forecast.has_classes
         self._interval_s = interval_s
         self._site_capacity_gbps = sum_by_index(
             topology.arc_tail,
@@ -79,7 +81,7 @@ class Estimator:
         self._view: DemandView | None = None
         self._reversion_sums = np.zeros(2)  # of -excursion * innovation, and of excursion^2
         # All of shape [pair], in ascending order of the key.
-        self._key = compute_pair_keys(forecast.source, forecast.target)
+        self._key = forecast.pair_keys
         self._trusted_read = np.full(len(self._key), _NO_READ)
         self._suspect_read = np.full(len(self._key), _NO_READ)
         self._filter = np.full(len(self._key), _NEW_FILTER)
@@ -95,7 +97,7 @@ class Estimator:
         if self._view is not None:
             demands = self._view.demands
             return DemandEstimate(cycle, demands, np.full(len(demands.source), _VIEW_LOG_DEVIATION))
-        source, target = (self._key >> 32).astype(np.int32), self._key.astype(np.int32)
+        source, target, pair_class = split_pair_keys(self._key)
         product_sum, square_sum = self._reversion_sums
         reversion = np.clip(product_sum / (square_sum or 1.0), 0.0, _MAX_REVERSION)
         rate_gbps = self._filter["level_gbps"] * np.exp(-reversion * self._compute_excursions())
@@ -110,10 +112,14 @@ class Estimator:
             np.minimum(np.sqrt(variance), _MAX_LOG_DEVIATION),
             _UNMEASURED_LOG_DEVIATION,
         )
-        return DemandEstimate(cycle, Demands(source, target, rate_gbps), log_deviation)
+        demands = Demands(
+            source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
+        )
+        return DemandEstimate(cycle, demands, log_deviation)
 
     def _update_counters(self, reads: CounterReads) -> None:
         site_count = len(self._site_capacity_gbps)
+        self._has_classes |= reads.has_classes
         # A timestamp from the future would make every later read look late.
         is_valid = (
             (np.minimum(reads.source, reads.target) >= 0)
@@ -121,7 +127,7 @@ class Estimator:
             & np.isfinite(reads.read_time_s)
             & (reads.read_time_s <= (reads.cycle + 1) * self._interval_s)
         )
-        pairs = self._register_pairs(compute_pair_keys(reads.source, reads.target)[is_valid])
+        pairs = self._register_pairs(reads.pair_keys[is_valid])
         has_reported = np.bincount(reads.source[is_valid], minlength=site_count) > 0
         self._filter["omission_count"] += has_reported[self._key >> 32]
         self._filter["omission_count"][pairs] = 0

@@ -3,12 +3,14 @@
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.classes import LatencyBound
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands
+from geltrun.model.traffic import DemandEstimate, Demands
 
 
 @dataclass(frozen=True, eq=False)
@@ -19,7 +21,16 @@ class Network:
     slice_count: int
     site_slice: IntArray  # [site]
     max_segment_depth: int
-    max_policy_count: int  # per router
+    max_policy_count: int  # per router and class
+    latency_bound: LatencyBound | UnsetType = UNSET  # set only if the deployment has classes
+
+    @property
+    def has_classes(self) -> bool:
+        return self.latency_bound is not UNSET
+
+    def compute_latency_bound(self, lowest_latency_ms: FloatArray) -> FloatArray:
+        """Return the bound of interactive traffic in ms, given each pair's lowest live latency."""
+        return (self.latency_bound or LatencyBound()).compute_max_latency(lowest_latency_ms)
 
     def find_slice_sites(self, slice_index: int) -> list[int]:
         return [int(site) for site in np.flatnonzero(self.site_slice == slice_index)]
@@ -29,10 +40,21 @@ class Network:
 class PlanningModel:
     """What every controller's planner starts from."""
 
-    forecast: Demands  # the history's pairs at their peak, without self pairs
+    forecast: Demands  # the history's pairs at their peak, without self pairs or classes
     log_deviation: FloatArray  # [pair], scale of the log change between history rows
     paths: PathSet  # candidates of each forecast pair; none if it is unreachable
     is_regularized: BoolArray  # [arc]
+    class_fraction: FloatArray | UnsetType = UNSET  # [class, pair], of the pair's forecast
+
+    def build_estimate(self) -> DemandEstimate:
+        """Return the forecast. With classes, it has the classes that each pair's history has."""
+        if self.class_fraction is UNSET:
+            return DemandEstimate(0, self.forecast, self.log_deviation)
+        pair, pair_class = np.nonzero(self.class_fraction.T)
+        total = self.forecast.select_pairs(pair)
+        rate_gbps = total.rate_gbps * self.class_fraction[pair_class, pair]
+        demands = Demands(total.source, total.target, rate_gbps, pair_class.astype(np.int8))
+        return DemandEstimate(0, demands, self.log_deviation[pair])
 
 
 @dataclass(frozen=True, eq=False)

@@ -60,5 +60,5 @@ class SiteConditions:
     """What a replayer imposes on one router from ``effective_at_s`` on."""
 
     effective_at_s: float
-    offered_gbps: FloatArray  # [site], by endpoint
+    offered_gbps: FloatArray  # [site] or [class, site], by endpoint
     down_links: tuple[int, ...]  # the router's own links that have no signal

@@ -79,9 +79,9 @@ class RouterState:
     policies: PolicyTable  # in force, after local repair
     allowance: Allowance
     time_s: float
-    offered_gbps: FloatArray  # [site], by endpoint
-    offered_byte_count: IntArray  # [site]
-    admitted_byte_count: IntArray  # [site], after the rate limit
+    offered_gbps: FloatArray  # [site] or [class, site], by endpoint
+    offered_byte_count: IntArray  # likewise
+    admitted_byte_count: IntArray  # likewise, after the rate limit
     outgoing_arc: IntArray  # [outgoing arc], ascending
     capacity_gbps: FloatArray  # [outgoing arc], of the live members
     slice_load_gbps: FloatArray  # [slice, outgoing arc], before the policer

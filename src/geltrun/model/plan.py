@@ -8,7 +8,8 @@ from enum import StrEnum
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import NO_CLASSES, ClassArray, TrafficClass, fill_classes
 from geltrun.model.paths import PathSet
 
 # The weights of a computed policy sum to at most this value.
@@ -17,20 +18,56 @@ WEIGHT_TOTAL = 2**16
 
 @dataclass(frozen=True, eq=False)
 class PolicyTable:
-    """All policies of one headend."""
+    """All policies of one headend, sorted by (endpoint, class).
 
-    endpoint: IntArray  # [policy], int32 site index, ascending
+    A policy without a class carries all traffic to its endpoint.
+    """
+
+    endpoint: IntArray  # [policy], int32 site index
     rate_limit_gbps: FloatArray  # [policy], float64; inf for no limit
     paths: PathSet  # one demand per policy
     weight: IntArray  # [path], uint32; a path of weight 0 is a standby for the headend
+    traffic_class: ClassArray = NO_CLASSES  # [policy]
 
     @classmethod
-    def from_flows(cls, endpoint: IntArray, paths: PathSet, flow_gbps: FloatArray) -> "PolicyTable":
+    def from_flows(
+        cls,
+        endpoint: IntArray,
+        paths: PathSet,
+        flow_gbps: FloatArray,
+        traffic_class: ClassArray = NO_CLASSES,
+    ) -> "PolicyTable":
         """Round weights and limits down, so that no path can exceed its ``flow_gbps``."""
         unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
         weight = np.floor(flow_gbps / np.where(unit_gbps > 0, unit_gbps, 1.0)[paths.path_demand])
         limit_gbps = unit_gbps * paths.sum_by_demand(weight)
-        return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32))
+        return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32), traffic_class)
+
+    @property
+    def has_classes(self) -> bool:
+        return self.traffic_class is not NO_CLASSES
+
+    @property
+    def policy_class(self) -> IntArray:
+        """[policy]; ``DEFAULT`` without classes."""
+        return fill_classes(self.traffic_class, len(self.endpoint))
+
+    def select_rates(self, rate_gbps: FloatArray) -> FloatArray:
+        """Return each policy's part of ``rate_gbps[site]`` or ``rate_gbps[class, site]``."""
+        if not self.has_classes:
+            total_gbps: FloatArray = rate_gbps if rate_gbps.ndim == 1 else rate_gbps.sum(axis=0)
+            return total_gbps[self.endpoint]
+        if rate_gbps.ndim == 2:
+            return rate_gbps[self.policy_class, self.endpoint]
+        return np.where(self.policy_class == TrafficClass.DEFAULT, rate_gbps[self.endpoint], 0.0)
+
+    def scatter_rates(self, policy_gbps: FloatArray, shape: tuple[int, ...]) -> FloatArray:
+        """Sum ``policy_gbps[policy]`` into ``shape``, which is ``[site]`` or ``[class, site]``."""
+        if len(shape) == 1:
+            return sum_by_index(self.endpoint, policy_gbps, shape[0])
+        rate_gbps = np.zeros(shape)
+        rate_gbps[self.policy_class, self.endpoint] = policy_gbps
+        return rate_gbps
 
     def compute_splits(self) -> FloatArray:
         """Return each path's fraction of its policy's traffic; 0 if no path has a weight."""
@@ -38,8 +75,8 @@ class PolicyTable:
         return weight / np.maximum(self.paths.sum_by_demand(weight), 1.0)[self.paths.path_demand]
 
     def compute_path_flow(self, offered_gbps: FloatArray) -> FloatArray:
-        """Return each path's admitted Gbps, given the rate offered to each site."""
-        admitted_gbps = np.minimum(offered_gbps[self.endpoint], self.rate_limit_gbps)
+        """Return each path's admitted Gbps, given the headend's offered rates."""
+        admitted_gbps = np.minimum(self.select_rates(offered_gbps), self.rate_limit_gbps)
         return admitted_gbps[self.paths.path_demand] * self.compute_splits()
 
 

@@ -71,12 +71,11 @@ class Scenario:
     faults: tuple[Fault, ...] = ()
 
     def get_offered_rates(self, site: int, cycle: int) -> FloatArray:
-        """Return the Gbps that ``site`` is offered for each site."""
+        """Return the Gbps that ``site`` is offered, as ``[site]`` or ``[class, site]``."""
         traffic = self.traffic
         pairs = slice(*traffic.source.searchsorted(np.array([site, site + 1], np.int32)))
-        offered_gbps = np.zeros(self.topology.site_count)
-        offered_gbps[traffic.target[pairs]] = traffic.rate_gbps[traffic.get_row(cycle), pairs]
-        return offered_gbps
+        demands = traffic.select_pairs(pairs).get_demands(traffic.get_row(cycle))
+        return demands.to_offered_rates(self.topology.site_count)
 
     def find_failed_links(self, cycle: int) -> list[int]:
         """Return the links that a ``link_down`` fault covers during ``cycle``."""

@@ -1,39 +1,114 @@
 """Offered traffic, and what a controller observes of it.
 
-In every type the (source, target) pairs are int32 site indexes, unique and sorted.
+In every type the pairs are unique and sorted by (source, target, class), so two sites can form one
+pair per class. Sites are int32 indexes.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.classes import (
+    CLASS_COUNT,
+    NO_CLASSES,
+    ClassArray,
+    fill_classes,
+    select_classes,
+)
 
 BYTES_PER_GIGABIT = 1e9 / 8
 
+_CLASS_BITS = 2  # of a pair's key
+
+
+class Pairs:
+    """The operations of every dataclass that has these three fields."""
+
+    source: IntArray  # [pair]
+    target: IntArray  # [pair]
+    traffic_class: ClassArray  # [pair]
+
+    @property
+    def has_classes(self) -> bool:
+        return self.traffic_class is not NO_CLASSES
+
+    @property
+    def pair_class(self) -> IntArray:
+        """[pair]; ``DEFAULT`` without classes."""
+        return fill_classes(self.traffic_class, len(self.source))
+
+    @property
+    def pair_keys(self) -> IntArray:
+        return compute_pair_keys(self.source, self.target, self.traffic_class)
+
+    def build_demands(self, rate_gbps: FloatArray) -> "Demands":
+        return Demands(self.source, self.target, rate_gbps, self.traffic_class)
+
+    def find_pairs_in(self, reference: "Pairs") -> IntArray:
+        """Return each pair's index in ``reference``, or -1."""
+        return _match_keys(self.pair_keys, reference.pair_keys)
+
+    def _find_first_classes(self) -> IntArray:
+        """Return the index of the first pair of each (source, target)."""
+        return np.flatnonzero(np.diff(compute_pair_keys(self.source, self.target), prepend=-1))
+
 
 @dataclass(frozen=True, eq=False)
-class Demands:
+class Demands(Pairs):
     """One sparse traffic matrix. It may hold zero rates, self pairs and unreachable pairs."""
 
     source: IntArray  # [pair]
     target: IntArray  # [pair]
     rate_gbps: FloatArray  # [pair], float64
+    traffic_class: ClassArray = NO_CLASSES  # [pair]
+
+    @property
+    def dense_index(self) -> tuple[IntArray, ...]:
+        """Each pair's index in the result of ``to_dense``."""
+        if self.traffic_class is NO_CLASSES:
+            return self.source, self.target
+        return self.source, self.traffic_class, self.target
 
     def to_dense(self, site_count: int) -> FloatArray:
-        """Return ``rate_gbps[source, target]``; 0 for an absent pair."""
-        rate_gbps = np.zeros((site_count, site_count))
-        rate_gbps[self.source, self.target] = self.rate_gbps
+        """Return ``rate_gbps[source, target]`` or ``[source, class, target]``; 0 if absent."""
+        class_axis = (CLASS_COUNT,) if self.has_classes else ()
+        rate_gbps = np.zeros((site_count, *class_axis, site_count))
+        rate_gbps[self.dense_index] = self.rate_gbps
         return rate_gbps
+
+    def to_offered_rates(self, site_count: int) -> FloatArray:
+        """Return ``rate_gbps[target]`` or ``[class, target]`` of demands with a single source."""
+        rate_gbps = np.zeros((CLASS_COUNT, site_count) if self.has_classes else site_count)
+        rate_gbps[self.dense_index[1:]] = self.rate_gbps
+        return rate_gbps
+
+    def select_pairs(self, index: IntArray | BoolArray | slice) -> "Demands":
+        traffic_class = select_classes(self.traffic_class, index)
+        return Demands(self.source[index], self.target[index], self.rate_gbps[index], traffic_class)
+
+    def select_class(self, traffic_class: int) -> "Demands":
+        """Return one class's demands, as a matrix without classes."""
+        selected = self.select_pairs(self.pair_class == traffic_class)
+        return replace(selected, traffic_class=NO_CLASSES)
+
+    def merge_classes(self) -> "Demands":
+        """Return the sum of the classes, as a matrix without classes."""
+        if not self.has_classes:
+            return self
+        first = self._find_first_classes()
+        rate_gbps = np.add.reduceat(self.rate_gbps, first)
+        return Demands(self.source[first], self.target[first], rate_gbps)
 
 
 @dataclass(frozen=True, eq=False)
-class TrafficSeries:
+class TrafficSeries(Pairs):
     source: IntArray  # [pair]
     target: IntArray  # [pair]
     rate_gbps: FloatArray  # [row, pair], float32 or float64
     start_time_s: float  # Unix time of row 0
     interval_s: float
+    traffic_class: ClassArray = NO_CLASSES  # [pair]
 
     @property
     def row_count(self) -> int:
@@ -44,7 +119,31 @@ class TrafficSeries:
         return self.start_time_s + self.row_count * self.interval_s
 
     def get_demands(self, row: int) -> Demands:
-        return Demands(self.source, self.target, self.rate_gbps[row].astype(np.float64))
+        return self.build_demands(self.rate_gbps[row].astype(np.float64))
+
+    def select_pairs(self, index: IntArray | BoolArray | slice) -> "TrafficSeries":
+        rate_gbps = self.rate_gbps[:, index]
+        return replace(
+            self,
+            source=self.source[index],
+            target=self.target[index],
+            # An index array gives a column-major copy, and a slice gives a view.
+            rate_gbps=rate_gbps if isinstance(index, slice) else np.ascontiguousarray(rate_gbps),
+            traffic_class=select_classes(self.traffic_class, index),
+        )
+
+    def merge_classes(self) -> "TrafficSeries":
+        """Return the sum of the classes, as a series without classes."""
+        if not self.has_classes:
+            return self
+        first = self._find_first_classes()
+        return replace(
+            self,
+            source=self.source[first],
+            target=self.target[first],
+            rate_gbps=np.add.reduceat(self.rate_gbps, first, axis=1),
+            traffic_class=NO_CLASSES,
+        )
 
     def get_row(self, cycle: int) -> int:
         """The first row also holds before it, and the last row after it."""
@@ -52,7 +151,7 @@ class TrafficSeries:
 
 
 @dataclass(frozen=True, eq=False)
-class CounterReads:
+class CounterReads(Pairs):
     """The counters read at the start of one cycle. A lost read's pair is absent."""
 
     cycle: int
@@ -60,6 +159,7 @@ class CounterReads:
     target: IntArray  # [pair]
     byte_count: IntArray  # [pair], uint64, cumulative; wraps, and resets when the router restarts
     read_time_s: FloatArray  # [pair], scenario seconds since the start of cycle 0
+    traffic_class: ClassArray = NO_CLASSES  # [pair]
 
 
 @dataclass(frozen=True, eq=False)
@@ -82,14 +182,25 @@ class DemandEstimate:
     log_deviation: FloatArray  # [pair], scale of log(true rate / estimated rate)
 
 
-def compute_pair_keys(source: IntArray, target: IntArray) -> IntArray:
-    """Return one int64 per pair that sorts as (source, target) does."""
-    return (source.astype(np.int64) << 32) | target
+def compute_pair_keys(
+    source: IntArray, target: IntArray, traffic_class: ClassArray = NO_CLASSES
+) -> IntArray:
+    """Return one int64 per pair that sorts as (source, target, class) does."""
+    low_bits = (target << _CLASS_BITS) | fill_classes(traffic_class, len(source))
+    return (source.astype(np.int64) << 32) | low_bits
+
+
+def split_pair_keys(key: IntArray) -> tuple[IntArray, IntArray, IntArray]:
+    """Return the source, the target and the class of each key."""
+    target, pair_class = np.divmod(key.astype(np.int32), 1 << _CLASS_BITS)
+    return (key >> 32).astype(np.int32), target, pair_class.astype(np.int8)
 
 
 def match_pairs(source: IntArray, target: IntArray, reference: Demands) -> IntArray:
-    """Return each pair's index in ``reference``, or -1."""
-    key = compute_pair_keys(source, target)
-    reference_key = compute_pair_keys(reference.source, reference.target)
+    """Return each pair's index in ``reference``, which has no classes, or -1."""
+    return _match_keys(compute_pair_keys(source, target), reference.pair_keys)
+
+
+def _match_keys(key: IntArray, reference_key: IntArray) -> IntArray:
     index = np.searchsorted(reference_key, key)
     return np.where(np.append(reference_key, -1)[index] == key, index, -1)

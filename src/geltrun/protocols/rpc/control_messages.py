@@ -5,6 +5,7 @@ plan fits the topology and the router's limits is decided by the router, which r
 refusal.
 """
 
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
 from geltrun.model.messages import (
     Fence,
@@ -24,7 +25,10 @@ from geltrun.protocols.rpc.packed_arrays import (
     UINT32,
     UINT64,
     pack_array,
+    pack_classes,
     unpack_array,
+    unpack_classes,
+    unpack_offered_rates,
     unpack_offsets,
     unpack_rates,
 )
@@ -179,13 +183,20 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         sent_byte_count=pack_array(state.sent_byte_count, UINT64),
         dropped_byte_count=pack_array(state.dropped_byte_count, UINT64),
         delivered_gbps=state.delivered_gbps,
+        has_classes=state.offered_gbps.ndim == 2,
     )
 
 
 def decode_state(message: control_pb2.RouterState) -> RouterState:
-    offered_gbps = unpack_rates(message, "offered_gbps")
+    bytes_per_site = FLOAT64.itemsize * (CLASS_COUNT if message.has_classes else 1)
+    site_count = len(message.offered_gbps) // bytes_per_site
+    offered_gbps = unpack_offered_rates(message, message.has_classes, site_count)
+    offered_byte_count, admitted_byte_count = (
+        unpack_array(message, name, UINT64, offered_gbps.size).reshape(offered_gbps.shape)
+        for name in ("offered_byte_count", "admitted_byte_count")
+    )
     outgoing_arc = unpack_array(message, "outgoing_arc", INT32)
-    site_count, arc_count = len(offered_gbps), len(outgoing_arc)
+    arc_count = len(outgoing_arc)
     shape, size = (message.slice_count, arc_count), message.slice_count * arc_count
     return RouterState(
         status=decode_status(message.status),
@@ -193,8 +204,8 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         allowance=_decode_allowance(message.allowance),
         time_s=message.time_s,
         offered_gbps=offered_gbps,
-        offered_byte_count=unpack_array(message, "offered_byte_count", UINT64, site_count),
-        admitted_byte_count=unpack_array(message, "admitted_byte_count", UINT64, site_count),
+        offered_byte_count=offered_byte_count,
+        admitted_byte_count=admitted_byte_count,
         outgoing_arc=outgoing_arc,
         capacity_gbps=unpack_rates(message, "capacity_gbps", arc_count),
         slice_load_gbps=unpack_rates(message, "slice_load_gbps", size).reshape(shape),
@@ -217,6 +228,7 @@ def _encode_policies(policies: PolicyTable) -> control_pb2.PolicyTable:
         path_offset=pack_array(policies.paths.path_offset, INT32),
         arc=pack_array(policies.paths.arc, INT32),
         weight=pack_array(policies.weight, UINT32),
+        traffic_class=pack_classes(policies.traffic_class),
     )
 
 
@@ -227,7 +239,9 @@ def _decode_policies(message: control_pb2.PolicyTable) -> PolicyTable:
     arc = unpack_array(message, "arc", INT32)
     policy_offset = unpack_offsets(message, "policy_offset", len(endpoint), len(weight))
     path_offset = unpack_offsets(message, "path_offset", len(weight), len(arc))
-    return PolicyTable(endpoint, rate_limit_gbps, PathSet(policy_offset, path_offset, arc), weight)
+    paths = PathSet(policy_offset, path_offset, arc)
+    traffic_class = unpack_classes(message, len(endpoint))
+    return PolicyTable(endpoint, rate_limit_gbps, paths, weight, traffic_class)
 
 
 def _encode_allowance(allowance: Allowance) -> control_pb2.Allowance:

@@ -22,6 +22,7 @@ from geltrun.protocols.rpc.packed_arrays import (
     check_range,
     pack_array,
     unpack_array,
+    unpack_offered_rates,
     unpack_rates,
 )
 
@@ -89,7 +90,8 @@ def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditio
         effective_at_s=conditions.effective_at_s,
         offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
         down_links=conditions.down_links,
-        site_count=len(conditions.offered_gbps),
+        site_count=conditions.offered_gbps.shape[-1],
+        has_classes=conditions.offered_gbps.ndim == 2,
     )
 
 
@@ -104,7 +106,9 @@ def decode_conditions(
     if not is_own.all():
         raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
     offered_gbps = resize_with_zeros(
-        unpack_rates(message, "offered_gbps", message.site_count or topology.site_count),
+        unpack_offered_rates(
+            message, message.has_classes, message.site_count or topology.site_count
+        ),
         topology.site_count,
     )
     return SiteConditions(

@@ -1,13 +1,16 @@
 """Arrays as packed little-endian ``bytes`` fields."""
 
+import math
 from typing import Any
 
 import numpy as np
 from google.protobuf.message import Message
 
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
 from geltrun.model.errors import InputError
 
+INT8 = np.dtype("i1")
 INT32 = np.dtype("<i4")
 INT64 = np.dtype("<i8")
 UINT32 = np.dtype("<u4")
@@ -45,6 +48,25 @@ def unpack_rates(message: Message, name: str, length: int | None = None) -> Floa
     rate_gbps = unpack_array(message, name, FLOAT64, length)
     check_range(rate_gbps, name, MAX_RATE_GBPS)
     return rate_gbps
+
+
+def pack_classes(traffic_class: ClassArray) -> bytes | None:
+    return None if traffic_class is NO_CLASSES else pack_array(traffic_class, INT8)
+
+
+def unpack_classes(message: Message, length: int) -> ClassArray:
+    """Return the optional field ``traffic_class``."""
+    if not message.HasField("traffic_class"):
+        return NO_CLASSES
+    traffic_class = unpack_array(message, "traffic_class", INT8, length)
+    check_range(traffic_class, "traffic_class", CLASS_COUNT)
+    return traffic_class
+
+
+def unpack_offered_rates(message: Message, has_classes: bool, site_count: int) -> FloatArray:
+    """Return the field ``offered_gbps`` as ``[site]`` or ``[class, site]``."""
+    shape = (CLASS_COUNT, site_count) if has_classes else (site_count,)
+    return unpack_rates(message, "offered_gbps", math.prod(shape)).reshape(shape)
 
 
 def check_range(array: np.ndarray[Any, Any], name: str, upper_bound: float) -> None:

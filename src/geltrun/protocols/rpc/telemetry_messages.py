@@ -11,7 +11,9 @@ from geltrun.protocols.rpc.packed_arrays import (
     UINT64,
     check_range,
     pack_array,
+    pack_classes,
     unpack_array,
+    unpack_classes,
     unpack_rates,
 )
 
@@ -22,6 +24,7 @@ def encode_telemetry(telemetry: Telemetry) -> telemetry_pb2.TelemetrySample:
         cycle=telemetry.cycle,
         source=pack_array(pairs.source, INT32),
         target=pack_array(pairs.target, INT32),
+        traffic_class=pack_classes(pairs.traffic_class),
     )
     if isinstance(pairs, CounterReads):
         message.counter_reads.byte_count = pack_array(pairs.byte_count, UINT64)
@@ -36,13 +39,14 @@ def decode_telemetry(message: telemetry_pb2.TelemetrySample, site_count: int) ->
     target = unpack_array(message, "target", INT32, len(source))
     check_range(source, "source", site_count)
     check_range(target, "target", site_count)
-    if (np.diff(compute_pair_keys(source, target)) <= 0).any():
+    traffic_class = unpack_classes(message, len(source))
+    if (np.diff(compute_pair_keys(source, target, traffic_class)) <= 0).any():
         raise InputError(f"the pairs of cycle {message.cycle} are not unique and sorted")
     if message.HasField("demand_view"):
         rate_gbps = unpack_rates(message.demand_view, "rate_gbps", len(source))
-        return DemandView(message.cycle, Demands(source, target, rate_gbps))
+        return DemandView(message.cycle, Demands(source, target, rate_gbps, traffic_class))
     byte_count = unpack_array(message.counter_reads, "byte_count", UINT64, len(source))
     read_time_s = unpack_array(message.counter_reads, "read_time_s", FLOAT64, len(source))
     if not np.isfinite(read_time_s).all():
         raise InputError(f"field read_time_s of cycle {message.cycle} is not finite")
-    return CounterReads(message.cycle, source, target, byte_count, read_time_s)
+    return CounterReads(message.cycle, source, target, byte_count, read_time_s, traffic_class)

@@ -60,20 +60,22 @@ class RouterRequest(_message.Message):
     def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., flow_generations: _Optional[_Mapping[int, int]] = ...) -> None: ...
 
 class PolicyTable(_message.Message):
-    __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight")
+    __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight", "traffic_class")
     ENDPOINT_FIELD_NUMBER: _ClassVar[int]
     RATE_LIMIT_GBPS_FIELD_NUMBER: _ClassVar[int]
     POLICY_OFFSET_FIELD_NUMBER: _ClassVar[int]
     PATH_OFFSET_FIELD_NUMBER: _ClassVar[int]
     ARC_FIELD_NUMBER: _ClassVar[int]
     WEIGHT_FIELD_NUMBER: _ClassVar[int]
+    TRAFFIC_CLASS_FIELD_NUMBER: _ClassVar[int]
     endpoint: bytes
     rate_limit_gbps: bytes
     policy_offset: bytes
     path_offset: bytes
     arc: bytes
     weight: bytes
-    def __init__(self, endpoint: _Optional[bytes] = ..., rate_limit_gbps: _Optional[bytes] = ..., policy_offset: _Optional[bytes] = ..., path_offset: _Optional[bytes] = ..., arc: _Optional[bytes] = ..., weight: _Optional[bytes] = ...) -> None: ...
+    traffic_class: bytes
+    def __init__(self, endpoint: _Optional[bytes] = ..., rate_limit_gbps: _Optional[bytes] = ..., policy_offset: _Optional[bytes] = ..., path_offset: _Optional[bytes] = ..., arc: _Optional[bytes] = ..., weight: _Optional[bytes] = ..., traffic_class: _Optional[bytes] = ...) -> None: ...
 
 class Allowance(_message.Message):
     __slots__ = ("arc", "fraction")
@@ -198,7 +200,7 @@ class GetStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterState(_message.Message):
-    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count")
+    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
@@ -214,6 +216,7 @@ class RouterState(_message.Message):
     DROPPED_BYTE_COUNT_FIELD_NUMBER: _ClassVar[int]
     DELIVERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     SLICE_COUNT_FIELD_NUMBER: _ClassVar[int]
+    HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
     status: RouterStatus
     policies: PolicyTable
     allowance: Allowance
@@ -229,4 +232,5 @@ class RouterState(_message.Message):
     dropped_byte_count: bytes
     delivered_gbps: float
     slice_count: int
-    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ...) -> None: ...
+    has_classes: bool
+    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ...) -> None: ...

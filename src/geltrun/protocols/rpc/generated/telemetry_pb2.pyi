@@ -13,18 +13,20 @@ class ReadRequest(_message.Message):
     def __init__(self, first_cycle: _Optional[int] = ..., last_cycle: _Optional[int] = ...) -> None: ...
 
 class TelemetrySample(_message.Message):
-    __slots__ = ("cycle", "source", "target", "counter_reads", "demand_view")
+    __slots__ = ("cycle", "source", "target", "counter_reads", "demand_view", "traffic_class")
     CYCLE_FIELD_NUMBER: _ClassVar[int]
     SOURCE_FIELD_NUMBER: _ClassVar[int]
     TARGET_FIELD_NUMBER: _ClassVar[int]
     COUNTER_READS_FIELD_NUMBER: _ClassVar[int]
     DEMAND_VIEW_FIELD_NUMBER: _ClassVar[int]
+    TRAFFIC_CLASS_FIELD_NUMBER: _ClassVar[int]
     cycle: int
     source: bytes
     target: bytes
     counter_reads: CounterReads
     demand_view: DemandView
-    def __init__(self, cycle: _Optional[int] = ..., source: _Optional[bytes] = ..., target: _Optional[bytes] = ..., counter_reads: _Optional[_Union[CounterReads, _Mapping]] = ..., demand_view: _Optional[_Union[DemandView, _Mapping]] = ...) -> None: ...
+    traffic_class: bytes
+    def __init__(self, cycle: _Optional[int] = ..., source: _Optional[bytes] = ..., target: _Optional[bytes] = ..., counter_reads: _Optional[_Union[CounterReads, _Mapping]] = ..., demand_view: _Optional[_Union[DemandView, _Mapping]] = ..., traffic_class: _Optional[bytes] = ...) -> None: ...
 
 class CounterReads(_message.Message):
     __slots__ = ("byte_count", "read_time_s")
