@@ -65,21 +65,24 @@ def plan_traffic(
     topology: Topology,
     demands: Demands,
     *,
-    down_links: Collection[int] = (),
+    down_links: Collection[int | str] = (),
+    down_groups: Collection[str] = (),
     load: float = 1.0,
     max_utilization: float = 1.0,
 ) -> TrafficPlan:
-    """Route ``demands``, multiplied by ``load``, on the links that are not in ``down_links``."""
+    """Route ``demands``, multiplied by ``load``, on the links that are up.
+
+    ``down_links`` holds link indexes or circuit IDs, and ``down_groups`` shared-risk groups.
+    """
     check_load(load)
     if not 0 < max_utilization <= 1:
         raise InputError(f"max_utilization is {max_utilization}; expected above 0 and at most 1")
-    for link in down_links:
-        if link not in range(topology.link_count):
-            raise InputError(f"link is {link}; expected an ID from 0 to {topology.link_count - 1}")
-    capacity_gbps = topology.compute_arc_capacity(down_links)
+    links = set(map(topology.get_link_index, down_links))
+    damaged = topology.fail_links(links.union(*map(topology.get_group_links, down_groups)))
+    capacity_gbps = damaged.compute_arc_capacity()
     is_routed = (demands.rate_gbps > 0) & (demands.source != demands.target)
     demands = Demands(
         demands.source[is_routed], demands.target[is_routed], demands.rate_gbps[is_routed] * load
     )
-    routing = route_network(topology, capacity_gbps * max_utilization, demands)
-    return build_traffic_plan(topology, capacity_gbps, demands, routing)
+    routing = route_network(damaged, capacity_gbps * max_utilization, demands)
+    return build_traffic_plan(topology, damaged, demands, routing)

@@ -41,7 +41,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group(
         "what-if options; each --fail option may be repeated"
     ).add_argument
-    add("--fail-link", action="append", default=[], type=parse_index, metavar="ID", help="one link")
+    add("--fail-link", action="append", default=[], metavar="ID", help="a circuit ID or a row")
+    add("--fail-group", action="append", default=[], metavar="SRLG", help="a shared-risk group")
     add("--fail-bundle", action="append", default=[], nargs=2, metavar="SITE", help="shared links")
     add("--fail-site", action="append", default=[], nargs=1, metavar="SITE", help="all its links")
     add("--load", type=parse_positive_number, default=1.0, metavar="FACTOR", help="1.2 adds 20%%")
@@ -51,6 +52,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     topology, demands = _read_inputs(arguments)
     down_links = list(arguments.fail_link)
+    for group in arguments.fail_group:
+        down_links += topology.get_group_links(group)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
     plan_matrix = partial(

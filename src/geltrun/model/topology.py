@@ -6,10 +6,11 @@ renumbers nothing.
 """
 
 from collections.abc import Collection
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
+from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.errors import InputError
@@ -24,6 +25,11 @@ class Topology:
     link_target: IntArray  # [link]
     link_capacity_gbps: FloatArray  # [link], per direction; may be 0
     link_latency_ms: FloatArray  # [link]; may be 0
+    # An unset field is not encoded, so it does not change the checksum of a deployment.
+    circuit_ids: dict[int, str] | UnsetType = UNSET  # by link; unique
+    risk_groups: dict[str, tuple[int, ...]] | UnsetType = UNSET  # each shared-risk group's links
+    # By link, from link_target to link_source, where it differs from link_capacity_gbps.
+    reverse_capacity_gbps: dict[int, float] | UnsetType = UNSET
 
     @property
     def site_count(self) -> int:
@@ -59,15 +65,87 @@ class Topology:
 
     @cached_property
     def arc_latency_ms(self) -> FloatArray:
-        """[arc], the capacity-weighted mean over the bundle's members."""
-        weight = np.maximum(self.link_capacity_gbps, 1e-12)
-        return self._sum_by_arc(weight * self.link_latency_ms) / self._sum_by_arc(weight)
+        """[arc], with every link up."""
+        return self.compute_arc_latency()
+
+    @cached_property
+    def link_arcs(self) -> IntArray:
+        """[link, direction], the arc from ``link_source`` and then the arc back."""
+        first_arc = 2 * self.link_bundle
+        forward_arc = first_arc + (self.arc_tail[first_arc] != self.link_source)
+        return np.column_stack([forward_arc, forward_arc ^ 1])
+
+    @property
+    def group_links(self) -> dict[str, tuple[int, ...]]:
+        """The links of each shared-risk group, by name."""
+        return self.risk_groups or {}
+
+    def compute_link_capacity(self, down_links: Collection[int] = ()) -> FloatArray:
+        """Return live capacity in Gbps by [link, direction], ordered as ``link_arcs``."""
+        capacity_gbps = np.column_stack([self.link_capacity_gbps] * 2)
+        if reverse_gbps := self.reverse_capacity_gbps:
+            capacity_gbps[list(reverse_gbps), 1] = list(reverse_gbps.values())
+        capacity_gbps[list(down_links)] = 0.0
+        return capacity_gbps
 
     def compute_arc_capacity(self, down_links: Collection[int] = ()) -> FloatArray:
         """Return each arc's live capacity in Gbps."""
-        capacity_gbps = self.link_capacity_gbps.copy()
-        capacity_gbps[list(down_links)] = 0.0
-        return self._sum_by_arc(capacity_gbps)
+        return self._sum_by_arc(self.compute_link_capacity(down_links))
+
+    def compute_arc_latency(self, down_links: Collection[int] = ()) -> FloatArray:
+        """Return each arc's latency in ms: the mean of its live members, weighted by capacity.
+
+        An arc with no live capacity has the unweighted mean of all members, so it stays finite.
+        """
+        weight = self.compute_link_capacity(down_links)
+        weight[self._sum_by_arc(weight)[self.link_arcs] == 0] = 1.0
+        return self._sum_by_arc(weight * self.link_latency_ms[:, None]) / self._sum_by_arc(weight)
+
+    def fail_links(self, down_links: Collection[int]) -> "Topology":
+        """Return a topology with the same indexes in which ``down_links`` have no capacity."""
+        return self.replace_capacity(self.compute_link_capacity(down_links))
+
+    def replace_capacity(self, capacity_gbps: FloatArray) -> "Topology":
+        """Return a topology with ``capacity_gbps[link, direction]``."""
+        forward_gbps, reverse_gbps = capacity_gbps.T
+        unequal_links = np.flatnonzero(forward_gbps != reverse_gbps).tolist()
+        exceptions = {link: float(reverse_gbps[link]) for link in unequal_links}
+        return replace(
+            self, link_capacity_gbps=forward_gbps.copy(), reverse_capacity_gbps=exceptions or UNSET
+        )
+
+    def get_link_index(self, name: str | int) -> int:
+        """Return the link that a user names: by its circuit ID, or by its row of ``links.csv``.
+
+        An ``int`` is a row. Text that could mean two links needs the prefix ``row:`` or ``id:``.
+        """
+        text = name if isinstance(name, str) else f"row:{name}"
+        links = {
+            link
+            for link, circuit_id in (self.circuit_ids or {}).items()
+            if text in (circuit_id, f"id:{circuit_id}")
+        }
+        row = text.removeprefix("row:")
+        if row.isdecimal() and float(row) < self.link_count:
+            links.add(int(row))
+        if len(links) > 1:
+            raise InputError(
+                f"link {name!r} is both a circuit ID and the row of another link; "
+                f"expected id:{name} or row:{name}"
+            )
+        if not links:
+            expected = "a circuit ID or a row" if self.circuit_ids else "an ID"
+            raise InputError(f"link is {name}; expected {expected} from 0 to {self.link_count - 1}")
+        return links.pop()
+
+    def get_link_name(self, link: int) -> str:
+        """Return the circuit ID of ``link``, or its index if it has none."""
+        return (self.circuit_ids or {}).get(link, str(link))
+
+    def get_group_links(self, group_name: str) -> tuple[int, ...]:
+        if group_name not in self.group_links:
+            raise InputError(f"shared-risk group {group_name!r} is not in the topology")
+        return self.group_links[group_name]
 
     def get_site_index(self, site_name: str) -> int:
         if site_name not in self.site_names:
@@ -78,8 +156,9 @@ class Topology:
         """Return the arcs from ``site`` to its neighbours, ascending."""
         return np.flatnonzero((self.arc_tail == site) & (self.arc_head != site))
 
-    def _sum_by_arc(self, link_value: FloatArray) -> FloatArray:
-        return np.repeat(sum_by_index(self.link_bundle, link_value, self.arc_count // 2), 2)
+    def _sum_by_arc(self, value: FloatArray) -> FloatArray:
+        """``value`` is [link, direction]."""
+        return sum_by_index(self.link_arcs.ravel(), value.ravel(), self.arc_count)
 
 
 def compute_utilization(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:

@@ -2,19 +2,23 @@
 
 import math
 import re
+from collections import defaultdict
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model import limits
+from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import Row, limit_rows, read_table, write_table
 
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
 # These would control a terminal or reorder a line: C0, C1, separators and bidirectional overrides.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
+GROUP_SEPARATOR = re.compile(r"[;,|]")
 
 
 class Site(NamedTuple):
@@ -28,20 +32,38 @@ class Link(NamedTuple):
     target: int
     capacity_gbps: float
     latency_ms: float
+    circuit_id: str = ""
+    groups: tuple[str, ...] = ()
+    reverse_capacity_gbps: float | None = None  # None if it equals capacity_gbps
 
 
 def index_names(names: Iterable[str]) -> dict[str, int]:
     return {name: index for index, name in enumerate(names)}
 
 
+def parse_name(row: Row, column: str, name: str) -> str:
+    """Return ``name``, which is all or part of the cell, if commands can print it."""
+    if not 0 < len(name) <= limits.MAX_SITE_NAME_LENGTH:
+        raise row.build_error(column, f"1 to {limits.MAX_SITE_NAME_LENGTH} characters")
+    if CONTROL_CHARACTER.search(name):
+        raise row.build_error(column, "a name without control characters")
+    return name
+
+
+def parse_link_names(row: Row) -> tuple[str, tuple[str, ...]]:
+    """Return the circuit ID and the shared-risk groups, which are both optional."""
+    circuit_id = row.get_text("circuit_id")
+    groups = filter(None, map(str.strip, GROUP_SEPARATOR.split(row.get_text("srlg"))))
+    return (
+        circuit_id and parse_name(row, "circuit_id", circuit_id),
+        tuple(parse_name(row, "srlg", name) for name in dict.fromkeys(groups)),
+    )
+
+
 def parse_sites(rows: Iterable[Row]) -> list[Site]:
     sites: dict[str, Site] = {}
     for row in limit_rows(rows, limits.MAX_SITE_COUNT):
-        name = row.get_text("site")
-        if not 0 < len(name) <= limits.MAX_SITE_NAME_LENGTH:
-            raise row.build_error("site", f"1 to {limits.MAX_SITE_NAME_LENGTH} characters")
-        if CONTROL_CHARACTER.search(name):
-            raise row.build_error("site", "a name without control characters")
+        name = parse_name(row, "site", row.get_text("site"))
         if name in sites:
             raise row.build_error("site", "a name that no earlier row has")
         sites[name] = Site(
@@ -55,6 +77,19 @@ def parse_sites(rows: Iterable[Row]) -> list[Site]:
 def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -> Topology:
     limits.check_count(origin, "sites", len(sites), 1, limits.MAX_SITE_COUNT)
     limits.check_count(origin, "links", len(links), 0, limits.MAX_LINK_COUNT)
+    circuit_links: dict[str, int] = {}
+    group_links = defaultdict(list)
+    for index, link in enumerate(links):
+        if link.circuit_id and circuit_links.setdefault(link.circuit_id, index) != index:
+            raise InputError(f"{origin}: two links have circuit_id {link.circuit_id!r}")
+        for name in link.groups:
+            group_links[name].append(index)
+    reverse_capacity_gbps = {
+        index: link.reverse_capacity_gbps
+        for index, link in enumerate(links)
+        if link.reverse_capacity_gbps is not None
+        and link.reverse_capacity_gbps != link.capacity_gbps
+    }
     return Topology(
         tuple(site.name for site in sites),
         np.array([site.latitude for site in sites]),
@@ -63,6 +98,9 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
         np.array([link.target for link in links], np.int32),
         np.array([link.capacity_gbps for link in links], float),
         np.array([link.latency_ms for link in links], float),
+        {index: name for name, index in circuit_links.items()} or UNSET,
+        {name: tuple(group_links[name]) for name in sorted(group_links)} or UNSET,
+        reverse_capacity_gbps or UNSET,
     )
 
 
@@ -74,8 +112,10 @@ def read_topology(directory: Path) -> Topology:
         Link(
             row.parse_site("source", site_index),
             row.parse_site("target", site_index),
-            row.parse_number("capacity_gbps", 0, limits.MAX_RATE_GBPS),
+            capacity_gbps := row.parse_number("capacity_gbps", 0, limits.MAX_RATE_GBPS),
             row.parse_number("latency_ms", 0, limits.MAX_LATENCY_MS),
+            *parse_link_names(row),
+            row.parse_number("reverse_capacity_gbps", 0, limits.MAX_RATE_GBPS, capacity_gbps),
         )
         for row in limit_rows(link_rows, limits.MAX_LINK_COUNT)
     ]
@@ -90,10 +130,21 @@ def write_topology(topology: Topology, directory: Path) -> None:
     )
     site_columns = {"site": topology.site_names, "latitude": latitude, "longitude": longitude}
     write_table(directory / "sites.csv", site_columns)
-    link_columns = [
-        names[topology.link_source],
-        names[topology.link_target],
-        topology.link_capacity_gbps,
-        topology.link_latency_ms,
-    ]
-    write_table(directory / "links.csv", dict(zip(LINK_COLUMNS, link_columns, strict=True)))
+    columns: dict[str, Iterable[object]] = {
+        "source": names[topology.link_source],
+        "target": names[topology.link_target],
+        "capacity_gbps": topology.link_capacity_gbps,
+        "latency_ms": topology.link_latency_ms,
+    }
+    links = range(topology.link_count)
+    if topology.circuit_ids:
+        columns["circuit_id"] = [topology.circuit_ids.get(link, "") for link in links]
+    if topology.risk_groups:
+        link_groups: list[list[str]] = [[] for _ in links]
+        for name, members in topology.risk_groups.items():
+            for link in members:
+                link_groups[link].append(name)
+        columns["srlg"] = map(";".join, link_groups)
+    if topology.reverse_capacity_gbps:
+        columns["reverse_capacity_gbps"] = topology.compute_link_capacity()[:, 1]
+    write_table(directory / "links.csv", columns)

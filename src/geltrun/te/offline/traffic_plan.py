@@ -47,7 +47,7 @@ class PlanSummary:
     unreachable_gbps: float  # offered between sites that no live path joins
     upper_bound_gbps: float  # no routing carries more
     max_utilization: float
-    latency_stretch: float  # carried traffic's latency over that of lowest-latency paths
+    latency_stretch: float  # carried traffic's latency over its lowest with every link up
 
 
 @dataclass(frozen=True)
@@ -80,13 +80,15 @@ class TrafficPlan:
 
 
 def build_traffic_plan(
-    topology: Topology, capacity_gbps: FloatArray, demands: Demands, routing: NetworkRouting
+    intact: Topology, topology: Topology, demands: Demands, routing: NetworkRouting
 ) -> TrafficPlan:
+    """``topology`` is ``intact`` after the failures."""
+    capacity_gbps = topology.compute_arc_capacity()
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
     utilization = compute_utilization(load_gbps, capacity_gbps)
-    live_latency_ms = np.where(capacity_gbps > 0, topology.arc_latency_ms, np.inf)
-    distance_ms = compute_distances(topology, live_latency_ms, demands.source, demands.target)
-    min_delay = float(routing.flow_gbps @ distance_ms[routing.paths.path_demand])
+    distance_ms = compute_lowest_latency(topology, demands)
+    intact_distance_ms = compute_lowest_latency(intact, demands)
+    min_delay = float(routing.flow_gbps @ intact_distance_ms[routing.paths.path_demand])
     summary = PlanSummary(
         offered_gbps=float(demands.rate_gbps.sum()),
         carried_gbps=float(routing.flow_gbps.sum()),
@@ -107,6 +109,12 @@ def build_traffic_plan(
     )
     links = tuple(map(LinkLoad, *(column.tolist() for column in columns)))
     return TrafficPlan(summary, links, topology, demands, routing)
+
+
+def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
+    """Return each demand's latency in ms on its shortest live path; infinite if it has none."""
+    latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
+    return compute_distances(topology, latency_ms, demands.source, demands.target)
 
 
 def _build_demand_plans(
