@@ -1,11 +1,76 @@
-"""The values with which routers divide each arc among the slices. See ``router.shares``."""
+"""The values with which routers divide each arc among the slices. See ``router.shares``.
+
+Every message carries state and not a delta, so it may be lost, repeated, reordered or superseded.
+During a migration, the sender's topology may have more or fewer sites and arcs than the receiver's.
+"""
 
 from enum import StrEnum
+
+import msgspec
+
+from geltrun.model.arrays import FloatArray, IntArray
+
+# A granted share is rounded down to a multiple of its inverse.
+SHARE_UNIT_COUNT = 2**16 - 1
 
 
 class ShareMode(StrEnum):
     """Routers in adjacent modes can coexist, so a cluster changes its mode one step at a time."""
 
-    STATIC = "static"  # headends use the provisioned shares, and owners grant nothing
+    STATIC = "static"  # headends use the provisioned shares, and ignore grants
     TRANSITION = "transition"  # headends use grants, and owners grant the provisioned shares
     DYNAMIC = "dynamic"  # headends use grants, and owners grant by the claims
+
+
+class Grants(msgspec.Struct, frozen=True):
+    """The newest known grant of some owners. Both times are on the owner's clock."""
+
+    owner: IntArray  # [owner], site index
+    issued_at_s: FloatArray  # [owner], the start of the lease
+    revised_at_s: FloatArray  # [owner], when the owner last reduced any share
+    arc: IntArray  # [entry], the owners' outgoing arcs
+    share_units: IntArray  # [slice, entry], uint16; from a relay, only the receiver's slice
+
+
+class Message(msgspec.Struct, frozen=True, tag=True):
+    sender: int  # site index
+
+
+class MemberReport(Message, frozen=True):
+    """From a router to its slice's relay."""
+
+    rate_gbps: FloatArray | None  # [class, site], smoothed readings; None before the first
+    grants: Grants  # the sender's own
+    acknowledged_at_s: FloatArray  # [site], revised_at_s of the grant held from each owner
+    required_at_s: float  # the sender accepts only grants that were issued later
+
+
+class RelayReport(Message, frozen=True):
+    """From a relay to each relay."""
+
+    grants: Grants  # of the sender's members
+    acknowledged_at_s: FloatArray  # [site], the minimum over all routers of the sender's slice
+    required_at_s: float  # the latest known
+
+
+class SliceClaims(Message, frozen=True):
+    """From a relay to each relay: one round of the price iteration."""
+
+    round_index: int
+    claim_gbps: FloatArray  # [class, arc], float32, at these prices
+    price: FloatArray  # [arc], float32
+    claimant_count: int  # the routers whose traffic the prices reflect
+    member_count: int  # the routers whose traffic claim_gbps covers
+    publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
+
+
+class RelayUpdate(Message, frozen=True):
+    """From a relay to each of its members."""
+
+    grants: Grants  # of all owners
+    acknowledged_at_s: FloatArray  # [slice], of the receiver's grants
+    required_at_s: float
+    claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
+
+
+ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate

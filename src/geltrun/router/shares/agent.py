@@ -1,0 +1,269 @@
+"""One router's part of the share protocol: readings, messages and time in; shares and messages out.
+
+After each input, and at ``get_next_deadline()``, the caller calls ``advance`` and sends the result.
+It applies ``granted_share`` and ``policer_share`` first, because the messages acknowledge them.
+Both are replaced, never mutated, and only when they change.
+"""
+
+import math
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.link_state import LinkState
+from geltrun.model.shares import Grants, MemberReport, RelayUpdate, ShareMessage, ShareMode
+from geltrun.router.migration import build_forwarding_config
+from geltrun.router.shares.grants import GrantTable, quantize_shares
+from geltrun.router.shares.meter import has_traffic_changed, smooth_rates
+from geltrun.router.shares.owner import Grant, ShareOwner
+from geltrun.router.shares.relay import Envelope, Relay
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import NetworkView, build_view
+from geltrun.te.shares.division import divide_arcs, raise_shares
+from geltrun.te.shares.settings import FLOOR_FRACTION
+
+# Of an epoch. A reading this much before or after a renewal is due goes out with it.
+_EPOCH_TOLERANCE = 0.1
+_SHARE_TOLERANCE = 1e-9
+
+
+@dataclass(frozen=True)
+class ShareConditions:
+    link_state: LinkState
+    mode: ShareMode
+    frozen_slices: frozenset[int] = frozenset()
+
+
+class ShareAgent:
+    _view: NetworkView
+    _provisioned_share: FloatArray  # [slice, outgoing arc], as are all shares of an owner
+    _floor: FloatArray
+
+    def __init__(
+        self,
+        config: RouterConfig,
+        conditions: ShareConditions,
+        timing: ShareTiming,
+        start_at_s: float,
+        is_first_start: bool,
+    ) -> None:
+        """At a first start, ``start_at_s`` is the cluster's epoch, when every owner implicitly
+        grants the provisioned shares. Otherwise no earlier agent of this router ran after it.
+        """
+        self._site, self._slice_index = config.site, config.slice_index
+        self._conditions = conditions
+        self._timing = timing
+        self._relay: Relay | None = None
+        self._relay_index = 0  # into the candidates
+        self._claim: FloatArray | None = None
+        self._rate_gbps: FloatArray | None = None
+        self._reported_gbps: FloatArray | None = None
+        self._load_config(config)
+        topology = self._view.network.topology
+        if is_first_start:
+            self._held = GrantTable(topology, 1, timing)
+            self._held.merge_grants(_build_initial_grants(config, start_at_s), start_at_s)
+            self.policer_share = earlier_share = self._provisioned_share
+        else:
+            start_at_s += timing.clock_margin_s
+            self._held = GrantTable(topology, 1, timing, required_at_s=start_at_s)
+            self.policer_share, earlier_share = self._floor, np.full_like(self._floor, math.inf)
+        if conditions.mode is not ShareMode.DYNAMIC:
+            self.policer_share = self._provisioned_share
+        self._owner = ShareOwner(Grant(start_at_s, start_at_s, earlier_share), timing)
+        self._target = self._provisioned_share
+        self.granted_share, self._expires_at_s = self._held.compute_leased_share(start_at_s)
+        self._issue_at_s = math.inf
+        self._renew_at_s = start_at_s
+        self._is_report_due = not is_first_start
+        self._relay_timeout_at_s = start_at_s + timing.peer_timeout_s
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether the shares that headends assume in the next mode or deployment are granted."""
+        share, mode = self._owner.grant.share, self._conditions.mode
+        assumed = self._floor if mode is ShareMode.DYNAMIC else self._provisioned_share
+        is_granted = np.isfinite(share) & (share >= assumed * (1 - _SHARE_TOLERANCE))
+        return mode is ShareMode.STATIC or bool(is_granted.all())
+
+    def set_config(self, config: RouterConfig, conditions: ShareConditions, now_s: float) -> None:
+        network, self._conditions = self._view.network, conditions
+        self._load_config(config)
+        if self._view.network is not network:
+            grants, self._relay = self._held.build_grants(), None
+            topology = self._view.network.topology
+            self._held = GrantTable(topology, 1, self._timing, self._held.required_at_s)
+            self._held.merge_grants(grants, math.inf)
+            self._owner.resize_arcs(len(self._arcs))
+            self._target = resize_with_zeros(self._target, len(self._arcs))
+            self.policer_share = resize_with_zeros(self.policer_share, len(self._arcs))
+            self._expires_at_s, self._is_report_due = now_s, True
+        self._update_target(now_s)
+
+    def set_conditions(self, conditions: ShareConditions, now_s: float) -> None:
+        previous, self._conditions = self._conditions, conditions
+        if conditions.link_state != previous.link_state:
+            self._view = build_view(self._view.network, conditions.link_state)
+            self._select_relay(now_s)
+            if self._relay:
+                self._relay.set_view(self._view, now_s)
+        if (conditions.mode, conditions.frozen_slices) != (previous.mode, previous.frozen_slices):
+            self._update_target(now_s)
+
+    def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
+        """Take the noisy rates offered to each site, by class if there are any; NaN if lost."""
+        if self._conditions.mode is not ShareMode.DYNAMIC or np.isnan(reading_gbps).all():
+            return
+        reading_gbps = np.atleast_2d(reading_gbps)
+        if self._rate_gbps is None or self._rate_gbps.shape != reading_gbps.shape:
+            self._rate_gbps, self._reported_gbps = np.zeros(reading_gbps.shape), None
+        self._rate_gbps = smooth_rates(self._rate_gbps, reading_gbps)
+        if (
+            self._renew_at_s - now_s < 2 * _EPOCH_TOLERANCE * self._timing.epoch_s
+            or self._reported_gbps is None
+            or has_traffic_changed(self._reported_gbps, self._rate_gbps)
+        ):
+            self._renew_at_s = min(self._renew_at_s, now_s)
+
+    def receive_message(self, message: ShareMessage, now_s: float) -> None:
+        if isinstance(message, RelayUpdate):
+            self._receive_update(message, now_s)
+            return
+        if self._relay is None and isinstance(message, MemberReport):
+            self._relay = Relay(self._site, self._view, self._timing, now_s)
+        if self._relay:
+            self._relay.receive_message(message, now_s)
+
+    def advance(self, now_s: float) -> list[Envelope]:
+        """Return the messages for other routers. Those between its own roles take no time."""
+        remote: list[Envelope] = []
+        while envelopes := self._run_timers(now_s):
+            for receiver, message in envelopes:
+                if receiver == self._site:
+                    self.receive_message(message, now_s)
+                else:
+                    remote.append((receiver, message))
+        return remote
+
+    def get_next_deadline(self) -> float:
+        relay_at_s = self._relay.get_next_deadline() if self._relay else math.inf
+        return min(self._get_issue_time(), self._expires_at_s, self._relay_timeout_at_s, relay_at_s)
+
+    def _load_config(self, config: RouterConfig) -> None:
+        forwarding_config = build_forwarding_config(config)
+        self._view = build_view(forwarding_config.network, self._conditions.link_state)
+        self._arcs = self._view.network.topology.find_outgoing_arcs(self._site).astype(np.int32)
+        self._provisioned_share = resize_with_zeros(config.policer_share, len(self._arcs))
+        self._floor = FLOOR_FRACTION * forwarding_config.policer_share
+        self._relay_site = self._find_relay()
+
+    def _get_issue_time(self) -> float:
+        earliest_at_s = math.nextafter(self._owner.grant.issued_at_s, math.inf)
+        return max(min(self._issue_at_s, self._renew_at_s), earliest_at_s)
+
+    def _run_timers(self, now_s: float) -> list[Envelope]:
+        if now_s >= self._expires_at_s:
+            share, self._expires_at_s = self._held.compute_leased_share(now_s)
+            if not np.array_equal(share, self.granted_share):
+                self.granted_share = share
+        if now_s >= self._relay_timeout_at_s:
+            self._check_relay(now_s)
+        if now_s >= self._get_issue_time():
+            self._issue_grant(now_s)
+        if self._relay and not self._relay.has_members:
+            self._relay = None
+        envelopes = self._relay.advance(now_s) if self._relay else []
+        if self._is_report_due:
+            self._is_report_due = False
+            envelopes.append((self._relay_site, self._build_report()))
+        return envelopes
+
+    def _find_relay(self) -> int:
+        candidates = self._view.find_relay_candidates(self._site, self._slice_index)
+        return candidates[self._relay_index % len(candidates)]
+
+    def _select_relay(self, now_s: float) -> None:
+        previous_site, self._relay_site = self._relay_site, self._find_relay()
+        if self._relay_site != previous_site:
+            self._relay_timeout_at_s = now_s + self._timing.peer_timeout_s / 2
+            self._is_report_due = True
+            if self._relay:
+                self._relay.remove_member(self._site)
+
+    def _check_relay(self, now_s: float) -> None:
+        """Try the other candidate if some reachable owner's grants do not arrive in time.
+
+        Acknowledgments are complete only at a relay that has all routers of its slice as members,
+        so a router that has left the first candidate returns to it.
+        """
+        issued_at_s = self._held.issued_at_s[self._view.find_reachable_sites(self._site)]
+        timeout_at_s = float(issued_at_s.min()) + self._timing.peer_timeout_s
+        self._relay_index = int(timeout_at_s <= now_s and self._relay_index == 0)
+        self._relay_timeout_at_s = max(timeout_at_s, now_s + self._timing.epoch_s / 2)
+        self._select_relay(now_s)
+
+    def _receive_update(self, update: RelayUpdate, now_s: float) -> None:
+        acknowledged_at_s = self._held.revised_at_s.copy()
+        if self._held.merge_grants(update.grants, now_s):
+            self._expires_at_s = now_s
+            self._is_report_due |= bool((acknowledged_at_s != self._held.revised_at_s).any())
+        if self._owner.record_acknowledgments(update.acknowledged_at_s):
+            self._issue_at_s = now_s
+        if update.required_at_s >= self._owner.grant.issued_at_s:
+            self._renew_at_s = min(self._renew_at_s, math.nextafter(update.required_at_s, math.inf))
+        claim = update.claim if update.sender == self._relay_site else None
+        if claim is not None and (self._claim is None or not np.array_equal(claim, self._claim)):
+            self._claim = claim
+            self._update_target(now_s)
+
+    def _update_target(self, now_s: float) -> None:
+        """A frozen or dead slice cannot replan, so freezes and drains hold the shares it uses."""
+        self._issue_at_s = now_s
+        if self._conditions.mode is not ShareMode.DYNAMIC or self._claim is None:
+            self._target = self._provisioned_share
+            return
+        frozen_slices = sorted(self._conditions.frozen_slices)
+        held_share = np.zeros_like(self._floor)
+        held_share[frozen_slices] = self._target[frozen_slices]
+        self._target = divide_arcs(
+            resize_with_zeros(self._claim, len(self._arcs)),
+            raise_shares(self._floor, held_share),
+            np.where(self._view.is_drained[self._arcs], self._target, self._provisioned_share),
+        )
+
+    def _issue_grant(self, now_s: float) -> None:
+        previous = self._owner.grant
+        reserved = self._owner.issue_grant(self._target, now_s)
+        self._issue_at_s = self._owner.get_next_release_time()
+        is_dynamic = self._conditions.mode is ShareMode.DYNAMIC
+        share = raise_shares(reserved, self._floor if is_dynamic else self._provisioned_share)
+        if not np.array_equal(share, self.policer_share):
+            self.policer_share = share
+        self._is_report_due |= not np.array_equal(self._owner.grant.share, previous.share)
+        if now_s >= self._renew_at_s:
+            self._renew_at_s = now_s + (1 + _EPOCH_TOLERANCE) * self._timing.epoch_s
+            self._is_report_due = True
+
+    def _build_report(self) -> MemberReport:
+        grant, self._reported_gbps = self._owner.grant, self._rate_gbps
+        is_issued = np.isfinite(grant.share).all()
+        grants = Grants(
+            np.array([self._site], np.int32),
+            np.array([grant.issued_at_s if is_issued else -math.inf]),
+            np.array([grant.revised_at_s]),
+            self._arcs,
+            quantize_shares(np.where(is_issued, grant.share, 0.0)),
+        )
+        acknowledged_at_s = self._held.revised_at_s.copy()
+        return MemberReport(
+            self._site, self._rate_gbps, grants, acknowledged_at_s, self._held.required_at_s
+        )
+
+
+def _build_initial_grants(config: RouterConfig, epoch_s: float) -> Grants:
+    topology = config.network.topology
+    time_s = np.full(topology.site_count, epoch_s)
+    owner, arc = np.arange(topology.site_count), np.arange(topology.arc_count)
+    return Grants(owner, time_s, time_s, arc, quantize_shares(config.share)[None])

@@ -1,0 +1,77 @@
+"""The newest grant of each owner, as a headend or a relay knows it.
+
+Invariant: the grant held from an owner is never replaced by an earlier one. Across a restart this
+holds because the table accepts only grants issued after ``required_at_s``.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.shares import SHARE_UNIT_COUNT, Grants
+from geltrun.model.topology import Topology
+from geltrun.router.shares.timing import ShareTiming
+
+
+def quantize_shares(share: FloatArray) -> IntArray:
+    return (share * SHARE_UNIT_COUNT).astype(np.uint16)
+
+
+class GrantTable:
+    def __init__(
+        self,
+        topology: Topology,
+        slice_count: int,
+        timing: ShareTiming,
+        required_at_s: float = -math.inf,
+    ) -> None:
+        self._arc_owner = topology.arc_tail
+        self._timing = timing
+        self.required_at_s = required_at_s
+        self.issued_at_s = np.full(topology.site_count, -math.inf)
+        self.revised_at_s = np.full(topology.site_count, -math.inf)
+        self._share_units = np.zeros((slice_count, topology.arc_count), np.uint16)
+
+    def merge_grants(self, grants: Grants, now_s: float) -> bool:
+        """Return whether any grant was more than a timely renewal."""
+        owner, issued_at_s = grants.owner, grants.issued_at_s
+        held_at_s = self.issued_at_s.take(owner, mode="clip")
+        is_accepted = (
+            (owner < len(self.issued_at_s))
+            & (issued_at_s > np.maximum(held_at_s, self.required_at_s))
+            # A grant from a wrong clock would make its owner's later grants look old.
+            & (issued_at_s <= now_s + self._timing.clock_margin_s)
+        )
+        if not is_accepted.any():
+            return False
+        owner, revised_at_s = owner[is_accepted], grants.revised_at_s[is_accepted]
+        is_replaced = np.zeros(len(self.issued_at_s), bool)
+        is_replaced[owner] = True
+        # The extra column receives the arcs that only the sender's topology has.
+        slice_count, arc_count = self._share_units.shape
+        received = np.zeros((slice_count, arc_count + 1), np.uint16)
+        received[:, np.minimum(grants.arc, arc_count)] = grants.share_units
+        units = np.where(is_replaced.take(self._arc_owner), received[:, :-1], self._share_units)
+        is_urgent = (
+            held_at_s[is_accepted].min() < now_s - self._timing.peer_timeout_s
+            or (revised_at_s != self.revised_at_s[owner]).any()
+            or (units != self._share_units).any()
+        )
+        self.issued_at_s[owner], self.revised_at_s[owner] = issued_at_s[is_accepted], revised_at_s
+        self._share_units = units
+        return bool(is_urgent)
+
+    def build_grants(self, slice_index: int = 0) -> Grants:
+        is_known = self.issued_at_s > -math.inf
+        owner = np.flatnonzero(is_known).astype(np.int32)
+        arc = np.flatnonzero(is_known.take(self._arc_owner)).astype(np.int32)
+        units = self._share_units[slice_index].take(arc)[None]
+        return Grants(owner, self.issued_at_s[owner], self.revised_at_s[owner], arc, units)
+
+    def compute_leased_share(self, now_s: float) -> tuple[FloatArray, float]:
+        """Return the first slice's ``share[arc]``, 0 without a lease, and the next lease's end."""
+        expires_at_s = self.issued_at_s + self._timing.lease_s
+        is_leased = expires_at_s > now_s
+        share = self._share_units[0] * is_leased.take(self._arc_owner) / SHARE_UNIT_COUNT
+        return share, float(expires_at_s[is_leased].min(initial=math.inf))

@@ -1,0 +1,92 @@
+"""What each slice may be holding of a router's arcs, and so what can be granted to another.
+
+Invariant: on each arc, at every instant, the largest shares that the slices' headends hold sum to
+at most 1, whichever grants they received and whenever the owner restarts.
+
+A slice's *reservation* is its maximum share over the grants that one of its headends may hold. A
+grant leaves the reservation when its lease has ended on every clock, or when all routers of the
+slice have acknowledged a later revision. A new grant exceeds the reservations only by capacity that
+none of them covers. So capacity moves in two phases: one slice shrinks, and then another grows.
+
+Nothing is stored. A restarted owner treats its earlier grants as one that reserves everything.
+"""
+
+import math
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.te.shares.division import raise_shares
+
+
+@dataclass(frozen=True, eq=False)
+class Grant:
+    """The last grant of one revision. Within a revision shares only grow."""
+
+    revised_at_s: float
+    issued_at_s: float
+    share: FloatArray  # [slice, outgoing arc]
+
+
+class ShareOwner:
+    def __init__(self, earlier_grant: Grant, timing: ShareTiming) -> None:
+        """``earlier_grant`` bounds the times and shares of every grant before this start."""
+        self._timing = timing
+        self._grants = [earlier_grant]
+        self._acknowledged_at_s = np.full(len(earlier_grant.share), -math.inf)  # [slice]
+
+    @property
+    def grant(self) -> Grant:
+        return self._grants[-1]
+
+    def record_acknowledgments(self, acknowledged_at_s: FloatArray) -> bool:
+        """Return whether any is new."""
+        acknowledged_at_s = np.minimum(acknowledged_at_s, self.grant.revised_at_s)
+        is_new = bool((acknowledged_at_s > self._acknowledged_at_s).any())
+        self._acknowledged_at_s = np.maximum(self._acknowledged_at_s, acknowledged_at_s)
+        return is_new
+
+    def issue_grant(self, target: FloatArray, now_s: float) -> FloatArray:
+        """Grant as much of ``target`` as is safe, and return the reservations that are certain.
+
+        ``now_s`` must be later than the last grant.
+        """
+        reserved = self._compute_reservations(now_s)
+        if np.isinf(reserved).any():
+            share = reserved = np.zeros_like(target)
+        else:
+            share = np.minimum(raise_shares(reserved, target), target)
+        is_reduced = bool((share < self.grant.share).any())
+        revised_at_s = now_s if is_reduced else self._grants.pop().revised_at_s
+        oldest_held_at_s = self._acknowledged_at_s.min()
+        self._grants = [
+            grant
+            for grant in self._grants
+            if grant.revised_at_s >= oldest_held_at_s and now_s < self._get_release_time(grant)
+        ]
+        self._grants.append(Grant(revised_at_s, now_s, share))
+        return np.maximum(reserved, share)
+
+    def get_next_release_time(self) -> float:
+        """Return when a superseded grant's reservation ends without acknowledgments."""
+        return self._get_release_time(self._grants[0]) if len(self._grants) > 1 else math.inf
+
+    def resize_arcs(self, arc_count: int) -> None:
+        """Follow a topology with more or fewer arcs. No headend holds a grant of a new arc."""
+        self._grants = [
+            replace(grant, share=resize_with_zeros(grant.share, arc_count))
+            for grant in self._grants
+        ]
+
+    def _get_release_time(self, grant: Grant) -> float:
+        return grant.issued_at_s + self._timing.lease_s + self._timing.clock_margin_s
+
+    def _compute_reservations(self, now_s: float) -> FloatArray:
+        reserved = np.zeros_like(self.grant.share)
+        for grant in self._grants:
+            if now_s < self._get_release_time(grant):
+                is_held = self._acknowledged_at_s <= grant.revised_at_s
+                np.maximum(reserved, grant.share, out=reserved, where=is_held[:, None])
+        return reserved

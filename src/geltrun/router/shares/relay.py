@@ -1,0 +1,194 @@
+"""Aggregates one slice's readings, grants and acknowledgments for the other relays.
+
+A router is a relay for as long as any member reports to it. An acknowledgment is a fact that stays
+true, and a relay forwards the minimum over *all* routers of its slice, so no relay can be wrong.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.shares import MemberReport, RelayReport, RelayUpdate, ShareMessage, SliceClaims
+from geltrun.router.shares.grants import GrantTable
+from geltrun.router.shares.rounds import PricingRounds
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import NetworkView
+
+Envelope = tuple[int, ShareMessage]  # with the receiver's site
+
+
+class Relay:
+    def __init__(self, site: int, view: NetworkView, timing: ShareTiming, now_s: float) -> None:
+        network, topology = view.network, view.network.topology
+        self._site = site
+        self._timing = timing
+        self._slice_sites = network.find_slice_sites(network.site_slice[site])
+        self._outgoing_arcs = {
+            each: topology.find_outgoing_arcs(each) for each in self._slice_sites
+        }
+        self._rounds = PricingRounds(site, view)
+        self._member_grants = GrantTable(topology, network.slice_count, timing)
+        self._slice_grants = GrantTable(topology, 1, timing)
+        # By each router of this slice, and by each slice; then by owner.
+        self._member_acknowledgments = np.full(
+            (len(self._slice_sites), topology.site_count), -np.inf
+        )
+        self._slice_acknowledgments = np.full((network.slice_count, topology.site_count), -np.inf)
+        self._required_at_s = -math.inf
+        self._rates: dict[int, FloatArray] = {}  # by member
+        self._members: dict[int, float] = {}  # when each was last heard from
+        self._relays: dict[int, float] = {site: math.inf}  # likewise
+        self._epoch_at_s = now_s + timing.epoch_s / 2
+        self._rates_at_s = self._report_at_s = self._update_at_s = math.inf
+        self._updated_at_s = -math.inf
+        self._adopt_view(view)
+
+    @property
+    def has_members(self) -> bool:
+        return bool(self._members)
+
+    def set_view(self, view: NetworkView, now_s: float) -> None:
+        self._adopt_view(view)
+        self._rounds.set_view(view)
+        self._forget_peers(now_s)
+        self._schedule_report(is_urgent=True, now_s=now_s)
+
+    def remove_member(self, site: int) -> None:
+        self._members.pop(site, None)
+
+    def receive_message(
+        self, message: MemberReport | RelayReport | SliceClaims, now_s: float
+    ) -> None:
+        peers = self._members if isinstance(message, MemberReport) else self._relays
+        is_new = message.sender not in peers
+        peers[message.sender] = max(peers.get(message.sender, now_s), now_s)
+        if isinstance(message, SliceClaims):
+            self._rounds.receive_claims(message)
+        else:
+            max_required_at_s = now_s + 2 * self._timing.clock_margin_s
+            if self._required_at_s < message.required_at_s <= max_required_at_s:
+                self._required_at_s, is_new = message.required_at_s, True
+            if isinstance(message, MemberReport):
+                self._receive_member_report(message, now_s)
+            else:
+                self._receive_relay_report(message, now_s)
+        if is_new:
+            self._schedule_report(is_urgent=True, now_s=now_s)
+            self._schedule_update(is_urgent=True, now_s=now_s)
+
+    def advance(self, now_s: float) -> list[Envelope]:
+        if now_s >= self._epoch_at_s:
+            self._epoch_at_s = now_s + self._timing.epoch_s
+            self._forget_peers(now_s)
+            self._rounds.start_epoch()
+        if now_s >= self._rates_at_s:
+            self._collect_rates()
+        envelopes: list[Envelope] = []
+        published_claim = self._rounds.published_claim
+        if claims := self._rounds.advance(set(self._relays), now_s):
+            envelopes += [(site, claims) for site in self._relays]
+        if self._rounds.published_claim is not published_claim:
+            self._update_at_s = now_s
+        if now_s >= self._report_at_s:
+            self._report_at_s = math.inf
+            envelopes += self._build_reports()
+        if now_s >= self._update_at_s:
+            self._update_at_s, self._updated_at_s = math.inf, now_s
+            envelopes += self._build_updates()
+        return envelopes
+
+    def get_next_deadline(self) -> float:
+        timers = self._epoch_at_s, self._rates_at_s, self._report_at_s, self._update_at_s
+        return min(*timers, self._rounds.timeout_at_s)
+
+    def _adopt_view(self, view: NetworkView) -> None:
+        self._view = view
+        self._candidates = {
+            site
+            for slice_index in range(view.network.slice_count)
+            for site in view.find_relay_candidates(self._site, slice_index)
+        }
+
+    def _forget_peers(self, now_s: float) -> None:
+        is_reachable = self._view.find_reachable_sites(self._site)
+        for peers in self._members, self._relays:
+            for site, heard_at_s in list(peers.items()):
+                if heard_at_s < now_s - self._timing.peer_timeout_s or (
+                    peers is self._relays and not is_reachable[site]
+                ):
+                    del peers[site]
+        self._rates = {site: each for site, each in self._rates.items() if site in self._members}
+
+    def _receive_member_report(self, report: MemberReport, now_s: float) -> None:
+        if report.rate_gbps is not None:
+            self._rates[report.sender] = report.rate_gbps
+            self._rates_at_s = min(self._rates_at_s, now_s + self._timing.batch_delay_s)
+        row = self._member_acknowledgments[self._slice_sites.index(report.sender)]
+        is_urgent = _merge_acknowledgments(row, report.acknowledged_at_s)
+        is_urgent |= self._member_grants.merge_grants(report.grants, now_s)
+        self._schedule_report(is_urgent, now_s)
+
+    def _receive_relay_report(self, report: RelayReport, now_s: float) -> None:
+        row = self._slice_acknowledgments[self._view.network.site_slice[report.sender]]
+        earlier_at_s = row[self._slice_sites]
+        _merge_acknowledgments(row, report.acknowledged_at_s)
+        is_urgent = bool((row[self._slice_sites] != earlier_at_s).any())
+        is_urgent |= self._slice_grants.merge_grants(report.grants, now_s)
+        self._schedule_update(is_urgent, now_s)
+
+    def _compute_send_time(self, is_urgent: bool, now_s: float) -> float:
+        timing = self._timing
+        is_awaited = now_s < self._required_at_s + timing.clock_margin_s + timing.renewal_delay_s
+        return now_s + (timing.batch_delay_s if is_urgent or is_awaited else timing.renewal_delay_s)
+
+    def _schedule_report(self, is_urgent: bool, now_s: float) -> None:
+        self._report_at_s = min(self._report_at_s, self._compute_send_time(is_urgent, now_s))
+
+    def _schedule_update(self, is_urgent: bool, now_s: float) -> None:
+        earliest_at_s = self._updated_at_s + self._timing.update_interval_s
+        send_at_s = max(self._compute_send_time(is_urgent, now_s), earliest_at_s)
+        self._update_at_s = min(self._update_at_s, send_at_s)
+
+    def _collect_rates(self) -> None:
+        self._rates_at_s = math.inf
+        site_count = self._view.network.topology.site_count
+        class_count = max(map(len, self._rates.values()), default=1)
+        rate_gbps = np.zeros((class_count, len(self._slice_sites), site_count))
+        for row, site in enumerate(self._slice_sites):
+            if (member_gbps := self._rates.get(site)) is not None:
+                rate_gbps[-len(member_gbps) :, row] = resize_with_zeros(member_gbps, site_count)
+        self._rounds.set_rates(rate_gbps, len(self._rates))
+
+    def _build_reports(self) -> list[Envelope]:
+        """Every candidate gets a report, so that a new relay discovers the others."""
+        acknowledged_at_s = self._member_acknowledgments.min(axis=0)
+        site_slice = self._view.network.site_slice
+        envelopes: list[Envelope] = []
+        for site in sorted(self._candidates.union(self._relays)):
+            grants = self._member_grants.build_grants(site_slice[site])
+            report = RelayReport(self._site, grants, acknowledged_at_s, self._required_at_s)
+            envelopes.append((site, report))
+        return envelopes
+
+    def _build_updates(self) -> list[Envelope]:
+        grants, claim = self._slice_grants.build_grants(), self._rounds.published_claim
+        envelopes: list[Envelope] = []
+        for site in self._members:
+            update = RelayUpdate(
+                self._site,
+                grants,
+                self._slice_acknowledgments[:, site].copy(),
+                self._required_at_s,
+                None if claim is None else claim[:, :, self._outgoing_arcs[site]],
+            )
+            envelopes.append((site, update))
+        return envelopes
+
+
+def _merge_acknowledgments(known_at_s: FloatArray, received_at_s: FloatArray) -> bool:
+    """Raise ``known_at_s`` in place, and return whether it changed."""
+    known_at_s, received_at_s = known_at_s[: len(received_at_s)], received_at_s[: len(known_at_s)]
+    is_new = bool((received_at_s > known_at_s).any())
+    np.maximum(known_at_s, received_at_s, out=known_at_s)
+    return is_new

@@ -1,0 +1,156 @@
+"""One relay's part of the price iteration.
+
+In a round each relay sends its slice's claims to the others, and all take the same price step. So a
+round takes one one-way delay. Any relay can schedule a *publication*: a round whose claims go to
+the owners. Rounds run only while one is pending.
+
+Relays that missed a message would drift apart, so in each round they adopt the prices that reflect
+the most routers. A relay that is late is not awaited again until it sends.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.shares import SliceClaims
+from geltrun.model.topology import compute_utilization
+from geltrun.router.shares.meter import has_traffic_changed
+from geltrun.router.shares.timing import ROUND_TIMEOUT_S
+from geltrun.router.shares.view import NetworkView
+from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.prices import Prices
+
+# Publications fall on multiples of this, so that relays with the same cause choose the same round.
+PUBLICATION_PERIOD = 6
+# The least rounds before each publication. The first one after a failure stops most of the loss.
+TRAFFIC_ROUNDS = (15,)
+LINK_STATE_ROUNDS = (4, 22)
+# Above this residual the prices have not converged, and the next epoch continues the rounds.
+MAX_RESIDUAL = 0.004
+
+
+class PricingRounds:
+    def __init__(self, site: int, view: NetworkView) -> None:
+        network = view.network
+        self._site = site
+        self._view = self._model_view = view
+        self._model = ClaimModel(
+            network.topology, network.find_slice_sites(network.site_slice[site])
+        )
+        self._model.set_capacity(view.capacity_gbps, view.drained_sites)
+        self._prices = Prices(network.topology.arc_count)
+        self._rate_gbps: FloatArray | None = None  # [class, source, site]
+        self._claimed_rate_gbps: FloatArray | None = None
+        self._member_count = self._claimant_count = self._round_index = 0
+        self._residual = 0.0
+        self._publication_rounds: set[int] = set()
+        self._claims: dict[int, list[SliceClaims]] = {}  # each relay's last two, oldest first
+        self._late_relays: set[int] = set()
+        self.timeout_at_s = math.inf  # finite while this round's claims are sent and others awaited
+        self.published_claim: FloatArray | None = None  # [class, slice, arc], of usable capacity
+
+    def set_view(self, view: NetworkView) -> None:
+        self._view = view
+        self._schedule_publications(LINK_STATE_ROUNDS)
+
+    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
+        self._rate_gbps, self._member_count = rate_gbps, member_count
+        claimed_gbps = self._claimed_rate_gbps
+        if not self._publication_rounds and (
+            claimed_gbps is None
+            or claimed_gbps.shape != rate_gbps.shape
+            or has_traffic_changed(claimed_gbps, rate_gbps)
+        ):
+            self._schedule_publications(TRAFFIC_ROUNDS)
+
+    def start_epoch(self) -> None:
+        if self._residual > MAX_RESIDUAL and not self._publication_rounds:
+            self._schedule_publications(TRAFFIC_ROUNDS)
+
+    def receive_claims(self, claims: SliceClaims) -> None:
+        self._claims[claims.sender] = [*self._claims.get(claims.sender, [])[-1:], claims]
+        self._late_relays.discard(claims.sender)
+        is_sent = self.timeout_at_s < math.inf
+        if claims.round_index > self._round_index + is_sent:
+            self._round_index, self.timeout_at_s = claims.round_index, math.inf
+            self._publication_rounds = {
+                max(each, self._round_index) for each in self._publication_rounds
+            }
+        elif claims.round_index + PUBLICATION_PERIOD < self._round_index and not is_sent:
+            # The sender is new. It learns the round and the prices from the next update.
+            self._schedule_publications(TRAFFIC_ROUNDS)
+        self._publication_rounds |= {
+            each for each in claims.publication_rounds if each >= self._round_index
+        }
+
+    def advance(self, relays: set[int], now_s: float) -> SliceClaims | None:
+        """Finish the round if the claims of ``relays`` are in. Return any claims to send."""
+        if self.timeout_at_s < math.inf:
+            self._claims = {site: each for site, each in self._claims.items() if site in relays}
+            missing_relays = relays - self._late_relays
+            missing_relays -= {
+                site
+                for site, claims in self._claims.items()
+                if claims[-1].round_index >= self._round_index
+            }
+            if missing_relays and now_s < self.timeout_at_s:
+                return None
+            self._late_relays |= missing_relays
+            self._finish_round()
+        if not self._publication_rounds or self._rate_gbps is None:
+            return None
+        self.timeout_at_s = now_s + ROUND_TIMEOUT_S
+        return self._compute_claims(self._rate_gbps)
+
+    def _schedule_publications(self, round_counts: tuple[int, ...]) -> None:
+        for round_count in round_counts:
+            period_count = math.ceil((self._round_index + round_count) / PUBLICATION_PERIOD)
+            self._publication_rounds.add(period_count * PUBLICATION_PERIOD)
+
+    def _compute_claims(self, rate_gbps: FloatArray) -> SliceClaims:
+        if self._model_view is not self._view:
+            self._model_view = self._view
+            self._model.set_capacity(self._view.capacity_gbps, self._view.drained_sites)
+        self._claimed_rate_gbps = rate_gbps
+        price = self._prices.price.astype(np.float32)
+        return SliceClaims(
+            self._site,
+            self._round_index,
+            self._model.compute_claims(rate_gbps, price).astype(np.float32),
+            price,
+            self._claimant_count,
+            self._member_count,
+            tuple(sorted(self._publication_rounds)),
+        )
+
+    def _finish_round(self) -> None:
+        view, network = self._view, self._view.network
+        arc_count = network.topology.arc_count
+        round_claims = [
+            claims[0] if claims[0].round_index == self._round_index else claims[-1]
+            for _, claims in sorted(self._claims.items())
+        ]
+        class_count = max(len(claims.claim_gbps) for claims in round_claims)
+        claim_gbps = np.zeros((class_count, network.slice_count, arc_count), np.float32)
+        member_count = np.zeros(network.slice_count, int)
+        for claims in round_claims:
+            # The maximum counts a router once while it moves between two relays of its slice.
+            index = network.site_slice[claims.sender]
+            slice_gbps = claim_gbps[-len(claims.claim_gbps) :, index]
+            np.maximum(slice_gbps, resize_with_zeros(claims.claim_gbps, arc_count), out=slice_gbps)
+            member_count[index] = max(member_count[index], claims.member_count)
+        reference = max(
+            round_claims,
+            key=lambda claims: (claims.round_index == self._round_index, claims.claimant_count),
+        )
+        self._prices.price = resize_with_zeros(reference.price, arc_count)
+        self._residual = self._prices.update(claim_gbps.sum(axis=0), view.capacity_gbps)
+        self._claimant_count = int(member_count.sum())
+        if not member_count[network.site_slice[view.find_reachable_sites(self._site)]].all():
+            # Without a reachable slice's claims the shares stay, and the next epoch tries again.
+            self._residual = math.inf
+        elif self._round_index in self._publication_rounds:
+            self.published_claim = compute_utilization(claim_gbps, view.capacity_gbps)
+        self._publication_rounds.discard(self._round_index)
+        self._round_index, self.timeout_at_s = self._round_index + 1, math.inf

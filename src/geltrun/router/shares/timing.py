@@ -1,0 +1,47 @@
+"""The share protocol's durations, on the node clock."""
+
+from dataclasses import dataclass
+
+from geltrun.model.settings import ClusterSettings
+
+EPOCH_SCENARIO_S = 10.0
+LEASE_EPOCHS = 4
+# Lower bounds for a run whose cycles are compressed. The lease outlasts a neighbour's hold time.
+MIN_EPOCH_S = 0.5
+MIN_LEASE_S = 8.0
+ROUND_TIMEOUT_S = 1.0
+# Of the clock error: two clocks' offsets, and the lateness of a timer.
+_CLOCK_MARGIN = 2.25
+
+
+@dataclass(frozen=True)
+class ShareTiming:
+    epoch_s: float  # between a router's reports, each of which renews its grant
+    lease_s: float
+    clock_margin_s: float
+
+    @classmethod
+    def from_settings(cls, settings: ClusterSettings) -> "ShareTiming":
+        epoch_s = max(EPOCH_SCENARIO_S * settings.cycle_s / settings.interval_s, MIN_EPOCH_S)
+        lease_s = max(LEASE_EPOCHS * epoch_s, MIN_LEASE_S)
+        return cls(epoch_s, lease_s, _CLOCK_MARGIN * settings.clock_error_s)
+
+    @property
+    def peer_timeout_s(self) -> float:
+        """After this long without news, a member or a relay is replaced or forgotten."""
+        return self.lease_s / 2
+
+    @property
+    def batch_delay_s(self) -> float:
+        """How long a relay collects changes before it forwards them."""
+        return self.epoch_s / 200
+
+    @property
+    def update_interval_s(self) -> float:
+        """The least time between a relay's updates, since each makes its members refit."""
+        return self.epoch_s / 40
+
+    @property
+    def renewal_delay_s(self) -> float:
+        """How long a relay collects grants that change no share."""
+        return self.epoch_s / 10

@@ -1,0 +1,24 @@
+"""Latency in units that do not depend on a network's extent. Routers import it, so numpy only."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.topology import Topology
+
+# Of the mean latency between sites. It breaks ties, also where every latency is 0.
+_HOP_LATENCY_FRACTION = 0.01
+_SAMPLE_SITE_COUNT = 16
+
+
+def compute_relative_latency(topology: Topology) -> FloatArray:
+    """Return each arc's latency over the mean lowest latency between sites; always positive."""
+    sites = np.arange(topology.site_count)
+    sample = sites[:: max(len(sites) // _SAMPLE_SITE_COUNT, 1)]
+    latency_ms = np.where(sample[:, None] == sites, 0.0, np.inf)
+    for row in latency_ms:
+        while np.any(
+            (via_ms := row[topology.arc_tail] + topology.arc_latency_ms) < row[topology.arc_head]
+        ):
+            np.minimum.at(row, topology.arc_head, via_ms)
+    mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
+    return topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION

@@ -1,0 +1,115 @@
+"""The load that some headends' traffic would put on each arc, at given prices.
+
+A pair's traffic divides over *all* walks to its target in proportion to the product of their arcs'
+weights, ``w = width * exp(-cost - price)``. This is Markovian logit assignment: the flow of least
+cost minus entropy. It needs no path list, so it depends on no plan and follows any failure.
+
+    Z[s, t] = sum over walks from s to t of the product of w       (one series of sparse products)
+    load[u -> v] = w * sum over s, t of Z[s, u] * Z[v, t] * rate[s, t] / Z[s, t]      (another one)
+
+``width`` is an arc's capacity over the geometric mean of the capacity at its two ends. That matrix
+has a spectral radius of at most 1, so both series converge by ``exp(-hop_cost)`` per hop.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.topology import Topology
+from geltrun.te.latency import compute_relative_latency
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+
+_SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
+_MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
+
+
+class ClaimModel:
+    """Rows of its matrices are the sites in ascending order of degree, and columns the sources."""
+
+    def __init__(
+        self,
+        topology: Topology,
+        sources: Sequence[int],
+        settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+    ) -> None:
+        self._topology = topology
+        self._settings = settings
+        self._row_site, self._arc_groups = _group_outgoing_arcs(topology)
+        self._site_row = np.argsort(self._row_site)
+        self._tail_row = self._site_row[topology.arc_tail]
+        self._head_row = self._site_row[topology.arc_head]
+        self._neighbour_groups = [np.append(self._head_row, 0)[arcs] for arcs in self._arc_groups]
+        self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
+        self._arc_cost = settings.latency_cost * compute_relative_latency(topology)
+        self._arc_cost += settings.hop_cost
+        self.set_capacity(topology.compute_arc_capacity())
+
+    def set_capacity(
+        self, capacity_gbps: FloatArray, drained_sites: frozenset[int] = frozenset()
+    ) -> None:
+        tail, head = self._topology.arc_tail, self._topology.arc_head
+        capacity_gbps = capacity_gbps * (tail != head)
+        sent_gbps, received_gbps = (
+            sum_by_index(end, capacity_gbps, len(self._row_site))[end] for end in (tail, head)
+        )
+        width = capacity_gbps / np.sqrt(sent_gbps * received_gbps + _MIN_WEIGHT)
+        self._idle_weight = width * np.exp(-self._arc_cost)
+        self._drained_rows = self._site_row[sorted(drained_sites)]
+        idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
+        self._drop_weight = idle_total * np.exp(-self._settings.drop_price) + _MIN_WEIGHT
+        self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
+
+    def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """Return ``claim_gbps[class, arc]`` of ``rate_gbps[class, source, site]``."""
+        sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
+        weight = self._idle_weight * np.exp(-np.outer(sensitivity, price))
+        return np.array(list(map(self._assign_traffic, rate_gbps, weight)))
+
+    def _assign_traffic(self, rate_gbps: FloatArray, weight: FloatArray) -> FloatArray:
+        upstream = self._sum_walks(_reverse_arcs(weight), self._is_source)
+        unit_gbps = self._is_routed * rate_gbps.T[self._row_site]
+        unit_gbps /= np.maximum(upstream, self._drop_weight)
+        downstream = self._sum_walks(weight, unit_gbps)
+        upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
+        load_gbps: FloatArray = weight * np.einsum(
+            "as,as->a",
+            (upstream + self._is_source).take(self._tail_row, axis=0),
+            (downstream + unit_gbps).take(self._head_row, axis=0),
+        )
+        return load_gbps
+
+    def _sum_walks(self, weight: FloatArray, end_value: FloatArray) -> FloatArray:
+        """Return, for each row, the sum over its nonempty walks of weight times ``end_value``."""
+        padded_weight = np.append(weight, 0.0)
+        groups = [
+            (padded_weight[arcs][:, None, :], neighbours)
+            for arcs, neighbours in zip(self._arc_groups, self._neighbour_groups, strict=True)
+        ]
+        term, total = end_value, np.zeros_like(end_value)
+        for _ in self._row_site:
+            term = np.concatenate([each @ term.take(rows, axis=0) for each, rows in groups])[:, 0]
+            total += term
+            if (term <= _SERIES_TOLERANCE * total).all():
+                break
+            term[self._drained_rows] = 0.0
+        return total
+
+
+def _reverse_arcs(arc_value: FloatArray) -> FloatArray:
+    return arc_value.reshape(-1, 2)[:, ::-1].ravel()
+
+
+def _group_outgoing_arcs(topology: Topology) -> tuple[IntArray, list[IntArray]]:
+    """Return the sites by degree, and their arcs in matrices of similar degree, padded with -1."""
+    degree = np.bincount(topology.arc_tail, minlength=topology.site_count)
+    first_arc = np.cumsum(degree) - degree
+    sorted_arcs = np.append(np.argsort(topology.arc_tail, kind="stable"), -1)
+    row_site = np.argsort(degree, kind="stable")
+    row_group = np.ceil(np.log2(degree[row_site].clip(min=6) / 6))
+    groups = []
+    for sites in np.split(row_site, np.flatnonzero(np.diff(row_group)) + 1):
+        column = np.arange(degree[sites].max())
+        index = np.where(column < degree[sites, None], first_arc[sites, None] + column, -1)
+        groups.append(sorted_arcs[index])
+    return row_site, groups

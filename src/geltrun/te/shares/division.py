@@ -1,0 +1,40 @@
+"""How an owner divides its arcs among the slices. Shares are [slice, arc] fractions of capacity."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+
+# Keeps an arc's shares at or below 1 in any order of addition.
+SHARE_TOTAL = 1 - 1e-12
+_EPSILON = 1e-30
+
+
+def raise_shares(share: FloatArray, target: FloatArray) -> FloatArray:
+    """Use each arc's free capacity to raise shares toward ``target``, by equal fractions."""
+    shortfall = np.maximum(target - share, 0.0)
+    free = np.maximum(SHARE_TOTAL - share.sum(axis=0), 0.0)
+    fraction = free / (shortfall.sum(axis=0) + _EPSILON)
+    return np.where(fraction >= 1, np.maximum(share, target), share + shortfall * fraction)
+
+
+def divide_arcs(
+    claim: FloatArray,
+    min_share: FloatArray,
+    default_share: FloatArray,
+    settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+) -> FloatArray:
+    """Serve ``min_share``, each class of ``claim[class, slice, arc]``, headroom, then the default.
+
+    So an arc on which the default covers every claim and its headroom keeps the default.
+    """
+    share = min_share
+    margins = settings.claim_margin[-len(claim) :]
+    for cumulative_claim, margin in zip(claim.cumsum(axis=0), margins, strict=True):
+        share = raise_shares(share, margin * cumulative_claim)
+    total_claim = claim.sum(axis=0)
+    # The error of a sum of independent pairs grows with its square root.
+    deviation = np.sqrt(total_claim)
+    scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)
+    share = raise_shares(share, total_claim + scale * deviation)
+    return raise_shares(share, default_share)

@@ -1,0 +1,37 @@
+"""The arcs' prices: dual ascent with momentum on the capacity constraints of the claims.
+
+An arc's claims fall by at most a factor of e per unit of its price, so the log of its excess is a
+step that cannot overshoot by itself. The marginal cost of the squared-utilization penalty is a
+lower bound of the price. It applies only to arcs that are shared and may approach capacity.
+"""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+
+
+class Prices:
+    def __init__(self, arc_count: int, settings: ShareRuleSettings = DEFAULT_SHARE_RULE) -> None:
+        self._settings = settings
+        self.price: FloatArray = np.zeros(arc_count)
+        self._step: FloatArray = np.zeros(arc_count)
+
+    def update(self, claim_gbps: FloatArray, capacity_gbps: FloatArray) -> float:
+        """Take one step from ``claim_gbps[slice, arc]``. Return the residual over all claims."""
+        settings, total_gbps = self._settings, claim_gbps.sum(axis=0)
+        is_live = capacity_gbps > 0
+        utilization = total_gbps / np.where(is_live, capacity_gbps, np.inf)
+        limit = np.exp(settings.max_log_excess)
+        log_excess = np.log(np.clip(utilization / settings.target_utilization, 1 / limit, limit))
+        is_shared = claim_gbps.max(axis=0) < settings.max_dominant_share * total_gbps
+        penalty = is_shared * np.interp(
+            utilization, [settings.min_penalized_utilization, 1.0], [0.0, settings.link_penalty]
+        )
+        residual = np.abs(np.maximum(log_excess, penalty - self.price)) @ total_gbps
+        price = np.maximum(self.price + log_excess + settings.momentum * self._step, penalty)
+        step = np.clip(price - self.price, -settings.max_momentum_step, settings.max_momentum_step)
+        self._step = step * (price > penalty) * is_live
+        # A failed arc keeps its price, which is the best guess for when it heals.
+        self.price = np.where(is_live, price, self.price)
+        return float(residual / (total_gbps.sum() or 1.0))

@@ -1,0 +1,28 @@
+"""The share rule's parameters. A cost or price of 1 makes a route e times less likely."""
+
+from dataclasses import dataclass
+
+# Of the provisioned share. A slice never has less, and has this much without a valid grant.
+FLOOR_FRACTION = 0.1
+
+
+@dataclass(frozen=True)
+class ShareRuleSettings:
+    hop_cost: float = 3.0
+    latency_cost: float = 8.0  # of a path with the mean latency between sites
+    drop_price: float = 30.0  # a pair's claim falls once its routes cost this much more than idle
+    target_utilization: float = 0.99
+    momentum: float = 0.8
+    max_momentum_step: float = 1.0
+    max_log_excess: float = 3.0
+    # The marginal cost of the squared-utilization penalty on a full arc that slices share.
+    link_penalty: float = 0.7
+    min_penalized_utilization: float = 0.3
+    max_dominant_share: float = 0.95
+    # By class. Traffic without classes has the last value of each.
+    price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
+    claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
+    headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
+
+
+DEFAULT_SHARE_RULE = ShareRuleSettings()
