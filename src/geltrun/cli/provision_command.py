@@ -12,6 +12,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import check_replaceable, read_network, write_deployment
+from geltrun.storage.run_directory import check_outside_run
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.provision.stress import STRESS_MIXES
 
@@ -50,6 +51,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
+    check_outside_run(arguments.deployment_directory)
     check_replaceable(arguments.deployment_directory)
     scenario = read_scenario(arguments.scenario_directory)
     settings = ProvisionSettings(

@@ -1,6 +1,8 @@
 """The options and the preparation that ``run``, ``simulate`` and ``configure`` have in common."""
 
 import argparse
+import secrets
+import shutil
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 from pathlib import Path
@@ -13,8 +15,10 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from geltrun.storage.deployment import read_deployment, write_deployment
+from geltrun.node.authentication import write_cluster_key
+from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
+from geltrun.storage.deployment import check_replaceable, read_deployment, write_deployment
+from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
@@ -30,7 +34,9 @@ class PreparedRun:
     def write_cluster_files(self, cycle_s: float, epoch_s: float = 0.0) -> None:
         """Write the manifest and the fault list that a cluster of processes starts from."""
         settings = replace(self.settings, epoch_s=epoch_s).replace_cycle(cycle_s)
-        self.run_directory.write_manifest(RunManifest(settings, self.cycle_count, False))
+        manifest = RunManifest(settings, self.cycle_count, False, cluster_id=secrets.token_hex(8))
+        write_cluster_key(self.run_directory.key_path)
+        self.run_directory.write_manifest(manifest)
         self.run_directory.write_faults(self.scenario.faults)
 
 
@@ -43,7 +49,7 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         type=Path,
         default=Path("geltrun-output"),
         metavar="DIRECTORY",
-        help="an earlier run in it is replaced (default: %(default)s)",
+        help="an earlier run in it is replaced, a cluster never (default: %(default)s)",
     )
     parser.add_argument(
         "--cycles", type=parse_count, metavar="N", help="default: every row of the traffic"
@@ -119,10 +125,8 @@ def prepare_run(
     deployment = _load_deployment(scenario, arguments.deployment)
     check_network(deployment.network)
 
-    directory.delete_results()
-    if directory.scenario_directory not in input_paths:
-        write_scenario(scenario, directory.scenario_directory)
-    write_deployment(deployment, directory.deployment_directory)
+    is_scenario_input = directory.scenario_directory in input_paths
+    _replace_run(directory, None if is_scenario_input else scenario, deployment)
     write_slices(deployment.network, directory)
     settings = ClusterSettings(
         Mode(arguments.mode),
@@ -135,6 +139,24 @@ def prepare_run(
     return PreparedRun(
         scenario, deployment, directory, cycle_count, settings.replace_cycle(interval_s)
     )
+
+
+def _replace_run(
+    directory: RunDirectory, scenario: Scenario | None, deployment: Deployment
+) -> None:
+    """Delete the earlier run only once the new one's inputs are on the disk."""
+    check_replaceable(directory.deployment_directory)
+    with stage_files(directory.root) as staging_directory:
+        staged_run = RunDirectory(staging_directory)
+        if scenario:
+            check_scenario_replaceable(directory.scenario_directory)
+            write_scenario(scenario, staged_run.scenario_directory)
+        write_deployment(deployment, staged_run.deployment_directory)
+        directory.delete_results()
+        if directory.deployment_directory.is_symlink():
+            directory.deployment_directory.unlink()
+        elif directory.deployment_directory.exists():
+            shutil.rmtree(directory.deployment_directory)
 
 
 def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:

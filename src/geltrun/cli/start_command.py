@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import socket
+from contextlib import ExitStack
 
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.node_command import add_node_arguments, build_node_options
@@ -11,6 +12,9 @@ from geltrun.lab.supervisor.node import run_until_terminated
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.node.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
+
+# In each node's data directory. It stays locked while the node restarts.
+SUPERVISOR_LOCK_NAME = "supervisor.lock"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -30,5 +34,8 @@ def run_command(arguments: argparse.Namespace) -> int:
             await asyncio.Future()
 
     raise_descriptor_limit()
-    asyncio.run(run_until_terminated(supervise_forever()))
+    with ExitStack() as stack:
+        for options in node_options:
+            stack.enter_context(options.lock_node(SUPERVISOR_LOCK_NAME))
+        asyncio.run(run_until_terminated(supervise_forever()))
     return ExitStatus.SUCCESS

@@ -8,7 +8,7 @@ from typing import Any
 
 import grpc
 
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.decoding import DecodingInterceptor
@@ -76,15 +76,25 @@ class NodeContext:
             await server.stop(grace=None)
 
     async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> None:
-        """Abort ``call`` unless its certificate names one of ``allowed``, or TLS is not in use."""
-        if self.connector.credentials is None:
-            return
+        """Abort ``call`` unless it is for this cluster and its caller is one of ``allowed``."""
+        try:
+            caller = self._identify_caller(call)
+        except InputError as error:
+            await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
+        if caller is not None and caller not in map(str, allowed):
+            detail = f"{caller!r} may not make this call on {self.node}"
+            await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
+
+    def _identify_caller(self, call: Call) -> str | None:
+        """Return None if the cluster has neither certificates nor a key."""
+        authenticator = self.connector.authenticator
+        metadata = {key: str(value) for key, value in call.invocation_metadata() or ()}
+        if authenticator:
+            authenticator.check_cluster(metadata)
         peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
-        if peer_name not in map(str, allowed):
-            await call.abort(
-                grpc.StatusCode.PERMISSION_DENIED,
-                f"certificate {peer_name!r} may not make this call on {self.node}",
-            )
+        if peer_name or self.connector.credentials:
+            return peer_name
+        return authenticator.identify_caller(metadata) if authenticator else None
 
     def _add_port(self, server: grpc.aio.Server) -> None:
         credentials = self.connector.credentials

@@ -1,19 +1,20 @@
 """gRPC channels and servers with bounded messages, keepalives, backoff and mutual TLS."""
 
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
+from typing import cast
 
 import grpc
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.node import NodeId
+from geltrun.node.authentication import OBSERVER as OBSERVER
+from geltrun.node.authentication import OPERATOR as OPERATOR
+from geltrun.node.authentication import Authenticator, MetadataChannel
 from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.run_directory import RunDirectory
-
-# Certificate names of clients that are not nodes. An observer can only read.
-OBSERVER = "observer"
-OPERATOR = "operator"
 
 _CONNECTION_OPTIONS = {
     "grpc.max_receive_message_length": MAX_MESSAGE_BYTES,
@@ -74,16 +75,25 @@ class Connector:
 
     inventory: Inventory
     credentials: Credentials | None
+    authenticator: Authenticator | None = None
 
     @classmethod
     def from_directory(cls, directory: RunDirectory, name: str) -> "Connector":
         return cls(
             read_inventory(directory.inventory_path),
             read_credentials(directory.certificate_directory, name),
+            Authenticator(directory, name),
         )
 
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         """Return a channel that connects on first use and reconnects until it is closed."""
+        channel = self._create_channel(node)
+        if self.authenticator is None:
+            return channel
+        build_metadata = partial(self.authenticator.build_metadata, node)
+        return cast(grpc.aio.Channel, MetadataChannel(channel, build_metadata))
+
+    def _create_channel(self, node: NodeId) -> grpc.aio.Channel:
         address = self.inventory.get_entry(node).address
         options: list[tuple[str, int | str]] = list(CHANNEL_OPTIONS.items())
         if self.credentials is None:

@@ -6,6 +6,8 @@ from typing import TypeVar, cast
 
 import numba
 
+from geltrun.solver.kernel_cache import enable_cache
+
 Kernel = TypeVar("Kernel", bound=Callable[..., object])
 
 _compile = partial(numba.njit, error_model="numpy", forceinline=True, no_cfunc_wrapper=True)
@@ -13,12 +15,12 @@ _compile = partial(numba.njit, error_model="numpy", forceinline=True, no_cfunc_w
 
 def compile_kernel(function: Kernel) -> Kernel:
     """Compile on first call, cache on disk, release the GIL, and divide by zero as numpy does."""
-    return cast(Kernel, _compile(cache=True, nogil=True)(function))
+    return cast(Kernel, enable_cache(_compile(nogil=True)(function)))
 
 
 def compile_in_place(function: Kernel) -> Kernel:
     """Compile a kernel that allocates no array. Without reference counting it compiles faster."""
-    return cast(Kernel, _compile(cache=True, nogil=True, _nrt=False)(function))
+    return cast(Kernel, enable_cache(_compile(nogil=True, _nrt=False)(function)))
 
 
 def compile_inline(function: Kernel) -> Kernel:

@@ -1,10 +1,14 @@
-"""Bounded reads of input files, and fsync by path."""
+"""Bounded reads of input files, staged writes, locks, and fsync by path."""
 
+import fcntl
 import os
+import tempfile
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from geltrun.model import limits
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 
 
 def read_file(path: Path, max_bytes: int | None = None) -> bytes:
@@ -27,3 +31,41 @@ def sync_path(path: Path) -> None:
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
+
+
+def write_private_file(path: Path, content: bytes) -> None:
+    """Create a file that only its owner can read."""
+    path.touch(mode=0o600, exist_ok=False)
+    path.write_bytes(content)
+
+
+@contextmanager
+def stage_files(directory: Path) -> Iterator[Path]:
+    """Yield an empty directory, and move its files into ``directory`` once all are durable.
+
+    A failed write, as on a full disk, therefore changes no file of ``directory``.
+    """
+    directory.mkdir(parents=True, exist_ok=True)
+    with tempfile.TemporaryDirectory(prefix=".staging-", dir=directory) as name:
+        yield Path(name)
+        paths = sorted(path for path in Path(name).rglob("*") if path.is_file())
+        targets = {path: directory / path.relative_to(name) for path in paths}
+        for path, target in targets.items():
+            sync_path(path)
+            target.parent.mkdir(parents=True, exist_ok=True)
+        for path, target in targets.items():
+            path.replace(target)
+        for parent in {directory, *(target.parent for target in targets.values())}:
+            sync_path(parent)
+
+
+@contextmanager
+def hold_lock(path: Path) -> Iterator[None]:
+    """Lock the file ``path`` during the block. Raise ``RunError`` if it is locked already."""
+    path.parent.mkdir(parents=True, exist_ok=True)
+    with path.open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError as error:
+            raise RunError(f"a process that is already running holds {path}") from error
+        yield

@@ -10,14 +10,18 @@ from typing import Literal, TypeVar
 
 import msgspec
 
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId
 from geltrun.model.scenario import Fault
 from geltrun.model.settings import ClusterSettings
-from geltrun.storage.files import read_file
+from geltrun.storage.files import hold_lock, read_file
 
 # Its presence shows that the run's files in the directory were written by geltrun.
 LOCK_FILE_NAME = ".geltrun.lock"
+# In a node's data directory; locked while the node runs.
+NODE_LOCK_NAME = "node.lock"
+# The event log of ``geltrun run``. That of ``geltrun start`` has a node's name as a suffix.
+RUN_SUPERVISOR_NAME = "supervisor"
 
 Value = TypeVar("Value")
 
@@ -27,7 +31,12 @@ class RunManifest:
     settings: ClusterSettings
     cycle_count: int
     is_simulated: bool
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 2
+    cluster_id: str = ""  # random; empty in a simulation and in format 1
+
+    def get_cluster_id(self) -> str:
+        """In format 1, the microsecond at which cycle 0 starts identifies the cluster."""
+        return self.cluster_id or f"{self.settings.epoch_s:.6f}"
 
 
 @dataclass(frozen=True)
@@ -85,6 +94,10 @@ class RunDirectory:
         return self.root / "certificates"
 
     @property
+    def key_path(self) -> Path:
+        return self.root / "cluster.key"
+
+    @property
     def fault_list_path(self) -> Path:
         return self.root / "faults.json"
 
@@ -114,6 +127,10 @@ class RunDirectory:
 
     def acquire_lock(self, input_paths: Collection[Path]) -> None:
         """Lock the directory until this process exits, unless a run would replace other files."""
+        self._check_no_cluster()
+        for path in input_paths:
+            if any(map(path.is_relative_to, self._list_result_paths())):
+                raise InputError(f"the input {path} would be deleted; choose another --output")
         lock_path = self.root / LOCK_FILE_NAME
         protected_paths = [self.certificate_directory]
         if not lock_path.exists():
@@ -138,10 +155,27 @@ class RunDirectory:
                 shutil.rmtree(path)
             path.unlink(missing_ok=True)
 
+    def _check_no_cluster(self) -> None:
+        """A configured cluster may run on other machines, so it counts even if nothing is here."""
+        is_run = self.get_event_log_path(RUN_SUPERVISOR_NAME).exists()
+        was_started = any(self.log_directory.glob(f"{RUN_SUPERVISOR_NAME}-*"))
+        if self.inventory_path.exists() and (was_started or not is_run):
+            raise InputError(
+                f"{self.root} is the directory of a cluster, which may be running;"
+                " choose another --output"
+            )
+        for path in self.root.glob(f"nodes/*/{NODE_LOCK_NAME}"):
+            try:
+                with hold_lock(path):
+                    pass
+            except RunError as error:
+                raise InputError(f"{error}; choose another --output") from error
+
     def _list_result_paths(self) -> list[Path]:
         return [
             self.manifest_path,
             self.inventory_path,
+            self.key_path,
             self.metrics_targets_path,
             self.fault_list_path,
             self.process_list_path,
@@ -154,6 +188,18 @@ class RunDirectory:
             self.trace_directory,
             self.root / "nodes",
         ]
+
+
+def check_outside_run(path: Path) -> None:
+    """Raise ``InputError`` if ``path`` is the scenario or a deployment of a run or cluster."""
+    for candidate in (path.absolute(), path.resolve()):
+        for run in map(RunDirectory, candidate.parents[:2]):
+            is_input = candidate in (run.scenario_directory, run.deployment_directory)
+            is_input |= candidate.parent == run.migration_directory
+            if is_input and run.manifest_path.exists() and candidate.exists():
+                raise InputError(
+                    f"{path} belongs to the run or cluster in {run.root}; choose another directory"
+                )
 
 
 def write_json(value: object, path: Path) -> None:

@@ -73,6 +73,22 @@ class SqliteStore:
         with suppress(OSError), self._count_path.open("r+b") as file:
             file.write(write_count.to_bytes(8, "little"))
 
+    def bind_owner(self, owner: str) -> None:
+        """Record ``owner`` in a store without one. Raise ``InputError`` if it has another."""
+        execute = self._connection.execute
+        try:
+            execute("CREATE TABLE IF NOT EXISTS owner (name TEXT)")
+            if (row := execute("SELECT name FROM owner").fetchone()) is None:
+                execute("INSERT INTO owner VALUES (?)", (owner,))
+        except sqlite3.Error as error:  # A node must load its record from a full disk too.
+            logger.warning("cannot record the owner of store %s: %s", self._path, error)
+            return
+        if row not in (None, (owner,)):
+            raise InputError(
+                f"store {self._path} belongs to {row[0]}, not to {owner};"
+                " move it away, or choose another data_directory"
+            )
+
     def close(self) -> None:
         self._connection.close()
 

@@ -51,6 +51,7 @@ from geltrun.storage.deployment import read_deployment, read_manifest, read_netw
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
+from geltrun.te.provision.workers import create_parallel
 
 # Ranges do not depend on the number of workers, so neither do the baselines' warm starts.
 RANGE_COUNT = 48
@@ -215,7 +216,7 @@ class _Evaluation:
         return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
 
     def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
-        parallel = joblib.Parallel(self.worker_count, return_as="generator", max_nbytes=None)
+        parallel = create_parallel(self.worker_count, return_as="generator")
         results = parallel(joblib.delayed(job)() for job in jobs)
         yield from tqdm(results, description, len(jobs), leave=False, delay=3, mininterval=1)
 

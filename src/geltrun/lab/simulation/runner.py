@@ -20,6 +20,7 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
+from geltrun.te.provision.workers import create_parallel
 
 
 @dataclass(frozen=True, eq=False)
@@ -69,8 +70,7 @@ def simulate_scenario(
 def _run_jobs(jobs: Sequence[_SliceJob], worker_count: int, show_progress: bool) -> None:
     step_count = sum(job.manifest.cycle_count for job in jobs)
     with _track_progress(step_count, show_progress) as progress_path:
-        # Without max_nbytes=None, arrays arrive read-only and numba compiles its kernels again.
-        joblib.Parallel(worker_count, max_nbytes=None, batch_size=1)(
+        create_parallel(worker_count, batch_size=1)(
             joblib.delayed(_simulate_slice)(job, progress_path) for job in jobs
         )
 

@@ -17,7 +17,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory, InventoryEntry, list_nodes
 from geltrun.node.monitoring.targets import write_targets
 from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, write_json
 
 # Cycle 0 starts this long after the nodes have loaded, plus the routers' loading time: connecting
 # scales with the cluster's size and the machine's load as loading does.
@@ -46,11 +46,14 @@ async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int
 
     usage: dict[Role, ResourceUsage] = defaultdict(ResourceUsage)
     nodes = list_nodes(read_network(directory.deployment_directory))
+    # An inventory without this log marks a configured cluster, which no later run may replace.
+    directory.log_directory.mkdir(exist_ok=True)
+    directory.get_event_log_path(RUN_SUPERVISOR_NAME).touch()
     with reserve_loopback_ports(nodes) as inventory:
         write_json(inventory, directory.inventory_path)
         write_targets(directory)
         options = [NodeOptions(directory, inventory, node, has_unix_streams=True) for node in nodes]
-        async with supervise_nodes(options, "supervisor", set_epoch) as supervisor:
+        async with supervise_nodes(options, RUN_SUPERVISOR_NAME, set_epoch) as supervisor:
             settings = directory.read_manifest().settings
             reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
             while (cycle := settings.get_cycle(time.time())) < manifest.cycle_count:

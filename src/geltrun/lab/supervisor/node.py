@@ -2,18 +2,22 @@
 
 import asyncio
 import ctypes
+import errno
 import gc
+import logging
 import signal
+import socket
 import time
-from collections.abc import Callable, Coroutine
-from contextlib import closing, suppress
+from collections.abc import Callable, Coroutine, Iterator
+from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault
+from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
 from geltrun.node.inventory import Inventory
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
@@ -21,13 +25,16 @@ from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging
 from geltrun.node.transport import Connector, read_credentials
 from geltrun.storage.deployment import read_controller_config, read_router_config
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.files import hold_lock
+from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
 
 Serve = Callable[[NodeContext], Coroutine[None, None, None]]
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -57,6 +64,25 @@ class NodeOptions:
                     )
         return entry.address
 
+    @contextmanager
+    def lock_node(self, lock_name: str) -> Iterator[None]:
+        """Raise ``RunError`` if the node runs already, from this directory or from another."""
+        entry = self.inventory.get_entry(self.node)
+        host = self.listen_host or entry.host
+        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        with hold_lock(self.data_directory / lock_name):
+            try:
+                with socket.socket(family) as probe:
+                    probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+                    probe.bind((host, entry.port))
+            except OSError as error:  # The gRPC server reports any other error.
+                if error.errno == errno.EADDRINUSE:
+                    raise RunError(
+                        f"{self.node} cannot listen on {entry.address}:"
+                        " a process is already running there"
+                    ) from error
+            yield
+
 
 def run_node(
     options: NodeOptions,
@@ -64,12 +90,28 @@ def run_node(
     log_path: Path | None = None,
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
+    listen_address = options.get_listen_address()
+    with options.lock_node(NODE_LOCK_NAME):
+        _run_locked_node(options, listen_address, wait_for_start, log_path)
+
+
+def _run_locked_node(
+    options: NodeOptions,
+    listen_address: str,
+    wait_for_start: Callable[[], None],
+    log_path: Path | None,
+) -> None:
     if options.node.role is Role.ROUTER:
         _limit_malloc_arenas()
     message_counts = configure_logging(options.node, log_path)
-    directory, listen_address = options.directory, options.get_listen_address()
+    directory = options.directory
     credentials = read_credentials(directory.certificate_directory, str(options.node))
-    options.data_directory.mkdir(parents=True, exist_ok=True)
+    authenticator = Authenticator(directory, str(options.node))
+    if not credentials and not directory.key_path.exists():
+        logger.warning("calls are not authenticated until %s exists", directory.key_path)
+    if options.node.role is not Role.REPLAYER:
+        with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
+            store.bind_owner(f"{options.node} of cluster {authenticator.cluster_id}")
     directory.log_directory.mkdir(exist_ok=True)
     serve = _load_role(options)
     gc.freeze()
@@ -83,7 +125,7 @@ def run_node(
             directory.deployment_directory,
             options.data_directory,
             event_log,
-            Connector(options.inventory, credentials),
+            Connector(options.inventory, credentials, authenticator),
             listen_address,
             has_unix_streams=options.has_unix_streams,
         )

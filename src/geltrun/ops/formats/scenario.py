@@ -25,6 +25,8 @@ from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import normalize_cell, read_text
 from geltrun.ops.formats.topology_csv import read_topology, write_topology
 from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
+from geltrun.storage.files import stage_files
+from geltrun.storage.run_directory import check_outside_run
 
 FORMAT_VERSION = 1
 FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
@@ -62,6 +64,17 @@ def read_scenario(directory: Path | str) -> Scenario:
 
 def write_scenario(scenario: Scenario, directory: Path) -> None:
     """Create ``directory``, or replace a scenario that this function wrote there."""
+    check_outside_run(directory)
+    check_scenario_replaceable(directory)
+    with stage_files(directory) as staging_directory:
+        (staging_directory / "scenario.toml").write_text(_format_settings(scenario), "utf-8")
+        write_topology(scenario.topology, staging_directory)
+        write_traffic(scenario.traffic, scenario.topology, staging_directory / "traffic.npz")
+        write_traffic(scenario.history, scenario.topology, staging_directory / "history.npz")
+
+
+def check_scenario_replaceable(directory: Path) -> None:
+    """Raise ``InputError`` if ``directory`` has a scenario file that geltrun did not write."""
     if directory.is_file():
         raise InputError(f"{directory} is a file; expected a directory for the scenario")
     settings_path = directory / "scenario.toml"
@@ -72,11 +85,6 @@ def write_scenario(scenario: Scenario, directory: Path) -> None:
                     f"{directory / name} exists and geltrun did not write it; "
                     "choose another directory"
                 )
-    directory.mkdir(parents=True, exist_ok=True)
-    settings_path.write_text(_format_settings(scenario), encoding="utf-8")
-    write_topology(scenario.topology, directory)
-    write_traffic(scenario.traffic, scenario.topology, directory / "traffic.npz")
-    write_traffic(scenario.history, scenario.topology, directory / "history.npz")
 
 
 def _read_toml(path: Path) -> dict[str, Any]:

@@ -4,6 +4,7 @@ import asyncio
 import time
 from collections.abc import AsyncIterator, Awaitable, Iterable
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from typing import TypeVar
 
 import grpc
@@ -51,7 +52,7 @@ class OperatorClient:
         """Add the nodes that the cluster's inventory lacks. Existing entries do not change."""
         inventory = Inventory(inventory.entries | self._connector.inventory.entries)
         write_json(inventory, self._inventory_path)
-        self._connector = Connector(inventory, self._connector.credentials)
+        self._connector = replace(self._connector, inventory=inventory)
 
     async def fetch_state(self, site: int, timeout_s: float | None = None) -> OperationalState:
         request = operations_pb2.GetOperationalStateRequest()

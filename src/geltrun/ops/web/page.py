@@ -12,6 +12,7 @@ import msgspec
 from geltrun.model.errors import InputError
 from geltrun.ops.web.content import NamedReport, PageState
 from geltrun.ops.web.layout import MapLayout
+from geltrun.storage.files import stage_files
 
 SCRIPT_NAMES = ("elements.js", "land.js", "map.js", "chart.js", "panels.js", "main.js")
 GENERATOR_TAG = b'<meta name="generator" content="geltrun">'
@@ -48,7 +49,8 @@ def write_page(page: Page, path: Path) -> None:
                 raise InputError(
                     f"{path} exists and is not a geltrun page; choose another --output"
                 )
-    path.write_bytes(render_page(page))
+    with stage_files(path.parent) as staging_directory:
+        (staging_directory / path.name).write_bytes(render_page(page))
 
 
 def _read_asset(name: str) -> str:

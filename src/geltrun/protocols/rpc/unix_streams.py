@@ -1,13 +1,15 @@
 """The streams between neighbouring routers of one ``geltrun run``, over Unix sockets.
 
 They carry the same messages to the same handlers as gRPC does, without its threads, whose wake-ups
-cost more than handling a message. They have no authentication. See journal/data-plane.md.
+cost more than handling a message. Only the same user may connect. See journal/data-plane.md.
 
 A stream is a sequence of length-prefixed frames: the method's name, the sender's, then messages.
 """
 
 import asyncio
 import logging
+import os
+import socket
 import struct
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing, asynccontextmanager, closing, suppress
@@ -24,6 +26,7 @@ from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient, Value, ValueSource
 
 FRAME_LENGTH = struct.Struct("<I")
+PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
 MESSAGE_TYPES: dict[str, type[Message]] = {
     "StreamFlows": forwarding_pb2.FlowUpdate,
     "StreamLinkState": forwarding_pb2.LinkStateUpdate,
@@ -71,12 +74,16 @@ class UnixForwardingClient(ForwardingClient):
 
 @dataclass(frozen=True, eq=False)
 class _UnixCall:
-    """The part of ``grpc.aio.ServicerContext`` that a handler uses without TLS."""
+    """The part of ``grpc.aio.ServicerContext`` that a handler uses."""
 
     sender_name: str
 
     def invocation_metadata(self) -> list[tuple[str, str]]:
         return [(SENDER_METADATA_KEY, self.sender_name)]
+
+    def auth_context(self) -> dict[str, list[bytes]]:
+        """The peer's user owns the cluster key, so it may act as any node."""
+        return {"x509_common_name": [self.sender_name.encode()]}
 
     async def abort(self, _: grpc.StatusCode, detail: str) -> NoReturn:
         raise InputError(detail)
@@ -88,6 +95,14 @@ async def serve_unix_streams(address: str, service: object) -> AsyncIterator[Non
     tasks: set[asyncio.Task[None]] = set()
 
     def accept_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
+        credentials = writer.get_extra_info("socket").getsockopt(
+            socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size
+        )
+        _, user_id, _ = PEER_CREDENTIALS.unpack(credentials)
+        if user_id != os.geteuid():
+            logger.warning("closed a stream of user %d; expected user %d", user_id, os.geteuid())
+            writer.close()
+            return
         tasks.add(task := asyncio.create_task(_handle_stream(reader, service)))
         task.add_done_callback(tasks.remove)
         task.add_done_callback(lambda _: writer.close())

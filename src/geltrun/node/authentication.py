@@ -1,0 +1,127 @@
+"""Binds each call to its cluster, and names the caller in a cluster without certificates.
+
+A token is the HMAC of the caller's and the callee's names under the cluster key, which only the
+owner of the cluster directory can read. See journal/authentication.md.
+"""
+
+import hmac
+import secrets
+from collections.abc import Callable, Iterable, Mapping
+from functools import partialmethod
+from pathlib import Path
+from typing import Any, Self
+
+import grpc
+
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId
+from geltrun.storage.files import read_file, stage_files, write_private_file
+from geltrun.storage.run_directory import RunDirectory
+
+# Names of clients that are not nodes. An observer can only read.
+OBSERVER = "observer"
+OPERATOR = "operator"
+
+CLUSTER_METADATA_KEY = "geltrun-cluster"
+CALLER_METADATA_KEY = "geltrun-caller"
+TOKEN_METADATA_KEY = "geltrun-token"
+MIN_KEY_BYTES = 32
+MAX_KEY_BYTES = 1024
+
+Metadata = tuple[tuple[str, str], ...]
+
+
+def write_cluster_key(path: Path) -> None:
+    with stage_files(path.parent) as staging_directory:
+        write_private_file(staging_directory / path.name, secrets.token_hex(32).encode())
+
+
+class Authenticator:
+    """The identity ``name`` in the cluster of ``directory``."""
+
+    def __init__(self, directory: RunDirectory, name: str) -> None:
+        manifest = directory.read_manifest()
+        self.cluster_id = manifest.get_cluster_id()
+        self._name = name
+        self._key_path = directory.key_path
+        self._uses_key = name != OBSERVER and not directory.certificate_directory.exists()
+        # A cluster that version 0.2 configured has no key until all of its nodes are upgraded.
+        self._is_key_required = bool(manifest.cluster_id)
+        self._key: bytes | None = None
+        self._load_key()
+
+    def build_metadata(self, callee: NodeId) -> Metadata:
+        metadata = {CLUSTER_METADATA_KEY: self.cluster_id}
+        if key := self._load_key():
+            metadata[CALLER_METADATA_KEY] = self._name
+            metadata[TOKEN_METADATA_KEY] = _compute_token(key, self._name, str(callee))
+        return tuple(metadata.items())
+
+    def check_cluster(self, metadata: Mapping[str, str]) -> None:
+        """Third-party clients and nodes of version 0.2 send no cluster ID."""
+        cluster_id = metadata.get(CLUSTER_METADATA_KEY, self.cluster_id)
+        if cluster_id != self.cluster_id:
+            raise InputError(
+                f"the call is for cluster {cluster_id[:40]!r}, but this {self._name} belongs to"
+                f" cluster {self.cluster_id!r}"
+            )
+
+    def identify_caller(self, metadata: Mapping[str, str]) -> str | None:
+        """Return the token's name, ``OBSERVER`` without a token, or None if there is no key."""
+        if (key := self._load_key()) is None:
+            return None
+        if TOKEN_METADATA_KEY not in metadata:
+            return OBSERVER
+        caller = metadata.get(CALLER_METADATA_KEY, "")
+        expected_token = _compute_token(key, caller, self._name)
+        if not hmac.compare_digest(metadata[TOKEN_METADATA_KEY].encode(), expected_token.encode()):
+            raise InputError(f"the token of {caller[:40]!r} does not match this cluster's key")
+        return caller
+
+    def _load_key(self) -> bytes | None:
+        if self._uses_key and not self._key and (self._is_key_required or self._key_path.exists()):
+            key = read_file(self._key_path, MAX_KEY_BYTES).strip()
+            if len(key) < MIN_KEY_BYTES:
+                raise InputError(
+                    f"{self._key_path} has {len(key)} bytes; expected at least {MIN_KEY_BYTES}"
+                )
+            self._key = key
+        return self._key
+
+
+def _compute_token(key: bytes, caller: str, callee: str) -> str:
+    return hmac.digest(key, f"{caller} {callee}".encode(), "sha256").hex()
+
+
+class MetadataChannel:
+    """A ``grpc.aio.Channel`` that adds metadata to each call.
+
+    gRPC's call credentials require TLS, and its interceptors add a task and a queue to each stream.
+    """
+
+    def __init__(self, channel: grpc.aio.Channel, build_metadata: Callable[[], Metadata]) -> None:
+        self._channel = channel
+        self._build_metadata = build_metadata
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._channel, name)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._channel.close(None)
+
+    def _bind_method(self, cardinality: str, *arguments: Any, **options: Any) -> Callable[..., Any]:
+        method = getattr(self._channel, cardinality)(*arguments, **options)
+
+        def start_call(*request: Any, metadata: Iterable[Any] | None = None, **options: Any) -> Any:
+            all_metadata = (*(metadata or ()), *self._build_metadata())
+            return method(*request, metadata=all_metadata, **options)
+
+        return start_call
+
+    unary_unary = partialmethod(_bind_method, "unary_unary")
+    unary_stream = partialmethod(_bind_method, "unary_stream")
+    stream_unary = partialmethod(_bind_method, "stream_unary")
+    stream_stream = partialmethod(_bind_method, "stream_stream")

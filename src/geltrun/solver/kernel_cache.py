@@ -1,0 +1,66 @@
+"""numba's disk cache, changed so that it can neither stop a solve nor return stale code.
+
+numba does not sync its cache files, so a power loss can leave them empty, and it raises on such a
+file and on a full disk. It also checks only the file that defines a kernel, not what that inlines.
+"""
+
+import hashlib
+import logging
+import pickle
+from functools import cache
+from importlib.resources import files
+from typing import Any
+
+from numba.core.caching import FunctionCache, IndexDataCacheFile
+
+logger = logging.getLogger(__name__)
+
+
+class _CheckedCacheFile(IndexDataCacheFile):  # type: ignore[misc]  # numba has no type information
+    """An entry holds its key, its sources' digest and a checksum. A damaged entry is a miss."""
+
+    def load(self, key: object) -> object:
+        try:
+            if (entry := super().load(key)) is None:
+                return None
+            header, content = entry
+            return pickle.loads(content) if header == self._build_header(key, content) else None
+        except Exception as error:  # noqa: BLE001 (unpickling damaged bytes can raise any type)
+            logger.warning("ignoring a damaged entry of %s: %r", self._index_path, error)
+            return None
+
+    def save(self, key: object, data: object) -> None:
+        content = self._dump(data)
+        try:
+            super().save(key, (self._build_header(key, content), content))
+        except OSError as error:
+            logger.warning("cannot write the kernel cache %s: %s", self._index_path, error)
+
+    def _build_header(self, key: object, content: bytes) -> object:
+        return key, self._source_stamp, hashlib.sha256(content).digest()
+
+    def _load_index(self) -> object:
+        try:
+            return super()._load_index()
+        except Exception as error:  # noqa: BLE001 (unpickling damaged bytes can raise any type)
+            logger.warning("ignoring the damaged index %s: %r", self._index_path, error)
+            return {}
+
+
+def enable_cache(dispatcher: Any) -> Any:
+    """Do what ``cache=True`` does, and return ``dispatcher``."""
+    function_cache = FunctionCache(dispatcher.py_func)
+    function_cache._cache_file = _CheckedCacheFile(
+        function_cache.cache_path,
+        function_cache._impl.filename_base,
+        (function_cache._impl.locator.get_source_stamp(), _hash_solver_sources()),
+    )
+    dispatcher._cache = function_cache
+    return dispatcher
+
+
+@cache
+def _hash_solver_sources() -> bytes:
+    paths = files("geltrun.solver").iterdir()
+    sources = sorted(path.read_bytes() for path in paths if path.name.endswith(".py"))
+    return hashlib.sha256(b"\0".join(sources)).digest()
