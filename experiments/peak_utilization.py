@@ -8,12 +8,12 @@ from scipy import optimize, sparse
 from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
-from geltrun.lab.generator.scaling import compute_least_peak_utilization
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import RunError
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import find_shortest_paths
+from geltrun.solver.peak_utilization import compute_least_peak_utilization
 
 GAP_TOLERANCE = 0.005
 MAX_ITERATIONS = 150

@@ -1,18 +1,24 @@
-"""The public Python API: splits and link loads for one traffic matrix. See docs/planning.md."""
+"""The public Python API: plans and what-if questions for one matrix. See docs/planning.md."""
 
 from collections.abc import Collection, Mapping
+from pathlib import Path
+from typing import TypedDict, Unpack
 
 import numpy as np
 
+from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.limits import check_load
+from geltrun.model.limits import MAX_RATE_GBPS, check_load
+from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
 from geltrun.ops.formats.traffic_import import import_traffic
 from geltrun.ops.formats.traffic_npz import normalize_traffic
-from geltrun.te.offline.routing import route_network
+from geltrun.solver.peak_utilization import compute_least_peak_utilization
+from geltrun.storage import deployment as deployment_files
+from geltrun.te.offline.prediction import Predictor, find_routed_demands
 from geltrun.te.offline.traffic_plan import (
     DemandPlan,
     LinkLoad,
@@ -21,23 +27,38 @@ from geltrun.te.offline.traffic_plan import (
     TrafficPlan,
     build_traffic_plan,
 )
+from geltrun.te.offline.what_if import (
+    FailureImpact,
+    FailureKind,
+    Upgrade,
+    list_failures,
+    rank_bundle_upgrades,
+    rank_failures,
+)
 
 __all__ = [
     "DemandPlan",
     "Demands",
+    "FailureImpact",
     "InputError",
     "LinkLoad",
     "PathSplit",
     "PlanSummary",
+    "ShareMode",
     "Topology",
     "TopologyOptions",
     "TrafficPlan",
+    "Upgrade",
     "build_demands",
     "find_links",
+    "find_lowest_peak_utilization",
     "import_topology",
     "import_traffic",
     "plan_traffic",
+    "rank_upgrades",
+    "read_deployment",
     "read_scenario",
+    "sweep_failures",
 ]
 
 
@@ -61,28 +82,108 @@ def find_links(topology: Topology, site: str, neighbour: str | None = None) -> l
     return [int(link) for link in np.flatnonzero(is_match)]
 
 
+class Conditions(TypedDict, total=False):
+    """The what-if options that every planning function takes."""
+
+    down_links: Collection[int | str]  # link indexes or circuit IDs
+    down_groups: Collection[str]  # shared-risk groups
+    load: float  # multiplies the traffic; default 1
+
+
+class PlanOptions(Conditions, total=False):
+    max_utilization: float  # of every link; default 1
+    deployment: Deployment | None  # route inside its slices' shares; default: one central solve
+    share_mode: ShareMode  # of the deployment; default DYNAMIC
+
+
+def read_deployment(directory: Path | str) -> Deployment:
+    """Read the output of ``geltrun provision``."""
+    return deployment_files.read_deployment(Path(directory))
+
+
 def plan_traffic(
+    topology: Topology, demands: Demands, **options: Unpack[PlanOptions]
+) -> TrafficPlan:
+    """Route ``demands`` on the links that are up."""
+    predictor, damaged = _build_predictor(topology, demands, options)
+    return build_traffic_plan(predictor, topology, damaged)
+
+
+def sweep_failures(
     topology: Topology,
     demands: Demands,
+    kinds: Collection[str] = tuple(FailureKind),
     *,
-    down_links: Collection[int | str] = (),
-    down_groups: Collection[str] = (),
-    load: float = 1.0,
-    max_utilization: float = 1.0,
-) -> TrafficPlan:
-    """Route ``demands``, multiplied by ``load``, on the links that are up.
+    worker_count: int = 1,
+    show_progress: bool = False,
+    **options: Unpack[PlanOptions],
+) -> list[FailureImpact]:
+    """Fail each bundle, site and shared-risk group in turn. Return the worst impact first."""
+    if unknown_kinds := set(kinds) - set(FailureKind):
+        raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
+    predictor, damaged = _build_predictor(topology, demands, options)
+    failures = list_failures(damaged, set(map(FailureKind, kinds)))
+    return rank_failures(predictor, damaged, failures, worker_count, show_progress)
 
-    ``down_links`` holds link indexes or circuit IDs, and ``down_groups`` shared-risk groups.
+
+def rank_upgrades(
+    topology: Topology,
+    demands: Demands,
+    added_gbps: float | None = None,
+    *,
+    worker_count: int = 1,
+    show_progress: bool = False,
+    **options: Unpack[PlanOptions],
+) -> list[Upgrade]:
+    """Return the bundles on which one more circuit carries more traffic, the best first.
+
+    The circuit has ``added_gbps``, by default the capacity of the bundle's largest member.
     """
+    if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
+        raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
+    predictor, damaged = _build_predictor(topology, demands, options)
+    return rank_bundle_upgrades(predictor, damaged, added_gbps, worker_count, show_progress)
+
+
+def find_lowest_peak_utilization(
+    topology: Topology, demands: Demands, **conditions: Unpack[Conditions]
+) -> float:
+    """Return the least peak utilization that carries all reachable traffic. It may exceed 1."""
+    return compute_least_peak_utilization(*_apply_conditions(topology, demands, conditions))
+
+
+def _apply_conditions(
+    topology: Topology,
+    demands: Demands,
+    conditions: Conditions,
+    known_names: Collection[str] = Conditions.__optional_keys__,
+) -> tuple[Topology, Demands]:
+    if unknown_names := set(conditions).difference(known_names):
+        raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
+    load = conditions.get("load", 1.0)
     check_load(load)
+    links = set(map(topology.get_link_index, conditions.get("down_links", ())))
+    links.update(*map(topology.get_group_links, conditions.get("down_groups", ())))
+    demands = demands.merge_classes()
+    demands = demands.select_pairs(find_routed_demands(demands))
+    return topology.fail_links(links), demands.build_demands(load * demands.rate_gbps)
+
+
+def _build_predictor(
+    topology: Topology, demands: Demands, options: PlanOptions
+) -> tuple[Predictor, Topology]:
+    """Return the predictor, and ``topology`` after the failures."""
+    max_utilization, deployment = options.get("max_utilization", 1.0), options.get("deployment")
     if not 0 < max_utilization <= 1:
         raise InputError(f"max_utilization is {max_utilization}; expected above 0 and at most 1")
-    links = set(map(topology.get_link_index, down_links))
-    damaged = topology.fail_links(links.union(*map(topology.get_group_links, down_groups)))
-    capacity_gbps = damaged.compute_arc_capacity()
-    is_routed = (demands.rate_gbps > 0) & (demands.source != demands.target)
-    demands = Demands(
-        demands.source[is_routed], demands.target[is_routed], demands.rate_gbps[is_routed] * load
-    )
-    routing = route_network(damaged, capacity_gbps * max_utilization, demands)
-    return build_traffic_plan(topology, damaged, demands, routing)
+    if deployment is not None:
+        deployed = deployment.network.topology
+        has_equal_arcs = np.array_equal(deployed.arc_tail, topology.arc_tail)
+        if deployed.site_names != topology.site_names or not has_equal_arcs:
+            raise InputError(
+                f"deployment {deployment.deployment_id} is for another topology; "
+                "expected the same sites and bundles, in the same order"
+            )
+    damaged, demands = _apply_conditions(topology, demands, options, PlanOptions.__optional_keys__)
+    share_mode = ShareMode(options.get("share_mode", ShareMode.DYNAMIC))
+    return Predictor(demands, deployment, max_utilization, share_mode), damaged

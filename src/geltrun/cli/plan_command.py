@@ -1,28 +1,20 @@
 """``geltrun plan``: splits and link loads for one matrix, with what-if questions."""
 
 import argparse
-import heapq
-from functools import partial
+from collections.abc import Iterator
 from pathlib import Path
+from typing import Any
 
 import msgspec
-from tabulate import tabulate
+from joblib import cpu_count
 
 from geltrun import api
+from geltrun.cli import plan_text
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.import_options import add_file_options, build_topology_options
 from geltrun.ops.formats.topology_csv import read_topology
-
-# Field of PlanSummary: (label, format).
-SUMMARY_ROWS = {
-    "offered_gbps": ("offered Gbps", ",.2f"),
-    "carried_gbps": ("carried Gbps", ",.2f"),
-    "unreachable_gbps": ("unreachable Gbps", ",.2f"),
-    "upper_bound_gbps": ("upper bound Gbps", ",.2f"),
-    "max_utilization": ("max utilization", ".1%"),
-    "latency_stretch": ("latency stretch", ".3f"),
-}
+from geltrun.te.offline.what_if import FailureKind
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -36,7 +28,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="FRACTION",
         help="keep every link at or below this (default: 1)",
     )
-    add("--top", type=parse_count, default=10, metavar="N", help="links and demands to list")
+    add("--deployment", type=Path, metavar="DIRECTORY", help="predict its slices and shares")
+    add(
+        "--shares",
+        type=api.ShareMode,
+        choices=list(api.ShareMode),
+        default=api.ShareMode.DYNAMIC,
+        help="of --deployment (default: %(default)s)",
+    )
+    add("--top", type=parse_count, default=10, metavar="N", help="rows of each table")
     add("--json", action="store_true", help="print every link, demand and path as JSON")
     add = parser.add_argument_group(
         "what-if options; each --fail option may be repeated"
@@ -46,33 +46,81 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--fail-bundle", action="append", default=[], nargs=2, metavar="SITE", help="shared links")
     add("--fail-site", action="append", default=[], nargs=1, metavar="SITE", help="all its links")
     add("--load", type=parse_positive_number, default=1.0, metavar="FACTOR", help="1.2 adds 20%%")
+    add = parser.add_argument_group("analyses; they start from the what-if").add_argument
+    add(
+        "--sweep",
+        nargs="*",
+        action="extend",
+        choices=list(map(str, FailureKind)),
+        help="rank every failure of these kinds (default: all) by loss and added latency",
+    )
+    add(
+        "--upgrades",
+        nargs="?",
+        type=parse_positive_number,
+        default=argparse.SUPPRESS,
+        metavar="GBPS",
+        help="rank bundles by the gain of one more circuit (default: like their largest)",
+    )
+    add("--lowest-peak", action="store_true", help="the least peak utilization of any routing")
+    add("--workers", type=parse_count, default=min(cpu_count(), 8), metavar="N", help="processes")
     add_file_options(parser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     topology, demands = _read_inputs(arguments)
     down_links = list(arguments.fail_link)
-    for group in arguments.fail_group:
-        down_links += topology.get_group_links(group)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
-    plan_matrix = partial(
-        api.plan_traffic, topology, demands, max_utilization=arguments.max_utilization
+    conditions = api.Conditions(
+        down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
-    plan = plan_matrix(down_links=down_links, load=arguments.load)
-    is_what_if = bool(down_links) or arguments.load != 1
-    baseline = plan_matrix().summary if is_what_if else None
-    if arguments.json:
-        document = {"summary": plan.summary, "links": plan.links, "demands": plan.demands}
-        print(msgspec.json.encode({"baseline": baseline, **document}).decode())
-    else:
-        summaries = (
-            {"baseline": baseline, "what-if": plan.summary} if baseline else {"plan": plan.summary}
+    baseline_options = api.PlanOptions(
+        max_utilization=arguments.max_utilization,
+        deployment=arguments.deployment and api.read_deployment(arguments.deployment),
+        share_mode=arguments.shares,
+    )
+    options: api.PlanOptions = {**baseline_options, **conditions}
+    plan = api.plan_traffic(topology, demands, **options)
+    results: dict[str, Any] = {"baseline": None, "summary": plan.summary}
+    if down_links or arguments.fail_group or arguments.load != 1:
+        results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
+    if arguments.lowest_peak:
+        peak_utilization = api.find_lowest_peak_utilization(topology, demands, **conditions)
+        results["lowest_peak_utilization"] = peak_utilization
+    execution = {"worker_count": arguments.workers, "show_progress": True}
+    if arguments.sweep is not None:
+        kinds = arguments.sweep or list(FailureKind)
+        results["failures"] = api.sweep_failures(topology, demands, kinds, **execution, **options)
+    if "upgrades" in arguments:
+        results["upgrades"] = api.rank_upgrades(
+            topology, demands, arguments.upgrades, **execution, **options
         )
-        print(_format_summaries(summaries), end="\n\n")
-        print(_format_links(plan, arguments.top), end="\n\n")
-        print(_format_demands(plan, arguments.top))
+    if arguments.json:
+        results |= {"links": plan.links, "demands": plan.demands}
+        print(msgspec.json.encode(results).decode())
+    else:
+        print(*_format_sections(plan, results, arguments), sep="\n\n")
     return ExitStatus.SUCCESS
+
+
+def _format_sections(
+    plan: api.TrafficPlan, results: dict[str, Any], arguments: argparse.Namespace
+) -> Iterator[str]:
+    baseline = results["baseline"]
+    yield plan_text.format_summaries(
+        {"baseline": baseline, "what-if": plan.summary} if baseline else {"plan": plan.summary}
+    )
+    if arguments.lowest_peak:
+        yield f"Lowest possible peak utilization: {results['lowest_peak_utilization']:.1%}"
+    if "failures" in results:
+        for kind in arguments.sweep or FailureKind:
+            yield plan_text.format_failures(results["failures"], kind, arguments.top)
+    if "upgrades" in results:
+        yield plan_text.format_upgrades(results["upgrades"], arguments.top)
+    if results.keys().isdisjoint({"failures", "upgrades"}):
+        yield plan_text.format_links(plan, arguments.top)
+        yield plan_text.format_demands(plan, arguments.top)
 
 
 def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Demands]:
@@ -88,45 +136,3 @@ def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Deman
     if cycle >= traffic.row_count:
         raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {traffic.row_count - 1}")
     return topology, traffic.get_demands(int(cycle))
-
-
-def _format_summaries(summaries: dict[str, api.PlanSummary]) -> str:
-    rows = [
-        [label, *(format(getattr(summary, name), spec) for summary in summaries.values())]
-        for name, (label, spec) in SUMMARY_ROWS.items()
-    ]
-    return _format_table(rows, {"": "left"} | dict.fromkeys(summaries, "right"))
-
-
-def _format_links(plan: api.TrafficPlan, row_count: int) -> str:
-    rows = [
-        [
-            f"{link.source} > {link.target}",
-            f"{link.capacity_gbps:,.2f}",
-            f"{link.load_gbps:,.2f}",
-            f"{link.utilization:.1%}" if link.capacity_gbps else "down",
-        ]
-        for link in heapq.nlargest(row_count, plan.links, key=lambda link: link.utilization)
-    ]
-    columns = dict.fromkeys(["capacity Gbps", "load Gbps", "utilization"], "right")
-    return _format_table(rows, {"busiest links": "left"} | columns)
-
-
-def _format_demands(plan: api.TrafficPlan, row_count: int) -> str:
-    rows = [
-        [
-            f"{demand.source} > {demand.target}",
-            f"{demand.offered_gbps:,.2f}",
-            f"{demand.carried_gbps:,.2f}",
-            "\n".join(f"{' > '.join(path.sites)} ({path.fraction:.1%})" for path in demand.paths),
-        ]
-        for demand in plan.find_limited_demands(row_count)
-    ]
-    columns = {"demand": "left", "offered Gbps": "right", "carried Gbps": "right", "paths": "left"}
-    return _format_table(rows, columns)
-
-
-def _format_table(rows: list[list[str]], alignment: dict[str, str]) -> str:
-    if not rows:
-        return ""
-    return tabulate(rows, list(alignment), colalign=list(alignment.values()), disable_numparse=True)

@@ -47,11 +47,13 @@ class PathFinder:
         is_hop_blocked |= self.capacity_gbps[paths.arc] == 0
         return self._group_unblocked_paths(paths, demand, is_hop_blocked)
 
-    def add_priced_paths(self, paths: PathSet, arc_weight: FloatArray) -> PathSet:
+    def add_priced_paths(
+        self, paths: PathSet, arc_weight: FloatArray, min_gain: float = _MIN_PRICED_GAIN
+    ) -> PathSet:
         """Add each demand's shortest path where it improves on all of the demand's paths."""
         best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
         added = self._search_paths(
-            arc_weight, self.demands.source, self.demands.target, best_weight - _MIN_PRICED_GAIN
+            arc_weight, self.demands.source, self.demands.target, best_weight - min_gain
         )
         return merge_paths(paths, added).paths
 

@@ -8,10 +8,10 @@ import pytest
 from benchmarks.workloads import build_workload
 from geltrun.api import build_demands
 from geltrun.lab.generator.presets import generate_scenario
-from geltrun.lab.generator.scaling import compute_least_peak_utilization
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.solver.paths import find_shortest_paths
+from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.solver.throughput import maximize_throughput
 from tests.topologies import build_topology
 

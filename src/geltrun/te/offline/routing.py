@@ -1,71 +1,51 @@
-"""Route one matrix over the whole network with the controllers' objective.
+"""Route an exact matrix inside given limits with the controllers' objective.
 
 It maximizes carried traffic, protects the first part of each demand, and then prefers low latency
 and low utilization. Paths are generated from the arc prices.
 """
-
-from dataclasses import dataclass
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.packing import fill_flows
 from geltrun.model.paths import PathSet
-from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.flows import solve_flows
-from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
-from geltrun.solver.throughput import maximize_throughput
 from geltrun.te.objective import (
     build_hedged_utility,
     compute_curvature,
     compute_relative_latency,
 )
+from geltrun.te.path_finder import PathFinder
 
-INITIAL_PATH_COUNT = 2
-MAX_PATH_ROUNDS = 12
+MAX_PATH_ROUNDS = 30
 MIN_PATH_GAIN = 0.002
 # The matrix is exact, so the penalties only break ties and are smaller than a controller's.
 LATENCY_COST = 0.01
 LINK_PENALTY = 0.005
 SPLIT_PENALTY = 0.002
 SOLVER_SETTINGS = SolverSettings(gap_tolerance=1e-4)
-BOUND_TOLERANCE = 1e-4
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
 FILL_ROUND_COUNT = 3
 
 
-@dataclass(frozen=True, eq=False)
-class NetworkRouting:
-    paths: PathSet
-    flow_gbps: FloatArray  # [path], positive and within capacity
-    upper_bound_gbps: float  # on the throughput of any routing
-
-
-def route_network(topology: Topology, limit_gbps: FloatArray, demands: Demands) -> NetworkRouting:
-    solution = _solve_with_path_generation(topology, limit_gbps, demands)
-    paths, flow_gbps = _round_flows(solution, demands.rate_gbps)
-    upper_bound_gbps = demands.rate_gbps[np.diff(solution.problem.paths.demand_offset) > 0].sum()
-    if flow_gbps.sum() < (1 - BOUND_TOLERANCE) * upper_bound_gbps:
-        optimum = maximize_throughput(topology, limit_gbps, demands, gap_tolerance=BOUND_TOLERANCE)
-        upper_bound_gbps = optimum.upper_bound_gbps
-    return NetworkRouting(paths, flow_gbps, float(upper_bound_gbps))
-
-
-def _solve_with_path_generation(
-    topology: Topology, limit_gbps: FloatArray, demands: Demands
-) -> FlowSolution:
-    arc_cost = np.where(limit_gbps > 0, LATENCY_COST * compute_relative_latency(topology), np.inf)
-    ends = demands.source, demands.target
-    paths = find_diverse_paths(topology, arc_cost + LINK_PENALTY, *ends, INITIAL_PATH_COUNT)
-    solution = solve_flows(
-        _build_problem(paths, arc_cost, limit_gbps, demands), None, SOLVER_SETTINGS
-    )
+def route_demands(finder: PathFinder, previous: FlowSolution | None) -> FlowSolution:
+    """Route ``finder.demands`` within ``finder.capacity_gbps``."""
+    demands, limit_gbps = finder.demands, finder.capacity_gbps
+    arc_cost = LATENCY_COST * compute_relative_latency(finder.network.topology)
+    if previous is None:
+        paths = finder.collect_paths(PathSet.from_lists([]), arc_cost + LINK_PENALTY)
+    else:
+        used_paths = previous.problem.paths.select_paths(previous.flow_gbps > 0)
+        paths = finder.collect_paths(used_paths, arc_cost + previous.price)
+    problem = _build_problem(paths, arc_cost, limit_gbps, demands)
+    solution = solve_flows(problem, previous, SOLVER_SETTINGS)
     for _ in range(MAX_PATH_ROUNDS):
-        arc_weight = arc_cost + solution.price
-        paths = add_priced_paths(topology, paths, arc_weight, *ends, min_gain=MIN_PATH_GAIN).paths
+        paths = finder.add_priced_paths(paths, arc_cost + solution.price, MIN_PATH_GAIN)
+        if paths.path_count == problem.paths.path_count:
+            break
         previous, problem = solution, _build_problem(paths, arc_cost, limit_gbps, demands)
         solution = solve_flows(problem, previous, SOLVER_SETTINGS)
         if solution.objective <= previous.objective * (1 + SOLVER_SETTINGS.gap_tolerance):
@@ -90,7 +70,7 @@ def _build_problem(
     )
 
 
-def _round_flows(solution: FlowSolution, rate_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
+def round_flows(solution: FlowSolution) -> tuple[PathSet, FloatArray]:
     """Return the used paths and their flows, without the solver's residuals.
 
     The gap is an aggregate, so a demand can be short although its paths have spare capacity.
@@ -103,7 +83,7 @@ def _round_flows(solution: FlowSolution, rate_gbps: FloatArray) -> tuple[PathSet
         flow_gbps[is_selected] = fill_flows(
             paths.select_paths(is_selected),
             flow_gbps[is_selected],
-            rate_gbps,
+            solution.problem.demand_gbps,
             solution.problem.limit_gbps,
             FILL_ROUND_COUNT,
         )

@@ -10,7 +10,10 @@ from geltrun.model.arrays import FloatArray, select_rows
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import compute_distances
-from geltrun.te.offline.routing import NetworkRouting
+from geltrun.solver.throughput import maximize_throughput
+from geltrun.te.offline.prediction import NetworkRouting, Predictor
+
+BOUND_TOLERANCE = 1e-4
 
 
 @dataclass(frozen=True, slots=True)
@@ -56,14 +59,13 @@ class TrafficPlan:
 
     summary: PlanSummary
     links: tuple[LinkLoad, ...]
-    _topology: Topology = field(repr=False)
     _matrix: Demands = field(repr=False)
     _routing: NetworkRouting = field(repr=False)
 
     @cached_property
     def demands(self) -> tuple[DemandPlan, ...]:
         """Built on first use, which takes seconds for 250,000 demands."""
-        return _build_demand_plans(self._topology, self._matrix, self._routing)
+        return _build_demand_plans(self._matrix, self._routing)
 
     def find_limited_demands(self, count: int) -> tuple[DemandPlan, ...]:
         """Return ``count`` demands: those that lose the most traffic, and then the largest."""
@@ -73,27 +75,30 @@ class TrafficPlan:
         _, path_indexes = select_rows(routing.paths.demand_offset, rows)
         paths, flow_gbps = routing.paths.select_demands(rows), routing.flow_gbps[path_indexes]
         return _build_demand_plans(
-            self._topology,
             Demands(matrix.source[rows], matrix.target[rows], matrix.rate_gbps[rows]),
             replace(routing, paths=paths, flow_gbps=flow_gbps),
         )
 
 
-def build_traffic_plan(
-    intact: Topology, topology: Topology, demands: Demands, routing: NetworkRouting
-) -> TrafficPlan:
+def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
     """``topology`` is ``intact`` after the failures."""
+    demands, routing = predictor.demands, predictor.predict_baseline(topology)
     capacity_gbps = topology.compute_arc_capacity()
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
     utilization = compute_utilization(load_gbps, capacity_gbps)
     distance_ms = compute_lowest_latency(topology, demands)
     intact_distance_ms = compute_lowest_latency(intact, demands)
     min_delay = float(routing.flow_gbps @ intact_distance_ms[routing.paths.path_demand])
+    upper_bound_gbps = float(demands.rate_gbps[np.isfinite(distance_ms)].sum())
+    if routing.flow_gbps.sum() < (1 - BOUND_TOLERANCE) * upper_bound_gbps:
+        limit_gbps = predictor.max_utilization * capacity_gbps
+        optimum = maximize_throughput(topology, limit_gbps, demands, gap_tolerance=BOUND_TOLERANCE)
+        upper_bound_gbps = optimum.upper_bound_gbps
     summary = PlanSummary(
         offered_gbps=float(demands.rate_gbps.sum()),
         carried_gbps=float(routing.flow_gbps.sum()),
         unreachable_gbps=float(demands.rate_gbps[np.isinf(distance_ms)].sum()),
-        upper_bound_gbps=float(routing.upper_bound_gbps),
+        upper_bound_gbps=upper_bound_gbps,
         max_utilization=float(utilization.max(initial=0)),
         latency_stretch=float(load_gbps @ topology.arc_latency_ms) / min_delay
         if min_delay
@@ -108,7 +113,7 @@ def build_traffic_plan(
         utilization,
     )
     links = tuple(map(LinkLoad, *(column.tolist() for column in columns)))
-    return TrafficPlan(summary, links, topology, demands, routing)
+    return TrafficPlan(summary, links, demands, routing)
 
 
 def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
@@ -117,9 +122,8 @@ def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
     return compute_distances(topology, latency_ms, demands.source, demands.target)
 
 
-def _build_demand_plans(
-    topology: Topology, demands: Demands, routing: NetworkRouting
-) -> tuple[DemandPlan, ...]:
+def _build_demand_plans(demands: Demands, routing: NetworkRouting) -> tuple[DemandPlan, ...]:
+    topology = routing.topology
     paths, names = routing.paths, np.array(topology.site_names, object)
     carried_gbps = paths.sum_by_demand(routing.flow_gbps)
     hop_names = names[topology.arc_head[paths.arc]].tolist()

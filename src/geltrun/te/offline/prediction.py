@@ -1,0 +1,150 @@
+"""Predict how one matrix is routed once the network has settled.
+
+With a deployment, each slice's demands are routed inside its shares and its segment depth. Without
+one, the whole network is a single slice.
+"""
+
+import copy
+from collections.abc import Collection
+from dataclasses import dataclass, replace
+from functools import cached_property, reduce
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, build_offsets
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.paths import PathSet
+from geltrun.model.shares import ShareMode
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands
+from geltrun.solver.paths import concatenate_paths
+from geltrun.solver.problem import FlowSolution
+from geltrun.te.offline.routing import round_flows, route_demands
+from geltrun.te.path_finder import PathFinder
+from geltrun.te.shares.prices import Prices
+from geltrun.te.shares.settled import SharePredictor
+
+# Rounds of claims and prices until the shares have settled.
+COLD_ROUND_COUNT = 100
+WARM_ROUND_COUNT = 24
+
+
+@dataclass(frozen=True, eq=False)
+class NetworkRouting:
+    topology: Topology  # with the live capacity
+    paths: PathSet
+    flow_gbps: FloatArray  # [path], positive and within capacity
+    solutions: tuple[FlowSolution, ...]  # [slice]
+    prices: Prices | None  # of the dynamic shares
+
+    @cached_property
+    def carried_gbps(self) -> FloatArray:
+        """[demand]."""
+        return self.paths.sum_by_demand(self.flow_gbps)
+
+    @cached_property
+    def latency_ms(self) -> FloatArray:
+        """[demand], the mean over its carried traffic; 0 if there is none."""
+        path_delay = self.flow_gbps * self.paths.sum_along_paths(self.topology.arc_latency_ms)
+        return self.paths.sum_by_demand(path_delay) / (self.carried_gbps + EPSILON_GBPS)
+
+
+@dataclass(frozen=True, eq=False)
+class Predictor:
+    demands: Demands  # only those that find_routed_demands selects
+    deployment: Deployment | None = None
+    max_utilization: float = 1.0
+    share_mode: ShareMode = ShareMode.DYNAMIC
+    drained_sites: frozenset[int] = frozenset()
+
+    def predict_baseline(self, topology: Topology) -> NetworkRouting:
+        """Solve twice, so that a warm start from the result gains nothing by itself."""
+        return self.predict_routing(topology, self.predict_routing(topology))
+
+    def predict_routing(
+        self, topology: Topology, previous: NetworkRouting | None = None
+    ) -> NetworkRouting:
+        """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
+        capacity_gbps = topology.compute_arc_capacity()
+        network = self._build_network(topology)
+        share, prices = self._settle_shares(capacity_gbps, previous)
+        demand_slice = network.site_slice[self.demands.source]
+        solutions = []
+        for index, slice_share in enumerate(share):
+            demands = self.demands.select_pairs(demand_slice == index)
+            limit_gbps = self.max_utilization * slice_share * capacity_gbps
+            finder = PathFinder(network, demands, limit_gbps, self.drained_sites)
+            solutions.append(route_demands(finder, previous.solutions[index] if previous else None))
+        slice_paths, slice_flow_gbps = zip(*map(round_flows, solutions), strict=True)
+        paths = reduce(
+            lambda first, second: concatenate_paths(first, second).paths,
+            (
+                _expand_demands(each, demand_slice == index)
+                for index, each in enumerate(slice_paths)
+            ),
+        )
+        flow_gbps = np.empty(paths.path_count)
+        order = np.argsort(demand_slice[paths.path_demand], kind="stable")
+        flow_gbps[order] = np.concatenate(slice_flow_gbps)
+        return NetworkRouting(topology, paths, flow_gbps, tuple(solutions), prices)
+
+    def _build_network(self, topology: Topology) -> Network:
+        if self.deployment is not None:
+            return replace(self.deployment.network, topology=topology)
+        site_count = topology.site_count
+        return Network(topology, 1, np.zeros(site_count, np.int32), site_count, site_count)
+
+    def _settle_shares(
+        self, capacity_gbps: FloatArray, previous: NetworkRouting | None
+    ) -> tuple[FloatArray, Prices | None]:
+        """Return ``share[slice, arc]``, and the routers' prices if the shares are dynamic."""
+        if self.deployment is None:
+            return np.ones((1, len(capacity_gbps))), None
+        if self.share_mode is ShareMode.STATIC:
+            return self.deployment.share, None
+        predictor = SharePredictor(self.deployment.network, self.deployment.share)
+        round_count = COLD_ROUND_COUNT
+        if previous and previous.prices:
+            predictor.prices, round_count = copy.deepcopy(previous.prices), WARM_ROUND_COUNT
+        share = predictor.compute_shares(
+            self.demands, capacity_gbps, self.drained_sites, round_count
+        )
+        return share, predictor.prices
+
+
+def find_routed_demands(demands: Demands) -> BoolArray:
+    """Return which demands use a link."""
+    is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
+    return is_routed
+
+
+def predict_delivery(
+    deployment: Deployment,
+    demands: Demands,
+    down_links: Collection[int] = (),
+    drained_sites: Collection[int] = (),
+    share_mode: ShareMode = ShareMode.DYNAMIC,
+) -> FloatArray:
+    """Return the delivered Gbps of each pair of ``demands.merge_classes()``.
+
+    ``down_links`` holds the failed and the drained links.
+    """
+    demands = demands.merge_classes()
+    is_routed = find_routed_demands(demands)
+    predictor = Predictor(
+        demands.select_pairs(is_routed),
+        deployment,
+        share_mode=share_mode,
+        drained_sites=frozenset(drained_sites),
+    )
+    topology = deployment.network.topology.fail_links(down_links)
+    delivered_gbps = demands.rate_gbps.copy()
+    delivered_gbps[is_routed] = predictor.predict_baseline(topology).carried_gbps
+    return delivered_gbps
+
+
+def _expand_demands(paths: PathSet, is_selected: BoolArray) -> PathSet:
+    """Return the ``paths`` of the selected demands, with no path for every other demand."""
+    offset = build_offsets(is_selected.astype(np.int32))
+    return replace(paths, demand_offset=paths.demand_offset[offset])

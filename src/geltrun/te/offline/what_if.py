@@ -1,0 +1,187 @@
+"""Rank failures by their damage, and upgrades by their gain. Each case starts from one baseline."""
+
+from collections.abc import Callable, Collection, Sequence
+from dataclasses import dataclass
+from enum import StrEnum
+from functools import partial
+from typing import TypeVar
+
+import numpy as np
+
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.topology import Topology, compute_utilization
+from geltrun.te.offline.prediction import NetworkRouting, Predictor
+from geltrun.te.offline.routing import SOLVER_SETTINGS
+from geltrun.te.offline.traffic_plan import compute_lowest_latency
+from geltrun.te.provision.workers import start_workers
+
+Case = TypeVar("Case")
+Result = TypeVar("Result")
+
+# Each task carries a copy of the baseline and the deployment.
+CASES_PER_TASK = 8
+# In cases times demands: about the work that takes as long as starting a process.
+MIN_WORK_PER_WORKER = 200_000
+FULL_UTILIZATION = 0.99  # of a slice's limit
+
+
+class FailureKind(StrEnum):
+    BUNDLE = "bundle"
+    SITE = "site"
+    GROUP = "group"
+
+
+@dataclass(frozen=True)
+class Failure:
+    kind: FailureKind
+    name: str
+    links: tuple[int, ...]
+
+
+@dataclass(frozen=True)
+class FailureImpact(Failure):
+    """Every value is relative to the baseline."""
+
+    lost_gbps: float  # 0 if it is within the solver's tolerance
+    unreachable_gbps: float  # the part of the loss that has no live path
+    displaced_gbps: float  # was on the failed links and still has a path
+    added_latency_ms: float  # of the displaced pairs, weighted by their displaced traffic
+    max_added_latency_ms: float  # the largest increase of any pair's lowest latency
+
+
+@dataclass(frozen=True)
+class Upgrade:
+    source: str
+    target: str
+    added_gbps: float  # in each direction
+    gained_gbps: float  # of carried traffic; 0 if it is within the solver's tolerance
+
+
+def list_failures(topology: Topology, kinds: Collection[FailureKind]) -> list[Failure]:
+    """Return the failures of ``kinds`` that remove any capacity."""
+    names, source, target = topology.site_names, topology.link_source, topology.link_target
+    failures = [
+        Failure(
+            FailureKind.BUNDLE,
+            f"{names[tail]} - {names[head]}",
+            tuple(np.flatnonzero(topology.link_bundle == bundle).tolist()),
+        )
+        for bundle, (tail, head) in enumerate(topology.arc_tail.reshape(-1, 2))
+    ]
+    for site, name in enumerate(names):
+        links = np.flatnonzero((source == site) | (target == site))
+        failures.append(Failure(FailureKind.SITE, name, tuple(links.tolist())))
+    failures += [Failure(FailureKind.GROUP, *group) for group in topology.group_links.items()]
+    is_live = topology.compute_link_capacity().any(axis=1) & (source != target)
+    return [each for each in failures if each.kind in kinds and is_live[list(each.links)].any()]
+
+
+def rank_failures(
+    predictor: Predictor,
+    topology: Topology,
+    failures: Sequence[Failure],
+    worker_count: int,
+    show_progress: bool,
+) -> list[FailureImpact]:
+    """Return the impacts by descending loss, and then by descending total added delay."""
+    evaluate = partial(_evaluate_failure, predictor, predictor.predict_baseline(topology))
+    impacts = _evaluate_cases(predictor, evaluate, failures, worker_count, show_progress)
+    return sorted(
+        impacts, key=lambda each: (-each.lost_gbps, -each.displaced_gbps * each.added_latency_ms)
+    )
+
+
+def rank_bundle_upgrades(
+    predictor: Predictor,
+    topology: Topology,
+    added_gbps: float | None,
+    worker_count: int,
+    show_progress: bool,
+) -> list[Upgrade]:
+    """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
+
+    The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
+    """
+    baseline = predictor.predict_baseline(topology)
+    is_full = np.zeros(topology.arc_count, bool)
+    for solution in baseline.solutions:
+        load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, topology.arc_count)
+        is_full |= compute_utilization(load_gbps, solution.problem.limit_gbps) > FULL_UTILIZATION
+    bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
+    evaluate = partial(_evaluate_upgrade, predictor, baseline, added_gbps)
+    upgrades = _evaluate_cases(predictor, evaluate, bundles, worker_count, show_progress)
+    return sorted(
+        (each for each in upgrades if each.gained_gbps > 0),
+        key=lambda each: -each.gained_gbps / each.added_gbps,
+    )
+
+
+def _evaluate_cases(
+    predictor: Predictor,
+    evaluate: Callable[[Case], Result],
+    cases: Sequence[Case],
+    worker_count: int,
+    show_progress: bool,
+) -> list[Result]:
+    useful_count = 1 + len(cases) * len(predictor.demands.source) // MIN_WORK_PER_WORKER
+    batches = [
+        cases[start : start + CASES_PER_TASK] for start in range(0, len(cases), CASES_PER_TASK)
+    ]
+    with start_workers(min(worker_count, useful_count), show_progress) as workers:
+        batch_results = workers.map_tasks(partial(_evaluate_batch, evaluate), batches)
+        results = (result for batch in batch_results for result in batch)
+        return list(workers.track_progress(results, "Solving cases", len(cases)))
+
+
+def _evaluate_batch(evaluate: Callable[[Case], Result], cases: Sequence[Case]) -> list[Result]:
+    return list(map(evaluate, cases))
+
+
+def _evaluate_failure(
+    predictor: Predictor, baseline: NetworkRouting, failure: Failure
+) -> FailureImpact:
+    topology, damaged = baseline.topology, baseline.topology.fail_links(failure.links)
+    routing = predictor.predict_routing(damaged, baseline)
+    old_ms, new_ms = (
+        compute_lowest_latency(each, predictor.demands) for each in (topology, damaged)
+    )
+    is_reachable = np.isfinite(new_ms)
+    unreachable_gbps = float(baseline.carried_gbps[~is_reachable].sum())
+    lost_gbps = baseline.carried_gbps[is_reachable].sum() - routing.flow_gbps.sum()
+
+    remaining = compute_utilization(damaged.compute_arc_capacity(), topology.compute_arc_capacity())
+    path_gbps = baseline.flow_gbps * (1 - baseline.paths.compute_path_minimum(remaining))
+    displaced_gbps = baseline.paths.sum_by_demand(path_gbps) * is_reachable
+    weight = displaced_gbps * (routing.carried_gbps > 0)
+    return FailureImpact(
+        failure.kind,
+        failure.name,
+        failure.links,
+        unreachable_gbps + _drop_solver_noise(lost_gbps, baseline),
+        unreachable_gbps,
+        float(displaced_gbps.sum()),
+        float(weight @ (routing.latency_ms - baseline.latency_ms) / (weight.sum() + EPSILON_GBPS)),
+        float((new_ms[is_reachable] - old_ms[is_reachable]).max(initial=0)),
+    )
+
+
+def _evaluate_upgrade(
+    predictor: Predictor, baseline: NetworkRouting, added_gbps: float | None, bundle: int
+) -> Upgrade:
+    topology = baseline.topology
+    capacity_gbps = topology.compute_link_capacity()
+    link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
+    added_gbps = added_gbps or float(capacity_gbps[link].max())
+    capacity_gbps[link] += added_gbps
+    routing = predictor.predict_routing(topology.replace_capacity(capacity_gbps), baseline)
+    return Upgrade(
+        topology.site_names[topology.arc_tail[2 * bundle]],
+        topology.site_names[topology.arc_head[2 * bundle]],
+        added_gbps,
+        _drop_solver_noise(routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline),
+    )
+
+
+def _drop_solver_noise(difference_gbps: float, baseline: NetworkRouting) -> float:
+    is_significant = difference_gbps > SOLVER_SETTINGS.gap_tolerance * baseline.flow_gbps.sum()
+    return float(difference_gbps) if is_significant else 0.0

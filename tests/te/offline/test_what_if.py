@@ -1,0 +1,138 @@
+"""Sweeps, upgrades and predictions for a deployment, on cases that are solved by hand."""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from geltrun.cli.main import main
+from geltrun.model.formatting import format_number
+from geltrun.model.scenario import Scenario
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import write_deployment
+from geltrun.te.offline import what_if
+from geltrun.te.offline.prediction import predict_delivery
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.topologies import build_topology
+
+# A bundle of two links from s0 to s1, a detour through s2, and the spur s3.
+TOPOLOGY = replace(
+    build_topology([(0, 1, 10, 1), (1, 0, 10, 1), (0, 2, 10, 5), (2, 1, 10, 5), (1, 3, 10, 1)]),
+    risk_groups={"duct": (0, 2)},
+)
+DEMANDS = api.build_demands(TOPOLOGY, {("s0", "s1"): 15, ("s1", "s3"): 2})
+SERIES = TrafficSeries(DEMANDS.source, DEMANDS.target, DEMANDS.rate_gbps[None], 0.0, 300.0)
+SCENARIO = Scenario(TOPOLOGY, SERIES, SERIES, 2)
+
+
+@pytest.fixture(scope="module")
+def deployment():
+    return provision_deployment(TOPOLOGY, SERIES, ProvisionSettings(2, 4, worker_count=1))
+
+
+def test_a_sweep_ranks_every_bundle_site_and_group():
+    impacts = api.sweep_failures(TOPOLOGY, DEMANDS)
+    expected = {
+        "s1": [17, 17, 0, 0, 0],
+        "s0": [15, 15, 0, 0, 0],
+        "s0 - s1": [5, 0, 15, 9, 9],
+        "duct": [5, 0, 7.5, 0, 0],
+        "s1 - s3": [2, 2, 0, 0, 0],
+        "s3": [2, 2, 0, 0, 0],
+        **{name: [0] * 5 for name in ("s0 - s2", "s2 - s1", "s2")},
+    }
+    assert {impact.name: list(vars(impact).values())[3:] for impact in impacts} == {
+        name: pytest.approx(values, abs=0.01) for name, values in expected.items()
+    }
+    assert np.all(np.diff([impact.lost_gbps for impact in impacts]) <= 0)
+
+
+def test_a_sweep_adds_each_failure_to_the_what_if():
+    impacts = api.sweep_failures(TOPOLOGY, DEMANDS, ["bundle"], down_links=[0, 1])
+    assert {impact.name: impact.lost_gbps for impact in impacts} == pytest.approx(
+        {"s0 - s2": 10, "s2 - s1": 10, "s1 - s3": 2}
+    )
+
+
+def test_failures_without_loss_are_ranked_by_added_latency():
+    impacts = api.sweep_failures(TOPOLOGY, DEMANDS, ["bundle"], load=0.1)
+    assert [impact.name for impact in impacts[:2]] == ["s1 - s3", "s0 - s1"]
+    assert impacts[1].lost_gbps == 0
+
+
+def test_worker_processes_give_the_same_ranking(monkeypatch):
+    monkeypatch.setattr(what_if, "MIN_WORK_PER_WORKER", 1)
+    expected = api.sweep_failures(TOPOLOGY, DEMANDS)
+    assert api.sweep_failures(TOPOLOGY, DEMANDS, worker_count=2) == expected
+
+
+def test_an_upgrade_gains_only_where_it_alone_removes_a_bottleneck():
+    assert api.rank_upgrades(TOPOLOGY, DEMANDS) == []
+    assert api.rank_upgrades(TOPOLOGY, DEMANDS, load=3) == [
+        api.Upgrade("s0", "s1", 10, pytest.approx(10))
+    ]
+    assert api.rank_upgrades(TOPOLOGY, DEMANDS, 100, load=3)[0].gained_gbps == pytest.approx(15)
+
+
+@pytest.mark.parametrize(
+    ("conditions", "expected"), [({}, 0.5), ({"load": 4}, 2), ({"down_groups": ["duct"]}, 1.5)]
+)
+def test_the_lowest_peak_utilization_may_exceed_one(conditions, expected):
+    utilization = api.find_lowest_peak_utilization(TOPOLOGY, DEMANDS, **conditions)
+    assert utilization == pytest.approx(expected, rel=2e-3)
+
+
+def test_a_misspelled_option_is_refused():
+    with pytest.raises(TypeError, match="down_link"):
+        api.plan_traffic(TOPOLOGY, DEMANDS, down_link=[0])
+
+
+def test_a_drained_site_keeps_its_own_traffic_and_relays_none(deployment):
+    rate_gbps = {("s0", "s0"): 1, ("s0", "s1"): 1, ("s0", "s3"): 0.1, ("s1", "s3"): 1}
+    demands = api.build_demands(TOPOLOGY, rate_gbps)
+    assert predict_delivery(deployment, demands) == pytest.approx([1, 1, 0.1, 1])
+    assert predict_delivery(deployment, demands, drained_sites=[1]) == pytest.approx([1, 1, 0, 1])
+    assert predict_delivery(deployment, demands, down_links=[4]) == pytest.approx([1, 1, 0, 0])
+
+
+def test_a_deployment_uses_no_path_beyond_its_segment_depth(deployment):
+    deployment = replace(deployment, network=replace(deployment.network, max_segment_depth=1))
+    summary = api.plan_traffic(TOPOLOGY, DEMANDS, deployment=deployment, down_links=[0, 1]).summary
+    assert (summary.carried_gbps, summary.upper_bound_gbps) == pytest.approx((2, 12), rel=1e-3)
+
+
+def test_a_deployment_of_another_topology_is_refused(deployment):
+    topology = replace(TOPOLOGY, site_names=("s1", "s0", "s2", "s3"))
+    with pytest.raises(api.InputError, match="another topology"):
+        api.plan_traffic(topology, DEMANDS, deployment=deployment)
+
+
+def test_the_command_prints_each_analysis(deployment, tmp_path, capsys):
+    write_scenario(SCENARIO, tmp_path / "scenario")
+    write_deployment(deployment, tmp_path / "deployment")
+    command = ["plan", str(tmp_path / "scenario"), f"--deployment={tmp_path / 'deployment'}"]
+    command += ["--fail-group=duct", "--sweep", "--upgrades", "--lowest-peak"]
+    assert main(command) == 0
+    text = capsys.readouterr().out
+    assert "peak utilization: 150.0%" in text
+    assert "Of 3 bundle failures, 2 disconnect traffic" in text
+    assert main([*command, "--json"]) == 0
+    document = json.loads(capsys.readouterr().out)
+    assert (document["failures"][0]["name"], document["upgrades"][0]["target"]) == ("s1", "s1")
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (1234.5, "1,234.50"),
+        (0.25, "0.25"),
+        (0.0042, "0.0042"),
+        (6.4e-5, "0.000064"),
+        (-1e-14, "0.00"),
+    ],
+)
+def test_small_rates_keep_two_digits(value, expected):
+    assert format_number(value) == expected
