@@ -13,10 +13,11 @@ import os
 import sys
 import traceback
 from collections.abc import Sequence
-from importlib.metadata import version
 
 from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import StrictParser
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.software import SOFTWARE_VERSION
 
 COMMAND_SUMMARIES = {
     "run": "run a scenario with one process per node",
@@ -45,10 +46,8 @@ INVALID_PATH_ERRNOS = {errno.EEXIST, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLO
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     """Return the parser, with the options of ``selected_command`` only."""
-    parser = argparse.ArgumentParser(
-        prog="geltrun", description="Traffic engineering for a sliced backbone."
-    )
-    parser.add_argument("--version", action="version", version=version("geltrun-te"))
+    parser = StrictParser(prog="geltrun", description="Traffic engineering for a sliced backbone.")
+    parser.add_argument("--version", action="version", version=SOFTWARE_VERSION)
     subparsers = parser.add_subparsers(required=True, metavar="COMMAND")
     for name, summary in COMMAND_SUMMARIES.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary)
