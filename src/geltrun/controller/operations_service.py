@@ -7,6 +7,7 @@ from collections.abc import Callable
 import grpc
 
 from geltrun.controller.core import Controller
+from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
@@ -34,7 +35,9 @@ class OperationsService:
         self, _: operations_pb2.GetFreezeRequest, call: Call
     ) -> operations_pb2.Freeze:
         await self._context.authorize(call, [OBSERVER, OPERATOR])
-        return operations_pb2.Freeze(is_frozen=self._core.is_frozen)
+        return operations_pb2.Freeze(
+            is_frozen=self._core.is_frozen, software_version=SOFTWARE_VERSION
+        )
 
     async def SetFreeze(self, message: operations_pb2.Freeze, call: Call) -> operations_pb2.Freeze:
         await self._context.authorize(call, [OPERATOR])

@@ -1,6 +1,6 @@
 """The link-state database that routers flood and controllers read.
 
-It keeps the greatest advertisement of each origin under a total order, so merging is commutative
+It keeps the greatest advertisement of each key under a total order, so merging is commutative
 and idempotent: databases that have exchanged their contents are equal, whatever the order, loss or
 duplication of messages. An origin that has never had anything to report has no entry.
 """
@@ -8,7 +8,8 @@ duplication of messages. An origin that has never had anything to report has no 
 from collections.abc import Iterable
 from dataclasses import astuple, dataclass
 
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.intent import Intent, IntentKey, IntentKind, IntentRecord
+from geltrun.model.messages import Advertisement, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -24,41 +25,66 @@ class LinkState:
 class LinkStateDatabase:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
-        self.advertisements: dict[int, LinkAdvertisement] = {}  # by origin
+        self.advertisements: dict[int | IntentKey, Advertisement] = {}  # by key
         self.link_state = LinkState()
+        self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
+        self.intent = Intent()
 
-    def merge_advertisements(
-        self, advertisements: Iterable[LinkAdvertisement]
-    ) -> list[LinkAdvertisement]:
+    def set_topology(self, topology: Topology) -> None:
+        self._topology = topology
+        self.link_state = self._compute_link_state()
+
+    def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> list[Advertisement]:
         """Return the advertisements that were new. Invalid ones are ignored."""
         merged = []
         for advertisement in advertisements:
             if self._is_newer(advertisement):
-                self.advertisements[advertisement.origin] = advertisement
+                self.advertisements[advertisement.key] = advertisement
                 merged.append(advertisement)
+        if any(isinstance(each, IntentRecord) for each in merged):
+            entries = self.advertisements.values()
+            self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
+            self.intent = Intent.from_records(self.intent_records)
         if merged:
             self.link_state = self._compute_link_state()
         return merged
 
-    def _is_newer(self, advertisement: LinkAdvertisement) -> bool:
-        current = self.advertisements.get(advertisement.origin)
-        return (
-            advertisement != current
-            and 0 <= advertisement.origin < self._topology.site_count
-            and 0 <= advertisement.sequence <= MAX_SEQUENCE
-            and (current is None or astuple(advertisement) > astuple(current))
-        )
+    def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
+        entry = self.advertisements.get(origin)
+        return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
+
+    def _is_newer(self, advertisement: Advertisement) -> bool:
+        current = self.advertisements.get(advertisement.key)
+        if advertisement == current:
+            return False
+        if isinstance(advertisement, IntentRecord):
+            is_valid = advertisement.is_valid
+        else:
+            is_valid = (
+                0 <= advertisement.origin < self._topology.site_count
+                and 0 <= advertisement.sequence <= MAX_SEQUENCE
+            )
+        return is_valid and (current is None or astuple(advertisement) > astuple(current))
 
     def _compute_link_state(self) -> LinkState:
+        topology = self._topology
         down_links: set[int] = set()
-        drained_links: set[int] = set()
-        for origin, advertisement in self.advertisements.items():
-            down_links.update(self._select_own_links(origin, advertisement.down_links))
-            drained_links.update(self._select_own_links(origin, advertisement.drained_links))
-        drained_sites = (site for site, item in self.advertisements.items() if item.is_site_drained)
+        drained_links = {link for link in self.intent.drained_links if link < topology.link_count}
+        drained_sites = {site for site in self.intent.drained_sites if site < topology.site_count}
+        for entry in self.advertisements.values():
+            if isinstance(entry, LinkAdvertisement):
+                down_links.update(self.select_own_links(entry.origin, entry.down_links))
+                for link in self.select_own_links(entry.origin, entry.drained_links):
+                    if IntentKey(IntentKind.LINK_DRAIN, link) not in self.advertisements:
+                        drained_links.add(link)
+                if (
+                    entry.is_site_drained
+                    and IntentKey(IntentKind.SITE_DRAIN, entry.origin) not in self.advertisements
+                ):
+                    drained_sites.add(entry.origin)
         return LinkState(frozenset(down_links), frozenset(drained_links), frozenset(drained_sites))
 
-    def _select_own_links(self, origin: int, links: Iterable[int]) -> list[int]:
+    def select_own_links(self, origin: int, links: Iterable[int]) -> list[int]:
         """Drop links that do not end at ``origin``, or that only a later deployment has."""
         topology = self._topology
         return [

@@ -4,25 +4,35 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.intent import IntentRecord
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
+from geltrun.model.software import SOFTWARE_VERSION
 
 
 @dataclass(frozen=True)
 class LinkAdvertisement:
-    """One router's view of its own links. A link is down or drained if either end says so."""
+    """One router's view of its own links. A link is down if either end says so."""
 
     origin: int
     sequence: int
     down_links: tuple[int, ...]
+    # For nodes of version 0.2.0, which have no intent records. A record overrides these two.
     drained_links: tuple[int, ...] = ()
-    is_site_drained: bool = False  # the origin is to carry no transit traffic
+    is_site_drained: bool = False
+
+    @property
+    def key(self) -> int:
+        return self.origin
+
+
+Advertisement = LinkAdvertisement | IntentRecord
 
 
 @dataclass(frozen=True)
 class LinkStateUpdate:
     """From a router to a neighbour. The sequences are those of the routers' durable records."""
 
-    advertisements: tuple[LinkAdvertisement, ...] = ()
+    advertisements: tuple[Advertisement, ...] = ()
     record_sequence: int = 1  # the sender's; 0 until it is synchronized
     witnessed_sequence: int = 0  # the highest that the sender has heard from the receiver
     needs_confirmation: bool = False  # the sender waits for an update in return
@@ -67,8 +77,9 @@ class RouterStatus:
     kind: ForwardingKind  # the lease state, so never REPAIR
     bridge_at_s: float
     safe_at_s: float
-    advertisements: tuple[LinkAdvertisement, ...]
+    advertisements: tuple[Advertisement, ...]
     clock_s: float = 0.0  # the router's clock at its latest input
+    software_version: str = SOFTWARE_VERSION
 
 
 @dataclass(frozen=True, eq=False)
@@ -89,6 +100,12 @@ class RouterState:
     sent_byte_count: IntArray  # [outgoing arc]
     dropped_byte_count: IntArray  # [outgoing arc], by the policer or for lack of capacity
     delivered_gbps: float  # traffic whose endpoint is this router
+
+
+@dataclass(frozen=True)
+class ControllerState:
+    is_frozen: bool
+    software_version: str
 
 
 class Refusal(StrEnum):

@@ -26,7 +26,7 @@ class Step(StrEnum):
     FINISH = "finish"
 
 
-@dataclass(frozen=True)
+@dataclass(frozen=True, order=True)
 class Selection:
     """The deployments that one node has loaded."""
 

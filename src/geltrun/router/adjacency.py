@@ -9,7 +9,7 @@ import grpc
 
 from geltrun.model.errors import InputError
 from geltrun.model.flows import FlowUpdate
-from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
@@ -42,7 +42,7 @@ class Adjacency:
         self._synchronizer = synchronizer
         self._receive_answer = receive_answer
         self._needs_exchange = asyncio.Event()
-        self._unsent_advertisements: dict[int, LinkAdvertisement] = {}
+        self._unsent_advertisements: dict[object, Advertisement] = {}
         self._advertisements_changed = asyncio.Event()
         self._flow_update: FlowUpdate | None = None
         self._flows_changed = asyncio.Event()
@@ -60,10 +60,10 @@ class Adjacency:
         self._flow_update = update
         self._flows_changed.set()
 
-    def send_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+    def send_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         if self.has_signal.is_set():
             for advertisement in advertisements:
-                self._unsent_advertisements[advertisement.origin] = advertisement
+                self._unsent_advertisements[advertisement.key] = advertisement
             self._advertisements_changed.set()
 
     def set_signal(self, has_signal: bool) -> None:

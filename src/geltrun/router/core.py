@@ -27,9 +27,9 @@ from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import (
+    Advertisement,
     Drain,
     Fence,
-    LinkAdvertisement,
     LinkStateUpdate,
     Refusal,
     RouterReply,
@@ -164,9 +164,7 @@ class Router:
         self.synchronizer.set_failed_links(own_down_links)
         self._merge_link_state()
 
-    def receive_advertisements(
-        self, advertisements: Iterable[LinkAdvertisement], now_s: float
-    ) -> None:
+    def receive_advertisements(self, advertisements: Iterable[Advertisement], now_s: float) -> None:
         self.advance(now_s)
         self._merge_link_state(advertisements)
 
@@ -351,7 +349,7 @@ class Router:
             safe_allowance=migration.compute_safe_allowance(config) if config.other else None,
         )
 
-    def _merge_link_state(self, advertisements: Iterable[LinkAdvertisement] = ()) -> None:
+    def _merge_link_state(self, advertisements: Iterable[Advertisement] = ()) -> None:
         synchronizer = self.synchronizer
         previous = self._database.link_state, synchronizer.is_synchronized
         synchronizer.merge_advertisements(advertisements)

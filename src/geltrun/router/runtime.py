@@ -18,8 +18,8 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied, NeighbourLost, RecordSaved, TimerDelayed
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import (
+    Advertisement,
     Drain,
-    LinkAdvertisement,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
@@ -179,7 +179,7 @@ class RouterRuntime:
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Yield the status at each change, with only the advertisements that are new."""
-        sent: set[LinkAdvertisement] = set()
+        sent: set[Advertisement] = set()
         while True:
             status, status_changed = self._status, self._status_changed
             unsent = tuple(each for each in status.advertisements if each not in sent)

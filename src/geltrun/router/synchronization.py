@@ -22,7 +22,7 @@ from itertools import islice
 import numpy as np
 
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
 
@@ -65,7 +65,7 @@ class Synchronizer:
         self._interrupted_neighbours: set[int] = set()
         self._unanswered_neighbours = set() if is_synchronized else set(self.bundles)
         self._has_synchronized_answer = is_synchronized or not self.bundles
-        self._unflooded: dict[int, LinkAdvertisement] = {}  # by origin
+        self._unflooded: dict[object, Advertisement] = {}
         self._announced_sequences: dict[int, int] = {}  # by neighbour
         self._neighbours_to_confirm: set[int] = set()
 
@@ -85,9 +85,9 @@ class Synchronizer:
         self.is_synchronized, self._has_synchronized_answer = False, not self.bundles
         self.timeout_at_s = math.inf
 
-    def merge_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+    def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         for advertisement in self.database.merge_advertisements(advertisements):
-            self._unflooded[advertisement.origin] = advertisement
+            self._unflooded[advertisement.key] = advertisement
 
     def record_sequences(self, neighbour: int, update: LinkStateUpdate) -> None:
         if update.record_sequence > self.witnessed_sequences.get(neighbour, 0):
@@ -126,7 +126,7 @@ class Synchronizer:
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
     def get_own_entry(self) -> LinkAdvertisement:
-        return self.database.advertisements.get(self._site, LinkAdvertisement(self._site, 0, ()))
+        return self.database.get_link_advertisement(self._site)
 
     def list_awaited_neighbours(self) -> list[int]:
         awaited = self._interrupted_neighbours | self._unanswered_neighbours
@@ -134,7 +134,7 @@ class Synchronizer:
             awaited = set(self.bundles)
         return sorted(filter(self._is_live, awaited))
 
-    def take_updates(self) -> dict[int, list[LinkAdvertisement]]:
+    def take_updates(self) -> dict[int, list[Advertisement]]:
         """Return the advertisements to send, by neighbour. An empty list carries sequences."""
         flooded, self._unflooded = list(self._unflooded.values()), {}
         updates = dict.fromkeys(self.bundles if flooded else self._neighbours_to_confirm, flooded)
@@ -147,7 +147,7 @@ class Synchronizer:
         return updates
 
     def build_update(
-        self, neighbour: int, advertisements: Iterable[LinkAdvertisement] | None = None
+        self, neighbour: int, advertisements: Iterable[Advertisement] | None = None
     ) -> LinkStateUpdate:
         """Without ``advertisements``, the update holds the whole database."""
         if advertisements is None:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterable
 
 import numpy as np
 
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.messages import Advertisement, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 # A token bucket: this many merges are immediate, and then there is one per interval.
@@ -20,12 +20,12 @@ MERGE_INTERVAL_S = 0.2
 class AdvertisementThrottle:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
-        self._pending: set[LinkAdvertisement] = set()
+        self._pending: set[Advertisement] = set()
         self._next_token_at_s = -math.inf
         self._is_urgent = False
 
     def add_advertisements(
-        self, received: Iterable[LinkAdvertisement], database: Collection[LinkAdvertisement]
+        self, received: Iterable[Advertisement], database: Collection[Advertisement]
     ) -> None:
         if unknown := set(received).difference(self._pending, database):
             self._pending |= unknown
@@ -33,12 +33,13 @@ class AdvertisementThrottle:
             self._is_urgent |= any(
                 find_partial_failures(self._topology, each.down_links) - down_links
                 for each in unknown
+                if isinstance(each, LinkAdvertisement)
             )
 
     def get_next_deadline(self) -> float:
         return self._next_token_at_s if self._pending else math.inf
 
-    def take_batch(self, now_s: float) -> set[LinkAdvertisement]:
+    def take_batch(self, now_s: float) -> set[Advertisement]:
         """Return the advertisements to merge now, if any."""
         # The minimum bounds the token deficit from urgent merges or from a backward clock step.
         self._next_token_at_s = min(self._next_token_at_s, now_s + MERGE_INTERVAL_S)
@@ -58,5 +59,6 @@ def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[
     return set(links[is_partial].tolist())
 
 
-def collect_down_links(advertisements: Iterable[LinkAdvertisement]) -> set[int]:
-    return {link for advertisement in advertisements for link in advertisement.down_links}
+def collect_down_links(advertisements: Iterable[Advertisement]) -> set[int]:
+    entries = (each for each in advertisements if isinstance(each, LinkAdvertisement))
+    return {link for entry in entries for link in entry.down_links}

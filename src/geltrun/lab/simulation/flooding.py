@@ -9,7 +9,7 @@ from functools import partial
 from typing import Protocol
 
 from geltrun.lab.simulation.scheduler import Action, Scheduler
-from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
+from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
 from geltrun.router.synchronization import Synchronizer
@@ -25,7 +25,7 @@ class LinkStateSpeaker(Protocol):
 
     def set_down_links(self, own_down_links: list[int]) -> None: ...
 
-    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None: ...
+    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None: ...
 
     def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None: ...
 
@@ -112,7 +112,7 @@ class LinkLayer:
             )
 
     def _send_update(
-        self, sender: int, receiver: int, advertisements: list[LinkAdvertisement] | None = None
+        self, sender: int, receiver: int, advertisements: list[Advertisement] | None = None
     ) -> None:
         def deliver_update() -> None:
             self._speakers[receiver].synchronizer.record_sequences(sender, update)
@@ -160,7 +160,7 @@ class TransitSpeaker:
         self.synchronizer.set_failed_links(own_down_links)
         self._send_updates()
 
-    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         self.synchronizer.merge_advertisements(advertisements)
         self._send_updates()
 

@@ -18,7 +18,12 @@ from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.lab.simulation.environment import Machine, WriteOutcome
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.events import CycleTimed, Event, RecordSaved, RolloutFinished
-from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate, RouterReply, RouterRequest
+from geltrun.model.messages import (
+    Advertisement,
+    LinkStateUpdate,
+    RouterReply,
+    RouterRequest,
+)
 from geltrun.model.node import NodeId, Role
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
@@ -116,7 +121,7 @@ class RouterProcess(Process):
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.run_step(partial(self.core.set_down_links, own_down_links))
 
-    def receive_advertisements(self, advertisements: Iterable[LinkAdvertisement]) -> None:
+    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         self.run_step(partial(self.core.receive_advertisements, advertisements))
 
     def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None:

@@ -8,7 +8,13 @@ from collections.abc import AsyncGenerator
 
 import grpc
 
-from geltrun.model.messages import RouterReply, RouterRequest, RouterState, RouterStatus
+from geltrun.model.messages import (
+    ControllerState,
+    RouterReply,
+    RouterRequest,
+    RouterState,
+    RouterStatus,
+)
 from geltrun.model.traffic import Telemetry
 from geltrun.protocols.rpc.control_messages import (
     decode_reply,
@@ -85,7 +91,13 @@ async def fetch_freeze(
     channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
 ) -> bool:
     """Return whether the controller on ``channel`` is frozen."""
+    return (await fetch_controller_state(channel, timeout_s, wait_for_ready)).is_frozen
+
+
+async def fetch_controller_state(
+    channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
+) -> ControllerState:
     stub = operations_pb2_grpc.ControllerOperationsStub(channel)
     request = operations_pb2.GetFreezeRequest()
     response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
-    return bool(response.is_frozen)
+    return ControllerState(response.is_frozen, response.software_version)

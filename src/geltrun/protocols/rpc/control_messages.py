@@ -5,9 +5,12 @@ plan fits the topology and the router's limits is decided by the router, which r
 refusal.
 """
 
+from collections.abc import Iterable
+
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
 from geltrun.model.messages import (
+    Advertisement,
     Fence,
     LinkAdvertisement,
     Refusal,
@@ -19,6 +22,7 @@ from geltrun.model.messages import (
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.protocols.rpc.generated import control_pb2
+from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
@@ -130,7 +134,9 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         kind=f"FORWARDING_KIND_{status.kind.name}",
         bridge_at_s=status.bridge_at_s,
         safe_at_s=status.safe_at_s,
-        advertisements=map(encode_advertisement, status.advertisements),
+        advertisements=encode_advertisements(status.advertisements),
+        intent=encode_intent(status.advertisements),
+        software_version=status.software_version,
         clock_s=status.clock_s,
     )
 
@@ -147,13 +153,22 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         kind=_KIND_BY_NUMBER[message.kind],
         bridge_at_s=message.bridge_at_s,
         safe_at_s=message.safe_at_s,
-        advertisements=tuple(map(decode_advertisement, message.advertisements)),
+        advertisements=(
+            *map(decode_advertisement, message.advertisements),
+            *decode_intent(message.intent),
+        ),
+        software_version=message.software_version,
         clock_s=message.clock_s,
     )
 
 
-def encode_advertisement(advertisement: LinkAdvertisement) -> control_pb2.LinkAdvertisement:
-    return control_pb2.LinkAdvertisement(**vars(advertisement))
+def encode_advertisements(entries: Iterable[Advertisement]) -> list[control_pb2.LinkAdvertisement]:
+    """Encode the link advertisements among ``entries``."""
+    return [
+        control_pb2.LinkAdvertisement(**vars(entry))
+        for entry in entries
+        if isinstance(entry, LinkAdvertisement)
+    ]
 
 
 def decode_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:

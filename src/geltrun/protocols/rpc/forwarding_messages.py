@@ -11,10 +11,11 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.errors import InputError
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, Flows, FlowUpdate, SiteConditions
 from geltrun.model.link_state import MAX_SEQUENCE
-from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.protocols.rpc.control_messages import decode_advertisement, encode_advertisement
+from geltrun.protocols.rpc.control_messages import decode_advertisement, encode_advertisements
 from geltrun.protocols.rpc.generated import forwarding_pb2
+from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
@@ -62,7 +63,8 @@ def decode_flow_update(
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
     return forwarding_pb2.LinkStateUpdate(
-        advertisements=map(encode_advertisement, update.advertisements),
+        advertisements=encode_advertisements(update.advertisements),
+        intent=encode_intent(update.advertisements),
         record_sequence=update.record_sequence,
         witnessed_sequence=update.witnessed_sequence,
         needs_confirmation=update.needs_confirmation,
@@ -81,7 +83,10 @@ def decode_link_state(
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
-    advertisements = tuple(map(decode_advertisement, message.advertisements))
+    advertisements: tuple[Advertisement, ...] = (
+        *map(decode_advertisement, message.advertisements),
+        *decode_intent(message.intent),
+    )
     return LinkStateUpdate(advertisements, *sequences, message.needs_confirmation)
 
 

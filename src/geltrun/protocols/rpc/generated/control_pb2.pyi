@@ -165,12 +165,42 @@ class LinkAdvertisement(_message.Message):
     is_site_drained: bool
     def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., drained_links: _Optional[_Iterable[int]] = ..., is_site_drained: bool = ...) -> None: ...
 
+class IntentRecord(_message.Message):
+    __slots__ = ("kind", "target", "sequence", "nonce", "step", "is_set", "selections", "share_mode")
+    KIND_FIELD_NUMBER: _ClassVar[int]
+    TARGET_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
+    NONCE_FIELD_NUMBER: _ClassVar[int]
+    STEP_FIELD_NUMBER: _ClassVar[int]
+    IS_SET_FIELD_NUMBER: _ClassVar[int]
+    SELECTIONS_FIELD_NUMBER: _ClassVar[int]
+    SHARE_MODE_FIELD_NUMBER: _ClassVar[int]
+    kind: str
+    target: int
+    sequence: int
+    nonce: int
+    step: int
+    is_set: bool
+    selections: _containers.RepeatedCompositeFieldContainer[Selection]
+    share_mode: str
+    def __init__(self, kind: _Optional[str] = ..., target: _Optional[int] = ..., sequence: _Optional[int] = ..., nonce: _Optional[int] = ..., step: _Optional[int] = ..., is_set: bool = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., share_mode: _Optional[str] = ...) -> None: ...
+
+class Selection(_message.Message):
+    __slots__ = ("active_id", "other_id", "is_prepared")
+    ACTIVE_ID_FIELD_NUMBER: _ClassVar[int]
+    OTHER_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_PREPARED_FIELD_NUMBER: _ClassVar[int]
+    active_id: str
+    other_id: str
+    is_prepared: bool
+    def __init__(self, active_id: _Optional[str] = ..., other_id: _Optional[str] = ..., is_prepared: bool = ...) -> None: ...
+
 class WatchStatusRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "flow_generation")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "flow_generation", "intent", "software_version")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -182,6 +212,8 @@ class RouterStatus(_message.Message):
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_S_FIELD_NUMBER: _ClassVar[int]
     FLOW_GENERATION_FIELD_NUMBER: _ClassVar[int]
+    INTENT_FIELD_NUMBER: _ClassVar[int]
+    SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -193,7 +225,9 @@ class RouterStatus(_message.Message):
     advertisements: _containers.RepeatedCompositeFieldContainer[LinkAdvertisement]
     clock_s: float
     flow_generation: int
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., flow_generation: _Optional[int] = ...) -> None: ...
+    intent: _containers.RepeatedCompositeFieldContainer[IntentRecord]
+    software_version: str
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., flow_generation: _Optional[int] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()

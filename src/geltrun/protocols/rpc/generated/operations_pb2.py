@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/operations.proto\x12\ngeltrun.v1\"\x1c\n\x1aGetOperationalStateRequest\"\xab\x01\n\x10OperationalState\x12\x1c\n\x14\x61\x63tive_deployment_id\x18\x01 \x01(\t\x12\x1b\n\x13other_deployment_id\x18\x02 \x01(\t\x12\x13\n\x0bis_prepared\x18\x03 \x01(\x08\x12\x19\n\x11has_foreign_lease\x18\x04 \x01(\x08\x12\x15\n\ravoided_links\x18\x05 \x03(\x05\x12\x15\n\rtransit_sites\x18\x06 \x03(\x05\"H\n\x0c\x44rainRequest\x12\r\n\x05links\x18\x01 \x03(\x05\x12\x15\n\rincludes_site\x18\x02 \x01(\x08\x12\x12\n\nis_drained\x18\x03 \x01(\x08\";\n\x14MigrationStepRequest\x12\x0c\n\x04step\x18\x01 \x01(\t\x12\x15\n\rdeployment_id\x18\x02 \x01(\t\"\x12\n\x10GetFreezeRequest\"\x1b\n\x06\x46reeze\x12\x11\n\tis_frozen\x18\x01 \x01(\x08\x32\x89\x02\n\x10RouterOperations\x12[\n\x13GetOperationalState\x12&.geltrun.v1.GetOperationalStateRequest\x1a\x1c.geltrun.v1.OperationalState\x12\x42\n\x08SetDrain\x12\x18.geltrun.v1.DrainRequest\x1a\x1c.geltrun.v1.OperationalState\x12T\n\x12\x41pplyMigrationStep\x12 .geltrun.v1.MigrationStepRequest\x1a\x1c.geltrun.v1.OperationalState2\x8a\x01\n\x14\x43ontrollerOperations\x12=\n\tGetFreeze\x12\x1c.geltrun.v1.GetFreezeRequest\x1a\x12.geltrun.v1.Freeze\x12\x33\n\tSetFreeze\x12\x12.geltrun.v1.Freeze\x1a\x12.geltrun.v1.Freezeb\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n0geltrun/protocols/rpc/generated/operations.proto\x12\ngeltrun.v1\"\x1c\n\x1aGetOperationalStateRequest\"\xab\x01\n\x10OperationalState\x12\x1c\n\x14\x61\x63tive_deployment_id\x18\x01 \x01(\t\x12\x1b\n\x13other_deployment_id\x18\x02 \x01(\t\x12\x13\n\x0bis_prepared\x18\x03 \x01(\x08\x12\x19\n\x11has_foreign_lease\x18\x04 \x01(\x08\x12\x15\n\ravoided_links\x18\x05 \x03(\x05\x12\x15\n\rtransit_sites\x18\x06 \x03(\x05\"H\n\x0c\x44rainRequest\x12\r\n\x05links\x18\x01 \x03(\x05\x12\x15\n\rincludes_site\x18\x02 \x01(\x08\x12\x12\n\nis_drained\x18\x03 \x01(\x08\";\n\x14MigrationStepRequest\x12\x0c\n\x04step\x18\x01 \x01(\t\x12\x15\n\rdeployment_id\x18\x02 \x01(\t\"\x12\n\x10GetFreezeRequest\"5\n\x06\x46reeze\x12\x11\n\tis_frozen\x18\x01 \x01(\x08\x12\x18\n\x10software_version\x18\x02 \x01(\t2\x89\x02\n\x10RouterOperations\x12[\n\x13GetOperationalState\x12&.geltrun.v1.GetOperationalStateRequest\x1a\x1c.geltrun.v1.OperationalState\x12\x42\n\x08SetDrain\x12\x18.geltrun.v1.DrainRequest\x1a\x1c.geltrun.v1.OperationalState\x12T\n\x12\x41pplyMigrationStep\x12 .geltrun.v1.MigrationStepRequest\x1a\x1c.geltrun.v1.OperationalState2\x8a\x01\n\x14\x43ontrollerOperations\x12=\n\tGetFreeze\x12\x1c.geltrun.v1.GetFreezeRequest\x1a\x12.geltrun.v1.Freeze\x12\x33\n\tSetFreeze\x12\x12.geltrun.v1.Freeze\x1a\x12.geltrun.v1.Freezeb\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -42,9 +42,9 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_GETFREEZEREQUEST']._serialized_start=403
   _globals['_GETFREEZEREQUEST']._serialized_end=421
   _globals['_FREEZE']._serialized_start=423
-  _globals['_FREEZE']._serialized_end=450
-  _globals['_ROUTEROPERATIONS']._serialized_start=453
-  _globals['_ROUTEROPERATIONS']._serialized_end=718
-  _globals['_CONTROLLEROPERATIONS']._serialized_start=721
-  _globals['_CONTROLLEROPERATIONS']._serialized_end=859
+  _globals['_FREEZE']._serialized_end=476
+  _globals['_ROUTEROPERATIONS']._serialized_start=479
+  _globals['_ROUTEROPERATIONS']._serialized_end=744
+  _globals['_CONTROLLEROPERATIONS']._serialized_start=747
+  _globals['_CONTROLLEROPERATIONS']._serialized_end=885
 # @@protoc_insertion_point(module_scope)

@@ -48,7 +48,9 @@ class GetFreezeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Freeze(_message.Message):
-    __slots__ = ("is_frozen",)
+    __slots__ = ("is_frozen", "software_version")
     IS_FROZEN_FIELD_NUMBER: _ClassVar[int]
+    SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     is_frozen: bool
-    def __init__(self, is_frozen: bool = ...) -> None: ...
+    software_version: str
+    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ...) -> None: ...

@@ -1,0 +1,125 @@
+"""Operator intent: versioned records that every router stores and floods with link state.
+
+Each drain and each freeze is its own record, so a region that is cut off can still be operated.
+Of two records with the same key the later version wins everywhere, whatever their order of arrival.
+A record is never deleted: an undrain is a later record, which a restored copy cannot supersede.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from enum import StrEnum
+from typing import NamedTuple
+
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
+from geltrun.model.migration import Selection
+from geltrun.model.shares import ShareMode
+
+MAX_SEQUENCE = 2**62
+
+
+class IntentKind(StrEnum):
+    LINK_DRAIN = "link_drain"
+    SITE_DRAIN = "site_drain"
+    FREEZE = "freeze"
+    BALLOT = "ballot"  # its version names the only command that may write the next two kinds
+    DEPLOYMENT = "deployment"
+    SHARE_MODE = "share_mode"
+
+
+_INDEX_COUNTS = {
+    IntentKind.LINK_DRAIN: MAX_LINK_COUNT,
+    IntentKind.SITE_DRAIN: MAX_SITE_COUNT,
+    IntentKind.FREEZE: MAX_SITE_COUNT,
+}
+
+
+class IntentKey(NamedTuple):
+    kind: IntentKind
+    target: int = 0  # the link, site or slice
+
+
+BALLOT_KEY = IntentKey(IntentKind.BALLOT)
+DEPLOYMENT_KEY = IntentKey(IntentKind.DEPLOYMENT)
+SHARE_MODE_KEY = IntentKey(IntentKind.SHARE_MODE)
+
+
+class Version(NamedTuple):
+    sequence: int = 0  # above all that the command read, and at least its clock in ms
+    nonce: int = 0  # differs between commands
+    step: int = 0  # orders the writes of one command
+
+
+@dataclass(frozen=True, order=True)
+class IntentRecord:
+    key: IntentKey
+    version: Version
+    is_set: bool = False  # of a drain or a freeze
+    selections: tuple[Selection, ...] = ()  # of kind DEPLOYMENT, by slice
+    share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
+
+    @property
+    def is_valid(self) -> bool:
+        return (
+            0 <= self.key.target < _INDEX_COUNTS.get(self.key.kind, 1)
+            and 0 <= self.version.sequence <= MAX_SEQUENCE
+            and bool(self.selections) == (self.key == DEPLOYMENT_KEY)
+        )
+
+
+@dataclass(frozen=True)
+class Intent:
+    """The meaning of a set of records."""
+
+    drained_links: frozenset[int] = frozenset()
+    drained_sites: frozenset[int] = frozenset()
+    frozen_slices: frozenset[int] = frozenset()
+    selections: tuple[Selection, ...] = ()  # by slice; empty before the first migration
+    share_mode: ShareMode | None = None  # None for that of the cluster's settings
+
+    @classmethod
+    def from_records(cls, records: Iterable[IntentRecord]) -> "Intent":
+        latest = select_latest(records)
+
+        def select_targets(kind: IntentKind) -> frozenset[int]:
+            return frozenset(
+                key.target for key, record in latest.items() if key.kind is kind and record.is_set
+            )
+
+        return cls(
+            select_targets(IntentKind.LINK_DRAIN),
+            select_targets(IntentKind.SITE_DRAIN),
+            select_targets(IntentKind.FREEZE),
+            latest[DEPLOYMENT_KEY].selections if DEPLOYMENT_KEY in latest else (),
+            latest[SHARE_MODE_KEY].share_mode if SHARE_MODE_KEY in latest else None,
+        )
+
+
+@dataclass(frozen=True)
+class IntentWrite:
+    """An operator's request to store ``records``. Without any, it only asks for the state."""
+
+    records: tuple[IntentRecord, ...] = ()
+    # A record that needs a ballot must echo the router's nonce, so that a delayed write cannot
+    # reach a restored store, which has forgotten later ballots.
+    boot_nonce: int = 0
+    required_deployment_id: str = ""  # the write is refused unless the router can load this one
+
+
+@dataclass(frozen=True)
+class OperationalState:
+    """What an operator's commands read from one router."""
+
+    selection: Selection  # in force
+    has_foreign_lease: bool  # it forwards by a plan of a deployment that is not its active one
+    avoided_links: frozenset[int]  # the drained links that its policies leave out
+    transit_sites: frozenset[int]  # the sites that its policies can send traffic through
+    records: tuple[IntentRecord, ...] = ()  # on disk
+    boot_nonce: int = 0
+    live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
+    share_mode: ShareMode = ShareMode.STATIC  # in force
+    are_shares_settled: bool = True  # no grant of its arcs exceeds the provisioned share
+    software_version: str = ""  # empty for 0.2.0 and earlier, which store no records
+
+
+def select_latest(records: Iterable[IntentRecord]) -> dict[IntentKey, IntentRecord]:
+    return {record.key: record for record in sorted(set(records))}

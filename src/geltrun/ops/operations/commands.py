@@ -1,0 +1,131 @@
+"""The logic of an operator's commands, without I/O, so that the fault simulation runs it too.
+
+A command is a generator. It yields a ``Round`` of calls to routers, and receives their states.
+"""
+
+from collections.abc import Callable, Collection, Generator, Mapping
+from dataclasses import dataclass
+from typing import TypeVar
+
+from geltrun.model.errors import RunError
+from geltrun.model.intent import (
+    Intent,
+    IntentKey,
+    IntentRecord,
+    IntentWrite,
+    OperationalState,
+    Version,
+    select_latest,
+)
+
+# A command is confirmed once this many routers, or all if there are fewer, have it on disk.
+COPY_COUNT = 3
+MAX_NAMED_ROUTERS = 5
+
+Result = TypeVar("Result")
+States = Mapping[int, OperationalState]  # by site, of the routers that answered
+
+
+@dataclass(frozen=True)
+class Round:
+    """The adapter repeats each call while its site is pending, until its timeout.
+
+    It waits only briefly for the first answer of a site that is not pending.
+    """
+
+    writes: Mapping[int, IntentWrite]  # by site
+    find_pending_sites: Callable[[States], Collection[int]]
+
+
+Command = Generator[Round, States, Result]
+
+
+def read_states(
+    sites: Collection[int], find_pending_sites: Callable[[States], Collection[int]] = lambda _: ()
+) -> Command[States]:
+    return (yield Round(dict.fromkeys(sites, IntentWrite()), find_pending_sites))
+
+
+def read_quorum(sites: Collection[int]) -> Command[States]:
+    """Return the states of all routers that answer. They are enough to confirm a command."""
+    required_count = min(COPY_COUNT, len(sites))
+
+    def find_pending_sites(states: States) -> Collection[int]:
+        return set(sites) - states.keys() if len(states) < required_count else ()
+
+    states = yield from read_states(sites, find_pending_sites)
+    if silent_sites := find_pending_sites(states):
+        raise RunError(
+            f"{len(states)} routers answer; expected at least {required_count}. "
+            f"No answer from {format_routers(silent_sites)}"
+        )
+    return states
+
+
+def write_flags(
+    states: States, keys: Collection[IntentKey], is_set: bool, version: Version
+) -> Command[None]:
+    """Set or clear drains or freezes on the routers of ``states``, from ``read_quorum``."""
+    sites = {site for site, state in states.items() if state.software_version}
+    required_count = min(COPY_COUNT, len(sites))
+    records = tuple(IntentRecord(key, version, is_set) for key in keys)
+
+    def find_pending_sites(replies: States) -> Collection[int]:
+        holders = {
+            site
+            for site, state in replies.items()
+            if {each.key for each in state.records if each.version >= version}.issuperset(keys)
+        }
+        return sites - holders if len(holders) < required_count else ()
+
+    replies = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
+    if pending_sites := find_pending_sites(replies):
+        raise RunError(
+            f"{len(sites) - len(pending_sites)} routers stored the command; expected at least "
+            f"{required_count}. It may take effect or be lost: repeat it. "
+            f"Not stored by {format_routers(pending_sites)}"
+        )
+    latest = collect_records(replies)
+    for key in keys:
+        if key in latest and latest[key].is_set != is_set:
+            raise RunError(f"a later command has reversed {key.kind} {key.target}")
+
+
+def wait_for_routers(
+    sites: Collection[int], is_done: Callable[[OperationalState], bool], failure: str
+) -> Command[None]:
+    """Wait until every router ``is_done``, except for drained ones that do not answer."""
+
+    def find_pending_sites(states: States) -> set[int]:
+        silent_sites = set(sites) - states.keys()
+        if silent_sites:
+            silent_sites -= collect_intent(states).drained_sites
+        return silent_sites | {site for site, state in states.items() if not is_done(state)}
+
+    states = yield from read_states(sites, find_pending_sites)
+    pending_sites = find_pending_sites(states)
+    groups = {"no answer from": pending_sites - states.keys(), failure: pending_sites & set(states)}
+    if pending_sites:
+        raise RunError(
+            "; ".join(f"{text} {format_routers(group)}" for text, group in groups.items() if group)
+        )
+
+
+def create_version(states: States, now_s: float, nonce: int) -> Version:
+    """The clock orders the command after those whose records are on unreachable routers only."""
+    sequences = (record.version.sequence + 1 for record in collect_records(states).values())
+    return Version(max([1, int(now_s * 1000), *sequences]), nonce)
+
+
+def collect_records(states: States) -> dict[IntentKey, IntentRecord]:
+    return select_latest(record for state in states.values() for record in state.records)
+
+
+def collect_intent(states: States) -> Intent:
+    return Intent.from_records(collect_records(states).values())
+
+
+def format_routers(sites: Collection[int]) -> str:
+    names = ", ".join(f"router-{site}" for site in sorted(sites)[:MAX_NAMED_ROUTERS])
+    omitted_count = len(sites) - MAX_NAMED_ROUTERS
+    return f"{names} and {omitted_count} more" if omitted_count > 0 else names

@@ -1,0 +1,47 @@
+"""Conversions between intent records and their messages in ``control.proto``."""
+
+from collections.abc import Iterable
+
+from geltrun.model.errors import InputError
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
+from geltrun.model.messages import Advertisement
+from geltrun.model.migration import Selection
+from geltrun.model.shares import ShareMode
+from geltrun.protocols.rpc.generated import control_pb2
+
+_KNOWN_KINDS = frozenset(IntentKind)
+
+
+def encode_intent(entries: Iterable[Advertisement]) -> list[control_pb2.IntentRecord]:
+    """Encode the intent records among ``entries``."""
+    return [
+        control_pb2.IntentRecord(
+            **record.key._asdict(),
+            **record.version._asdict(),
+            is_set=record.is_set,
+            selections=map(vars, record.selections),
+            share_mode=record.share_mode,
+        )
+        for record in entries
+        if isinstance(record, IntentRecord)
+    ]
+
+
+def decode_intent(messages: Iterable[control_pb2.IntentRecord]) -> tuple[IntentRecord, ...]:
+    """Skip the kinds that a later version adds."""
+    return tuple(_decode_record(message) for message in messages if message.kind in _KNOWN_KINDS)
+
+
+def _decode_record(message: control_pb2.IntentRecord) -> IntentRecord:
+    if message.share_mode not in ("", *ShareMode):
+        raise InputError(f"field share_mode holds the unknown value {message.share_mode!r}")
+    return IntentRecord(
+        IntentKey(IntentKind(message.kind), message.target),
+        Version(message.sequence, message.nonce, message.step),
+        message.is_set,
+        tuple(
+            Selection(each.active_id, each.other_id, each.is_prepared)
+            for each in message.selections
+        ),
+        ShareMode(message.share_mode or ShareMode.STATIC),
+    )
