@@ -1,9 +1,11 @@
 import contextlib
 import resource
+from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import ForwardingChanged, LinkStatusChanged, LogGap, PlanAcknowledged
 from geltrun.model.paths import PathSet
@@ -96,6 +98,51 @@ def test_unchanged_paths_are_stored_once(path):
     writer.append(ForwardingChanged(1, ForwardingKind.PLAN, 2, table))
     assert path.stat().st_size < 1.05 * first_size
     assert np.array_equal(list(read_events(path))[1].policies.paths.arc, paths.arc)
+
+
+def build_refits(count):
+    """Return changes of which every 100th has new paths."""
+    random, events = np.random.default_rng(1), []
+    for index in range(count):
+        if index % 100 == 0:
+            paths = PathSet.from_lists(random.integers(0, 4800, (20, 4, 5)).tolist())
+            table = PolicyTable(np.arange(20), np.zeros(20), paths, np.ones(80, np.uint32))
+        weight = random.integers(3, size=80, dtype=np.uint32)
+        table = replace(table, rate_limit_gbps=random.random(20), weight=weight)
+        events.append(ForwardingChanged(float(index), ForwardingKind.REPAIR, 1, table))
+    return events
+
+
+def test_refits_are_read_whole_and_share_their_paths(path):
+    events = build_refits(250)
+    append_events(path, events)
+    recovered = list(read_events(path))
+    assert encode_value(recovered) == encode_value(events)
+    assert len({id(event.policies.paths) for event in recovered}) == 6
+    recent = list(read_events(path, [ForwardingChanged], 230))
+    assert encode_value(recent[-21:]) == encode_value(events[229:])
+    assert len(recent) < 60
+
+
+def test_a_refit_is_never_applied_to_other_paths(path):
+    events = build_refits(200)
+    writer = append_events(path, events[:100])
+    damaged_offset = path.stat().st_size + 100
+    for event in events[100:]:
+        writer.append(event)
+    content = bytearray(path.read_bytes())
+    content[damaged_offset] ^= 1
+    path.write_bytes(content)
+    recovered = [event for event in read_events(path) if not isinstance(event, LogGap)]
+    assert encode_value(recovered) == encode_value(events[:100] + events[128:])
+
+
+def test_a_log_continues_across_an_upgrade(path, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(event_log, "MAGIC", b"\xf7GE\x01")
+        append_events(path, build_events(0, 3))
+    append_events(path, build_events(3, 6))
+    assert list(read_events(path)) == build_events(0, 6)
 
 
 def test_a_newer_format_is_refused(tmp_path):

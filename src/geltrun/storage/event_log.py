@@ -5,6 +5,9 @@ compressed with the previous event of the same type as its dictionary, because c
 tables share most of their content. Every ``KEYFRAME_INTERVAL``-th event of a type has no
 dictionary, so a reader can skip event types and old records without decompressing them.
 
+Most ``ForwardingChanged`` events change only weights and rate limits. Since format 2 such an event
+is stored as a ``_Refit`` of the last whole one. A reader yields it whole, sharing that one's paths.
+
 A writer never reads or truncates the file. A reader skips damaged bytes up to the next valid
 record and reports them as a ``LogGap``; an incomplete last record is not reported, because it may
 still be in the course of being written.
@@ -19,24 +22,40 @@ import struct
 import threading
 import zlib
 from collections.abc import Collection, Iterator
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
 import msgspec
 import zstandard
 
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import Event, LogGap
+from geltrun.model.events import Event, ForwardingChanged, LogGap
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 
-FORMAT_VERSION = 1
-MAGIC = b"\xf7GE" + bytes([FORMAT_VERSION])
+FORMAT_VERSION = 2
+SIGNATURE = b"\xf7GE"
+MAGIC = SIGNATURE + bytes([FORMAT_VERSION])  # an upgraded node's log has records of both versions
 PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
 HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
 KEYFRAME_INTERVAL = 64
 MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 
 logger = logging.getLogger(__name__)
+
+
+class _Refit(msgspec.Struct, frozen=True):
+    time_s: float
+    kind: ForwardingKind
+    version: int
+    rate_limit_gbps: FloatArray
+    weight: IntArray
+
+    def build_event(self, policies: PolicyTable) -> ForwardingChanged:
+        policies = replace(policies, rate_limit_gbps=self.rate_limit_gbps, weight=self.weight)
+        return ForwardingChanged(self.time_s, self.kind, self.version, policies)
 
 
 class _Base(NamedTuple):
@@ -56,8 +75,11 @@ class _Record(NamedTuple):
     follows_damage: bool
 
 
-def _compute_type_id(event_type: type[Event]) -> int:
+def _compute_type_id(event_type: type) -> int:
     return zlib.crc32(event_type.__name__.encode())
+
+
+_TABLE_ID, _REFIT_ID = map(_compute_type_id, (ForwardingChanged, _Refit))
 
 
 def _build_dictionary(base: _Base) -> zstandard.ZstdCompressionDict:
@@ -71,7 +93,8 @@ class EventLogWriter:
         self._path = path
         self._lock = threading.Lock()
         self._buffer = bytearray()
-        self._bases: dict[type[Event], tuple[_Base, int]] = {}
+        self._bases: dict[type, tuple[_Base, int]] = {}
+        self._policies = NO_POLICIES  # of the last whole ForwardingChanged
         self._gap: LogGap | None = None
         self._is_failing = False
         self._flush_buffer()
@@ -85,7 +108,7 @@ class EventLogWriter:
                 self._bases.clear()
             if len(self._buffer) < MAX_BUFFERED_BYTES:
                 self._buffer_gap()
-                self._buffer_event(event)
+                self._buffer_event(self._omit_paths(event))
                 self._flush_buffer()
             else:
                 self._gap = LogGap(event.time_s, self._gap.since_s if self._gap else event.time_s)
@@ -109,7 +132,23 @@ class EventLogWriter:
             self._buffer_event(self._gap)
             self._gap = None
 
-    def _buffer_event(self, event: Event) -> None:
+    def _omit_paths(self, event: Event) -> Event | _Refit:
+        if not isinstance(event, ForwardingChanged):
+            return event
+        previous, policies = self._policies, event.policies
+        self._policies = policies
+        _, event_count = self._bases.get(ForwardingChanged, (None, 0))
+        if (
+            event_count % KEYFRAME_INTERVAL
+            and policies.paths is previous.paths
+            and policies.endpoint is previous.endpoint
+            and policies.traffic_class is previous.traffic_class
+        ):
+            limit_gbps = policies.rate_limit_gbps
+            return _Refit(event.time_s, event.kind, event.version, limit_gbps, policies.weight)
+        return event
+
+    def _buffer_event(self, event: Event | _Refit) -> None:
         base, event_count = self._bases.get(type(event), (_Base(), 0))
         is_keyframe = event_count % KEYFRAME_INTERVAL == 0
         content = encode_value(event)
@@ -120,6 +159,11 @@ class EventLogWriter:
         checksum = zlib.crc32(body)
         self._buffer += PREFIX.pack(MAGIC, checksum) + body
         self._bases[type(event)] = _Base(content, checksum), event_count + 1
+        if isinstance(event, ForwardingChanged):
+            self._bases[_Refit] = _Base(content, checksum), 1
+        elif isinstance(event, _Refit):
+            base, event_count = self._bases[ForwardingChanged]
+            self._bases[ForwardingChanged] = base, event_count + 1
 
     def _flush_buffer(self) -> None:
         # The file is not held open: one simulation process writes a thousand logs.
@@ -179,15 +223,19 @@ def _decode_records(
     content: mmap.mmap, types: dict[int, type[Event]], since_s: float
 ) -> Iterator[Event]:
     records = list(_scan_records(content))
-    old_records = itertools.takewhile(lambda record: record.time_s < since_s, records)
-    first_index = {
-        record.type_id: index for index, record in enumerate(old_records) if record.is_keyframe
-    }
+    first_index: dict[int, int] = {}
+    for index, record in enumerate(itertools.takewhile(lambda r: r.time_s < since_s, records)):
+        if record.is_keyframe:
+            first_index[record.type_id] = index
+        if record.type_id == _TABLE_ID:
+            first_index[_REFIT_ID] = index
     bases: dict[int, _Base] = {}
+    policies = NO_POLICIES
     for index, record in enumerate(records):
         if record.follows_damage:
             yield LogGap(record.time_s, records[max(index - 1, 0)].time_s)
-        if record.type_id not in types or index < first_index.get(record.type_id, 0):
+        type_id = _TABLE_ID if record.type_id == _REFIT_ID else record.type_id
+        if type_id not in types or index < first_index.get(record.type_id, 0):
             continue
         base = _Base() if record.is_keyframe else bases.get(record.type_id)
         if base is None or not (record.is_keyframe or base.checksum == record.base_checksum):
@@ -196,13 +244,19 @@ def _decode_records(
         decompressor = zstandard.ZstdDecompressor(dict_data=_build_dictionary(base))
         encoded_event = decompressor.decompress(content[record.frame])
         bases[record.type_id] = _Base(encoded_event, record.checksum)
-        yield decode_value(encoded_event, types[record.type_id])
+        if record.type_id == _REFIT_ID:
+            yield decode_value(encoded_event, _Refit).build_event(policies)
+            continue
+        event = decode_value(encoded_event, types[type_id])
+        if isinstance(event, ForwardingChanged):
+            policies, bases[_REFIT_ID] = event.policies, bases[type_id]
+        yield event
 
 
 def _scan_records(content: mmap.mmap) -> Iterator[_Record]:
     """Yield each record whose checksum is valid."""
     expected_offset = 0
-    offset = content.find(MAGIC, 0)
+    offset = content.find(SIGNATURE, 0)
     while 0 <= offset <= len(content) - PREFIX.size - HEADER.size:
         body_start = offset + PREFIX.size
         _, checksum = PREFIX.unpack_from(content, offset)
@@ -212,4 +266,4 @@ def _scan_records(content: mmap.mmap) -> Iterator[_Record]:
             follows_damage = offset != expected_offset
             yield _Record(type_id, time_s, is_keyframe, base, checksum, frame, follows_damage)
             expected_offset = frame.stop
-        offset = content.find(MAGIC, max(offset + 1, expected_offset))
+        offset = content.find(SIGNATURE, max(offset + 1, expected_offset))
