@@ -26,8 +26,8 @@ from geltrun.model.errors import InputError
 from geltrun.model.messages import Drain
 from geltrun.model.migration import Selection, Step, check_step
 from geltrun.model.plan import Allowance, Routing
-from geltrun.router.core import PendingWrite
 from geltrun.router.migration import build_forwarding_config
+from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.store import StoreError
 
 FOLLOW_INTERVAL_S = 3.0
@@ -144,11 +144,8 @@ def _set_frozen(process: ControllerProcess, is_frozen: bool, now_s: float) -> No
 def _drain_link(router: RouterProcess, generator: random.Random, now_s: float) -> None:
     """Drain or undrain a random link. The router refuses one that is not its own."""
     drain = Drain(frozenset([generator.randrange(3)]), False, generator.random() < 0.5)
-    is_busy = router.is_writing or not router.synchronizer.is_synchronized
-    outcome = None if is_busy else router.core.begin_request(drain, now_s)
-    if isinstance(outcome, PendingWrite):
-        router.machine.record = outcome.record
-        router.core.finish_request(outcome, True, now_s)
+    with suppress(QueueFullError):
+        router.sequencer.submit_request(drain, lambda reply: None)
 
 
 def _reverse_shares(deployment: Deployment) -> Deployment:

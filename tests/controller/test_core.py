@@ -285,13 +285,13 @@ def test_late_routers_bring_their_allowances_while_another_stays_missing():
 def test_router_that_reports_an_invalid_allowance_counts_as_unresponsive(
     monkeypatch, arc, fraction
 ):
-    def corrupt_reply(router, reply, controller):
+    def corrupt_reply(router, controller, reply):
         if router.node == LAST_ROUTER:
             reply = replace(reply, safe_allowance=Allowance(np.int32([arc]), np.array([fraction])))
-        hold_reply(router, reply, controller)
+        send_reply(router, controller, reply)
 
-    world, hold_reply = start_world(), RouterProcess._hold_reply
-    monkeypatch.setattr(RouterProcess, "_hold_reply", corrupt_reply)
+    world, send_reply = start_world(), RouterProcess._send_reply
+    monkeypatch.setattr(RouterProcess, "_send_reply", corrupt_reply)
     restart_controller(world)
     run_cycles(world, 1)
     assert list_bridge_cycles(world) == [5, 5, 4]

@@ -145,30 +145,31 @@ def build_planned_record():
     return pending.record, pending.next_record.sequence
 
 
-def test_restarted_router_admits_traffic_once_its_neighbours_have_answered():
+def test_restarted_router_admits_traffic_once_its_neighbours_have_responded():
     record, sequence = build_planned_record()
     router = start_router(record, now_s=100.0)
-    router.receive_answer(0, LinkStateUpdate(witnessed_sequence=sequence), 100.0)
+    router.receive_response(0, LinkStateUpdate(witnessed_sequence=sequence), 100.0)
     assert not router.policies.rate_limit_gbps.any()
-    router.receive_answer(1, LinkStateUpdate(), 100.0)
+    router.receive_response(1, LinkStateUpdate(), 100.0)
     assert compute_digest(router.policies) == compute_digest(ROUTING.policies)
 
 
 def test_routers_that_all_restart_together_resume_their_plans_after_the_timeout():
     router = start_router(build_planned_record()[0], now_s=100.0)
     for neighbour in 0, 1:
-        router.receive_answer(neighbour, LinkStateUpdate(record_sequence=0), 200.0)
+        router.receive_response(neighbour, LinkStateUpdate(record_sequence=0), 200.0)
     assert (router.policies.rate_limit_gbps.any(), router.get_next_deadline()) == (False, 201.0)
     router.advance(201.0)
     assert compute_digest(router.policies) == compute_digest(ROUTING.policies)
 
 
-@pytest.mark.parametrize("answered_at_s", [100.0, 110.0])
-def test_store_behind_a_witness_counts_as_lost(answered_at_s):
+@pytest.mark.parametrize("responded_at_s", [100.0, 110.0])
+def test_store_behind_a_witness_counts_as_lost(responded_at_s):
     record, sequence = build_planned_record()
     router = start_router(record, now_s=100.0)
-    router.receive_answer(0, LinkStateUpdate(), 100.0)
-    assert router.receive_answer(1, LinkStateUpdate(witnessed_sequence=sequence + 1), answered_at_s)
+    router.receive_response(0, LinkStateUpdate(), 100.0)
+    router.receive_response(1, LinkStateUpdate(witnessed_sequence=sequence + 1), responded_at_s)
+    assert router.begin_unsolicited_write().record == b""
     status = router.get_status()
     assert (status.kind, status.election_id, status.version) == ("empty", 0, 0)
     assert len(router.policies.endpoint) == 0
@@ -176,14 +177,16 @@ def test_store_behind_a_witness_counts_as_lost(answered_at_s):
 
 @pytest.mark.parametrize("witnessed_sequence", [10**7, MAX_SEQUENCE])
 def test_write_after_a_late_witness_survives_a_restart(witnessed_sequence):
-    late_answer = LinkStateUpdate(witnessed_sequence=witnessed_sequence)
+    late_response = LinkStateUpdate(witnessed_sequence=witnessed_sequence)
     router = start_router(None, now_s=100.0)
-    router.receive_answer(0, LinkStateUpdate(), 100.0)
+    router.receive_response(0, LinkStateUpdate(), 100.0)
     send_request(router, FENCE, 102.0)
-    router.receive_answer(1, late_answer, 103.0)
+    router.receive_response(1, late_response, 103.0)
     pending = router.begin_request(FENCE, 104.0)
     assert pending.next_record.sequence <= MAX_SEQUENCE
-    assert not start_router(pending.record, now_s=110.0).receive_answer(1, late_answer, 110.0)
+    restarted = start_router(pending.record, now_s=110.0)
+    restarted.receive_response(1, late_response, 110.0)
+    assert restarted.get_status().election_id == FENCE.election_id
 
 
 def test_witness_remembers_a_neighbour_across_its_own_restart():
@@ -198,7 +201,7 @@ def test_drain_survives_a_lost_or_restored_store(record):
     earlier = LinkAdvertisement(2, 5, (), drained_links=(2,), is_site_drained=True)
     router = start_router(record, now_s=100.0)
     for neighbour in 0, 1:
-        router.receive_answer(neighbour, LinkStateUpdate((earlier,), witnessed_sequence=5), 100.0)
+        router.receive_response(neighbour, LinkStateUpdate((earlier,), witnessed_sequence=5), 100.0)
     assert send_request(router, FENCE, 100.0).status.advertisements == (earlier,)
 
 
@@ -235,13 +238,13 @@ def test_drain_waits_for_the_plan_and_a_later_shutdown_changes_nothing():
     assert router.policies is drained_policies
 
 
-def test_resumed_router_admits_nothing_until_a_neighbour_has_answered():
+def test_resumed_router_admits_nothing_until_a_neighbour_has_responded():
     router = start_planned_router()
     router.record_pause(20.0)
     router.advance(100.0)
     assert not router.policies.rate_limit_gbps.any()
     assert router.synchronizer.list_awaited_neighbours() == [0, 1]
-    router.receive_answer(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 100.0)
+    router.receive_response(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 100.0)
     assert 0 < compute_hub_limit(router) <= 0.9 * 30
 
 
@@ -250,5 +253,5 @@ def test_healed_bundle_is_used_only_with_the_link_state_behind_it():
     router.set_down_links([2, 3], 10.0)
     router.set_down_links([], 20.0)
     assert compute_hub_limit(router) == 0
-    router.receive_answer(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 20.1)
+    router.receive_response(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 20.1)
     assert 0 < compute_hub_limit(router) <= 0.9 * 30

@@ -27,9 +27,9 @@ def build_runtime(tmp_path):
 @pytest.mark.parametrize("is_synchronized", [False, True])
 def test_replacement_continues_from_a_synchronized_runtime_only(build_runtime, is_synchronized):
     previous = build_runtime(time.time() + 3600 if is_synchronized else 0.0)
-    previous.answer_exchange(1, REMOTE_FAILURE)
+    previous.respond_to_synchronization(1, REMOTE_FAILURE)
     replacement = build_runtime(0.0)
     replacement.inherit_link_state(previous)
-    answer = replacement.answer_exchange(2, LinkStateUpdate())
-    assert answer.is_synchronized == is_synchronized
-    assert answer.advertisements == (REMOTE_FAILURE.advertisements if is_synchronized else ())
+    response = replacement.respond_to_synchronization(2, LinkStateUpdate())
+    assert response.is_synchronized == is_synchronized
+    assert response.advertisements == (REMOTE_FAILURE.advertisements if is_synchronized else ())

@@ -16,7 +16,7 @@ from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import adjacency, liveness, service
-from geltrun.router.runtime import MAX_QUEUED_REQUESTS
+from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
     NODES,

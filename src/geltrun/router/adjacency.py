@@ -15,7 +15,7 @@ from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
 from geltrun.router.synchronization import Synchronizer
 
-EXCHANGE_INTERVAL_S = 0.1
+SYNCHRONIZATION_INTERVAL_S = 0.1
 
 logger = logging.getLogger(__name__)
 
@@ -31,7 +31,7 @@ class Adjacency:
         topology: Topology,
         neighbour: int,
         synchronizer: Synchronizer,
-        receive_answer: Callable[[int, LinkStateUpdate], None],
+        receive_response: Callable[[int, LinkStateUpdate], None],
     ) -> None:
         self.links = synchronizer.bundles[neighbour]
         self.liveness = Liveness()
@@ -40,8 +40,8 @@ class Adjacency:
         self._topology = topology
         self._neighbour = neighbour
         self._synchronizer = synchronizer
-        self._receive_answer = receive_answer
-        self._needs_exchange = asyncio.Event()
+        self._receive_response = receive_response
+        self._needs_synchronization = asyncio.Event()
         self._unsent_advertisements: dict[object, Advertisement] = {}
         self._advertisements_changed = asyncio.Event()
         self._flow_update: FlowUpdate | None = None
@@ -51,10 +51,10 @@ class Adjacency:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.stream_link_state(self._generate_advertisements))
             tasks.create_task(client.stream_flows(self._generate_flow_updates))
-            tasks.create_task(self._run_exchanges(client))
+            tasks.create_task(self._run_synchronizations(client))
 
-    def request_exchange(self) -> None:
-        self._needs_exchange.set()
+    def request_synchronization(self) -> None:
+        self._needs_synchronization.set()
 
     def send_flows(self, update: FlowUpdate) -> None:
         self._flow_update = update
@@ -77,18 +77,20 @@ class Adjacency:
     def _send_database(self) -> None:
         self.send_advertisements(self._synchronizer.database.advertisements.values())
 
-    async def _run_exchanges(self, client: ForwardingClient) -> None:
+    async def _run_synchronizations(self, client: ForwardingClient) -> None:
         while True:
-            await self._needs_exchange.wait()
+            await self._needs_synchronization.wait()
             update = self._synchronizer.build_update(self._neighbour)
             try:
-                answer = await client.exchange_link_state(update, self._topology)
+                response = await client.synchronize_database(update, self._topology)
             except (grpc.aio.AioRpcError, InputError) as error:
-                logger.debug("the exchange with router-%d failed: %s", self._neighbour, error)
+                logger.debug(
+                    "the synchronization with router-%d failed: %s", self._neighbour, error
+                )
             else:
-                self._needs_exchange.clear()
-                self._receive_answer(self._neighbour, answer)
-            await asyncio.sleep(EXCHANGE_INTERVAL_S)
+                self._needs_synchronization.clear()
+                self._receive_response(self._neighbour, response)
+            await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
 
     async def _generate_advertisements(self) -> AsyncGenerator[LinkStateUpdate]:
         """Yield the database, then its changes. An update without any is a hello."""

@@ -1,25 +1,15 @@
 """A router's control plane, without I/O: requests, link state and time in; policies out.
 
-Invariants:
+The record in force is durable: a request takes effect only in ``finish_request``, after its write.
 
-1. The record in force is durable. A request takes effect, and is acknowledged, only in
-   ``finish_request``, after the adapter has saved it.
-2. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
-3. The policies are a pure function of the record, the lease state, the link state and the offered
-   rates. They are never fitted from earlier policies, so the order of inputs does not matter.
-4. An unsynchronized router (see ``router.synchronization``) admits no traffic. After a start, its
-   adapter also passes it no request and pushes no status. It treats a store as lost if a neighbour
-   has witnessed a later record.
-
-``router.lease`` holds the rules of the record, and ``controller.reservations`` the argument that
-the allowances of a slice's routers fit its share.
+The parts, each with its invariants: ``sequencer`` (the order of requests, writes and replies),
+``lease`` (the record), ``forwarding`` (the policies) and ``synchronization`` (the neighbours).
+``controller.reservations`` proves that the allowances of a slice's routers fit its share.
 """
 
-import math
+import logging
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
-
-import numpy as np
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
@@ -37,26 +27,26 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.migration import OperationalState, Selection
-from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
-from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.plan import (
+    Allowance,
+    Plan,
+    PolicyTable,
+)
+from geltrun.model.settings import ClusterSettings
 from geltrun.router import migration
-from geltrun.router.headend import fit_policies
+from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_drain, validate_plan
 
-# A headend needs this long to measure a change of its offered rates and to reprogram its policers.
-POOLING_DELAY_SCENARIO_S = 1.0
-MIN_POOLING_DELAY_S = 0.05
-# Absorbs the rounding error of summing the loads of many headends.
-BUDGET_FRACTION = 1 - 1e-12
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True, eq=False)
 class PendingWrite:
-    """An accepted request. The adapter saves ``record`` and then calls ``finish_request``."""
+    """A record to save, and the accepted request that waits for it, if any."""
 
-    request: RouterRequest | Drain
+    request: RouterRequest | Drain | None
     next_record: RouterRecord
     record: bytes
 
@@ -86,25 +76,37 @@ class Router:
         self._log = log
         self._boot_nonce = boot_nonce
         self._now_s = now_s
-        # The latest clock reading during the current lease, so that an ended lease stays ended.
-        self._lease_clock_s = now_s
-        self._hold_bridge_until_s = -math.inf
         self._topology = migration.build_forwarding_config(config).network.topology
         self._logged_down_links: frozenset[int] = frozenset()
-        self._offered_gbps: FloatArray = np.zeros(self._topology.site_count)
-        self._measured_gbps: FloatArray = self._offered_gbps
-        self._pool_at_s = math.inf
-        self._is_store_lost = self._has_begun_write = False
+        self._is_store_lost = self._has_begun_write = self._must_erase = False
         self._record = self._recover_record(record)
         self.synchronizer = Synchronizer(
             self._topology, config.site, self._record.witnessed_sequences, is_first_start
         )
         self.synchronizer.advertise_record(self._record, now_s)
         self._database = self.synchronizer.database
-        self._kind = self._get_lease_state()[0]
-        self.policies = NO_POLICIES
-        self.allowance = NO_ALLOWANCE
-        self._update_forwarding(self._kind)
+        self.forwarding = Forwarding(
+            config, settings, log, self._database.link_state, self.is_trusted
+        )
+        self.forwarding.start_lease(self._record, now_s)
+
+    @property
+    def is_trusted(self) -> bool:
+        """Whether the router relies on its store, clock and link state."""
+        return self.synchronizer.is_synchronized
+
+    @property
+    def policies(self) -> PolicyTable:
+        return self.forwarding.policies
+
+    @property
+    def allowance(self) -> Allowance:
+        return self.forwarding.allowance
+
+    def begin_unsolicited_write(self) -> PendingWrite | None:
+        """Return a write that no request waits for, if one is due."""
+        must_erase, self._must_erase = self._must_erase, False
+        return PendingWrite(None, self._record, b"") if must_erase else None
 
     def begin_request(
         self, request: RouterRequest | Drain, now_s: float
@@ -129,6 +131,7 @@ class Router:
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
         self.advance(now_s)
         request = pending.request
+        assert request, "an unsolicited write has no reply"
         if not is_durable:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
         if isinstance(request, Fence) and request.election_id > self._record.election_id:
@@ -147,16 +150,12 @@ class Router:
         """Apply a migration step that leaves the larger of the loaded topologies unchanged."""
         self.advance(now_s)
         self.config = config
-        is_safe = self._kind is ForwardingKind.SAFE
-        self._update_forwarding(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
+        self.forwarding.set_config(config)
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the pooling delay."""
         self.advance(now_s)
-        if self._settings.mode is Mode.BUDGETED and np.any(offered_gbps != self._offered_gbps):
-            self._offered_gbps = offered_gbps.astype(np.float64)
-            delay_s = POOLING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
-            self._pool_at_s = min(self._pool_at_s, now_s + max(delay_s, MIN_POOLING_DELAY_S))
+        self.forwarding.set_offered(offered_gbps)
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         """Record which of this router's links have no signal or lead to a dead neighbour."""
@@ -168,56 +167,42 @@ class Router:
         self.advance(now_s)
         self._merge_link_state(advertisements)
 
-    def receive_answer(self, neighbour: int, answer: LinkStateUpdate, now_s: float) -> bool:
-        """Take the answer to an exchange. Return whether the adapter must erase the store."""
+    def receive_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
+        """Take the response to an LSDB synchronization."""
         self.advance(now_s)
-        self.synchronizer.record_sequences(neighbour, answer)
-        self.synchronizer.record_answer(neighbour, answer, now_s)
-        is_behind = answer.witnessed_sequence > self._record.sequence and not self._has_begun_write
-        is_rolled_back = is_behind and not self._is_store_lost
-        if is_rolled_back:
-            self._record = self._recover_record(None)
-            self._hold_bridge_until_s, self._kind = -math.inf, ForwardingKind.EMPTY
-            self._update_forwarding(self._kind)
+        self.synchronizer.record_sequences(neighbour, response)
+        self.synchronizer.record_response(neighbour, response, now_s)
+        is_behind = (
+            response.witnessed_sequence > self._record.sequence and not self._has_begun_write
+        )
+        if is_behind and not self._is_store_lost:
+            logger.error("erasing the store: router-%d has witnessed a later write", neighbour)
+            self._record, self._must_erase = self._recover_record(None), True
+            self.forwarding.start_lease(self._record, now_s)
         if is_behind:
-            sequence = max(self._record.sequence, answer.witnessed_sequence)
+            sequence = max(self._record.sequence, response.witnessed_sequence)
             self._record = replace(self._record, sequence=sequence)
-        self._merge_link_state(answer.advertisements)
-        return is_rolled_back
+        self._merge_link_state(response.advertisements)
 
     def record_clock_step(self, step_s: float) -> None:
-        """Hold the bridge, which is safe at any time, until the lease has ended on both clocks.
-
-        The adapter calls this before it passes a reading of the stepped clock.
-        """
-        if plan := self._get_leased_plan():
-            safe_at_s = max(plan.safe_at_s, self._hold_bridge_until_s)
-            self._hold_bridge_until_s = max(plan.safe_at_s, safe_at_s + step_s)
-            self._lease_clock_s += min(step_s, 0.0)
+        """Call this before passing a reading of the stepped clock."""
+        self.forwarding.record_clock_step(step_s)
 
     def record_pause(self, now_s: float) -> None:
         self.synchronizer.desynchronize()
+        self.forwarding.set_link_state(self._database.link_state, self.is_trusted, now_s)
         self.advance(now_s)
-        self._update_forwarding(ForwardingKind.REPAIR)
+        self._merge_link_state()
 
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
-        self._lease_clock_s = max(self._lease_clock_s, now_s)
-        is_pooling_due = now_s >= self._pool_at_s
-        if is_pooling_due:
-            self._measured_gbps, self._pool_at_s = self._offered_gbps, math.inf
-        kind = self._get_lease_state()[0]
-        if kind is not self._kind:
-            self._kind = kind
-            self._update_forwarding(kind)
-        elif is_pooling_due:
-            self._update_forwarding(ForwardingKind.REPAIR)
+        self.forwarding.advance(now_s)
         if now_s >= self.synchronizer.timeout_at_s:
             self._merge_link_state()
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
-        return min(self._get_lease_state()[1], self._pool_at_s, self.synchronizer.timeout_at_s)
+        return min(self.forwarding.get_next_deadline(), self.synchronizer.timeout_at_s)
 
     def get_status(self) -> RouterStatus:
         record, plan = self._record, self._record.plan
@@ -227,7 +212,7 @@ class Router:
             boot_nonce=self._boot_nonce,
             election_id=record.election_id,
             version=record.version,
-            kind=self._kind,
+            kind=self.forwarding.kind,
             bridge_at_s=plan.bridge_at_s if plan else 0.0,
             safe_at_s=plan.safe_at_s if plan else record.empty_until_s or 0.0,
             advertisements=tuple(self._database.advertisements.values()),
@@ -235,12 +220,12 @@ class Router:
         )
 
     def get_operational_state(self) -> OperationalState:
-        config, plan, paths = self.config, self._get_leased_plan(), self.policies.paths
+        config, plan, paths = self.config, self.forwarding.get_leased_plan(), self.policies.paths
         other_id = config.other.deployment_id if config.other else ""
         return OperationalState(
             selection=Selection(config.deployment_id, other_id, config.is_prepared),
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
-            avoided_links=self._get_avoided_links(),
+            avoided_links=self.forwarding.get_avoided_links(),
             transit_sites=frozenset(self._topology.arc_tail[paths.arc].tolist()) - {config.site},
         )
 
@@ -258,11 +243,6 @@ class Router:
             # Above any sequence that the lost store held, on any tolerated clock.
             sequence=max(int((self._now_s + 2 * self._settings.clock_error_s) * 1000), 1),
         )
-
-    def _get_lease_state(self) -> tuple[ForwardingKind, float]:
-        if self._lease_clock_s < self._hold_bridge_until_s:
-            return ForwardingKind.BRIDGE, self._hold_bridge_until_s
-        return self._record.get_lease_state(self._lease_clock_s)
 
     def _apply_request(self, request: RouterRequest | Drain) -> RouterRecord:
         """Return the record after ``request``: the current object if nothing is to be written."""
@@ -318,9 +298,7 @@ class Router:
                 compute_digest(plan.routing.policies.paths),
             )
         )
-        self._lease_clock_s, self._hold_bridge_until_s = self._now_s, -math.inf
-        self._kind = self._get_lease_state()[0]
-        self._update_forwarding(self._kind)
+        self.forwarding.start_lease(self._record, self._now_s)
 
     def _refuse_request(
         self, request: RouterRequest | Drain, refusal: Refusal, detail: str
@@ -339,7 +317,7 @@ class Router:
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
         config = self.config
-        routing = self._find_plan_routing() if request.election_id else None
+        routing = self.forwarding.find_plan_routing() if request.election_id else None
         return RouterReply(
             request.election_id,
             0,
@@ -351,7 +329,6 @@ class Router:
 
     def _merge_link_state(self, advertisements: Iterable[Advertisement] = ()) -> None:
         synchronizer = self.synchronizer
-        previous = self._database.link_state, synchronizer.is_synchronized
         synchronizer.merge_advertisements(advertisements)
         if self._is_store_lost and not (synchronizer.is_synchronized or self._has_begun_write):
             # The neighbours' copy of this router's last advertisement holds its drains.
@@ -365,53 +342,4 @@ class Router:
         for link in sorted(synchronizer.down_links ^ self._logged_down_links):
             self._log(events.LinkStatusChanged(self._now_s, link, link in self._logged_down_links))
         self._logged_down_links = synchronizer.down_links
-        if (self._database.link_state, synchronizer.is_synchronized) != previous:
-            self._update_forwarding(ForwardingKind.REPAIR)
-
-    def _update_forwarding(self, kind: ForwardingKind) -> None:
-        routing = self._select_routing()
-        share = migration.compute_usable_share(self.config)
-        self.allowance = migration.rescale_allowance(routing.allowance, self.config.share, share)
-        if not self.synchronizer.is_synchronized:
-            self.allowance = NO_ALLOWANCE
-        policies = fit_policies(routing.policies, self._compute_budget(), self._measured_gbps)
-        if kind is ForwardingKind.REPAIR and (
-            np.array_equal(policies.weight, self.policies.weight)
-            and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
-        ):
-            return
-        self.policies = policies
-        self._log(events.ForwardingChanged(self._now_s, kind, self._record.version, policies))
-
-    def _select_routing(self) -> Routing:
-        """Return the routing of the lease state, in terms of the active deployment's share."""
-        safe_allowance = migration.compute_safe_allowance(self.config)
-        if self._kind is ForwardingKind.SAFE:
-            return Routing(self.config.safe_routing.policies, safe_allowance)
-        routing = self._find_plan_routing() or Routing(NO_POLICIES, NO_ALLOWANCE)
-        if self._kind is ForwardingKind.BRIDGE:
-            return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
-        return routing
-
-    def _find_plan_routing(self) -> Routing | None:
-        """Return the last accepted plan's routing, if its deployment is loaded."""
-        plan = self._record.plan
-        if plan is None or (share := migration.find_share(self.config, plan.deployment_id)) is None:
-            return None
-        allowance = migration.rescale_allowance(plan.routing.allowance, share, self.config.share)
-        return Routing(plan.routing.policies, allowance)
-
-    def _get_leased_plan(self) -> Plan | None:
-        return None if self._kind is ForwardingKind.SAFE else self._record.plan
-
-    def _get_avoided_links(self) -> frozenset[int]:
-        """Under a lease, a drain takes effect only with the plan that reroutes the traffic."""
-        plan = self._get_leased_plan()
-        return frozenset(plan.drained_links) if plan else self._database.link_state.drained_links
-
-    def _compute_budget(self) -> FloatArray:
-        unusable_links = self._database.link_state.down_links | self._get_avoided_links()
-        capacity_gbps = migration.compute_usable_capacity(self.config, unusable_links)
-        if self._settings.mode is not Mode.BUDGETED:
-            return np.where((capacity_gbps > 0) & self.synchronizer.is_synchronized, np.inf, 0.0)
-        return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION
+        self.forwarding.set_link_state(self._database.link_state, self.is_trusted, self._now_s)

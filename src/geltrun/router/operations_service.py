@@ -1,6 +1,5 @@
 """Service ``RouterOperations`` of ``operations.proto``."""
 
-import asyncio
 import logging
 
 import grpc
@@ -15,6 +14,7 @@ from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.operations_messages import encode_operational_state
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
+from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.selection import DeploymentCatalog
 
 # ruff: noqa: N802 (gRPC dictates the method names)
@@ -39,8 +39,8 @@ class OperationsService:
         await self._context.authorize(call, [OPERATOR])
         drain = Drain(frozenset(message.links), message.includes_site, message.is_drained)
         try:
-            reply = await self._runtime.submit_request(drain, {})
-        except asyncio.QueueFull:
+            reply = await self._runtime.process_request(drain)
+        except QueueFullError:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, "the request queue is full")
         if reply.refusal is Refusal.STORE_FAILED:
             await call.abort(grpc.StatusCode.INTERNAL, reply.detail)

@@ -38,7 +38,8 @@ from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_
 from geltrun.router.liveness import MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.operations_service import OperationsService
-from geltrun.router.runtime import MAX_QUEUED_REQUESTS, RouterRuntime
+from geltrun.router.runtime import RouterRuntime
+from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 
@@ -119,14 +120,13 @@ class ControlService:
         self, message: control_pb2.RouterRequest, call: Call
     ) -> control_pb2.RouterReply:
         await self._context.authorize(call, [self._controller])
+        self._runtime.forwarder.receive_acknowledged_generations(message.flow_generations)
         try:
-            future = self._runtime.submit_request(decode_request(message), message.flow_generations)
+            reply = encode_reply(await self._runtime.process_request(decode_request(message)))
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
-        except asyncio.QueueFull:
-            detail = f"{MAX_QUEUED_REQUESTS} requests are already waiting for the store"
-            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
-        reply = encode_reply(await future)
+        except QueueFullError as error:
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
         reply.status.flow_generation = self._runtime.forwarder.generation
         return reply
 
@@ -203,7 +203,7 @@ class ForwardingService:
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         await self._runtime.adjacencies[sender.index].has_signal.wait()
-        return encode_link_state(self._runtime.answer_exchange(sender.index, update))
+        return encode_link_state(self._runtime.respond_to_synchronization(sender.index, update))
 
     async def StreamConditions(
         self, messages: AsyncIterator[forwarding_pb2.SiteConditions], call: Call

@@ -1,13 +1,13 @@
 """What a router learns from its neighbours: link state, and whether its store is current. No I/O.
 
-In an *exchange*, a router sends a neighbour its database, and the neighbour answers with its own.
-One rule covers a restart, a pause and a partition: after any interruption of an adjacency, the
-router does not rely on it until a synchronized neighbour has answered.
+In an *LSDB synchronization*, a router sends a neighbour its link-state database, and the neighbour
+responds with its own. One rule covers a restart, a pause and a partition: after any interruption of
+an adjacency, the router does not rely on it until a synchronized neighbour has responded.
 
 - A bundle that was wholly down is advertised as down until then. Flooding preserves order, so no
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
-  neighbours. ``ANSWER_TIMEOUT_S`` after any answer it stops waiting: they may be down or starting.
+  neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
 
 Neighbours are also *witnesses*: each update carries the sequence of the sender's durable record,
 and the highest one that the sender has heard from the receiver. A router holds each reply until a
@@ -26,7 +26,7 @@ from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUp
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
 
-ANSWER_TIMEOUT_S = 1.0
+RESPONSE_TIMEOUT_S = 1.0
 # The nearest live neighbours that are told of each write at once. The others hear of it with the
 # next hello or advertisement.
 WITNESS_COUNT = 2
@@ -35,7 +35,7 @@ CONFIRMATION_TIMEOUT_S = 0.25
 
 
 class Synchronizer:
-    """After each input, the adapter sends ``take_updates()`` and runs an exchange with each of
+    """After each input, the adapter sends ``take_updates()`` and synchronizes with each of
     ``list_awaited_neighbours()``. Each new stream starts with the whole database.
     """
 
@@ -63,8 +63,8 @@ class Synchronizer:
         self._record_sequence = 0
         self._failed_links: frozenset[int] = frozenset()
         self._interrupted_neighbours: set[int] = set()
-        self._unanswered_neighbours = set() if is_synchronized else set(self.bundles)
-        self._has_synchronized_answer = is_synchronized or not self.bundles
+        self._pending_neighbours = set() if is_synchronized else set(self.bundles)
+        self._has_synchronized_response = is_synchronized or not self.bundles
         self._unflooded: dict[object, Advertisement] = {}
         self._announced_sequences: dict[int, int] = {}  # by neighbour
         self._neighbours_to_confirm: set[int] = set()
@@ -81,8 +81,8 @@ class Synchronizer:
         self._update_down_links()
 
     def desynchronize(self) -> None:
-        """Wait for one answer again, because this router itself did not run."""
-        self.is_synchronized, self._has_synchronized_answer = False, not self.bundles
+        """Wait for one response again, because this router itself did not run."""
+        self.is_synchronized, self._has_synchronized_response = False, not self.bundles
         self.timeout_at_s = math.inf
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
@@ -96,20 +96,20 @@ class Synchronizer:
         if update.needs_confirmation:
             self._neighbours_to_confirm.add(neighbour)
 
-    def record_answer(self, neighbour: int, answer: LinkStateUpdate, now_s: float) -> None:
-        self._unanswered_neighbours.discard(neighbour)
-        if answer.is_synchronized:
-            self._has_synchronized_answer = True
+    def record_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
+        self._pending_neighbours.discard(neighbour)
+        if response.is_synchronized:
+            self._has_synchronized_response = True
             if self._is_live(neighbour):
                 self._interrupted_neighbours.discard(neighbour)
                 self._update_down_links()
         if not self.is_synchronized:
-            self.timeout_at_s = min(self.timeout_at_s, now_s + ANSWER_TIMEOUT_S)
+            self.timeout_at_s = min(self.timeout_at_s, now_s + RESPONSE_TIMEOUT_S)
 
     def advertise_record(self, record: RouterRecord, now_s: float) -> None:
         """Finish synchronizing if that is due. From then on, keep this router's entry current."""
         self._record_sequence = record.sequence
-        is_complete = self._has_synchronized_answer and not self._unanswered_neighbours
+        is_complete = self._has_synchronized_response and not self._pending_neighbours
         if not (self.is_synchronized or is_complete or now_s >= self.timeout_at_s):
             return
         self.is_synchronized, self.timeout_at_s = True, math.inf
@@ -129,8 +129,8 @@ class Synchronizer:
         return self.database.get_link_advertisement(self._site)
 
     def list_awaited_neighbours(self) -> list[int]:
-        awaited = self._interrupted_neighbours | self._unanswered_neighbours
-        if not (self.is_synchronized or self._has_synchronized_answer):
+        awaited = self._interrupted_neighbours | self._pending_neighbours
+        if not (self.is_synchronized or self._has_synchronized_response):
             awaited = set(self.bundles)
         return sorted(filter(self._is_live, awaited))
 

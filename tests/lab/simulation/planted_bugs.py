@@ -74,12 +74,12 @@ def ignore_missing_reports(monkeypatch):
 
 
 def trust_restored_store(monkeypatch):
-    receive_answer = Router.receive_answer
+    receive_response = Router.receive_response
 
-    def receive_without_sequence(router, neighbour, answer, now_s):
-        receive_answer(router, neighbour, replace(answer, witnessed_sequence=0), now_s)
+    def receive_without_sequence(router, neighbour, response, now_s):
+        receive_response(router, neighbour, replace(response, witnessed_sequence=0), now_s)
 
-    monkeypatch.setattr(Router, "receive_answer", receive_without_sequence)
+    monkeypatch.setattr(Router, "receive_response", receive_without_sequence)
 
 
 def omit_quorum(monkeypatch):

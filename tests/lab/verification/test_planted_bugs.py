@@ -13,6 +13,7 @@ from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.history import History
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.router.core import Router
+from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
 from geltrun.storage.run_directory import RunManifest
 from tests.lab.simulation.planted_bugs import start_safe_after_disk_loss
@@ -51,13 +52,13 @@ def stay_empty_after_disk_loss(monkeypatch):
 
 
 def replace_policies(monkeypatch, kind, get_policies):
-    select_routing = Router._select_routing
+    select_routing = Forwarding._select_routing
 
     def select_wrong_routing(router):
         routing = select_routing(router)
-        return replace(routing, policies=get_policies(router)) if router._kind is kind else routing
+        return replace(routing, policies=get_policies(router)) if router.kind is kind else routing
 
-    monkeypatch.setattr(Router, "_select_routing", select_wrong_routing)
+    monkeypatch.setattr(Forwarding, "_select_routing", select_wrong_routing)
 
 
 def keep_previous_paths(monkeypatch):

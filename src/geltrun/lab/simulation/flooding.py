@@ -27,7 +27,7 @@ class LinkStateSpeaker(Protocol):
 
     def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None: ...
 
-    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None: ...
+    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None: ...
 
 
 class LinkLayer:
@@ -49,7 +49,7 @@ class LinkLayer:
         self._delay_s = dict(zip(self._arc_ends, delay_s.tolist(), strict=True))
         self._speakers: dict[int, LinkStateSpeaker] = {}
         self._adjacencies: dict[tuple[int, int], object] = {}  # a token that is new per connection
-        self._open_exchanges: dict[
+        self._open_synchronizations: dict[
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
@@ -82,7 +82,7 @@ class LinkLayer:
             for neighbour, advertisements in speaker.synchronizer.take_updates().items():
                 self._send_update(site, neighbour, advertisements)
             for neighbour in speaker.synchronizer.list_awaited_neighbours():
-                self._start_exchange(site, neighbour)
+                self._start_synchronization(site, neighbour)
 
     def _update_neighbours(self, site: int) -> None:
         for neighbour in self._links[site]:
@@ -121,20 +121,20 @@ class LinkLayer:
         update = self._speakers[sender].synchronizer.build_update(receiver, advertisements)
         self._transmit_message(sender, receiver, deliver_update)
 
-    def _start_exchange(self, site: int, neighbour: int) -> None:
-        def send_answer() -> None:
-            answer = self._speakers[neighbour].synchronizer.build_update(site)
-            self._transmit_message(neighbour, site, partial(deliver_answer, answer))
+    def _start_synchronization(self, site: int, neighbour: int) -> None:
+        def send_response() -> None:
+            response = self._speakers[neighbour].synchronizer.build_update(site)
+            self._transmit_message(neighbour, site, partial(deliver_response, response))
 
-        def deliver_answer(answer: LinkStateUpdate) -> None:
-            del self._open_exchanges[site, neighbour]
-            self._speakers[site].receive_answer(neighbour, answer)
+        def deliver_response(response: LinkStateUpdate) -> None:
+            del self._open_synchronizations[site, neighbour]
+            self._speakers[site].receive_response(neighbour, response)
 
         adjacency = self._adjacencies.get((site, neighbour))
-        if adjacency and self._open_exchanges.get((site, neighbour)) is not adjacency:
-            self._open_exchanges[site, neighbour] = adjacency
+        if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
+            self._open_synchronizations[site, neighbour] = adjacency
             self._send_update(site, neighbour)
-            self._transmit_message(site, neighbour, send_answer)
+            self._transmit_message(site, neighbour, send_response)
 
     def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
         def deliver_unless_broken() -> None:
@@ -164,9 +164,9 @@ class TransitSpeaker:
         self.synchronizer.merge_advertisements(advertisements)
         self._send_updates()
 
-    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None:
-        self.synchronizer.record_answer(neighbour, answer, self._scheduler.now_s)
-        self.receive_advertisements(answer.advertisements)
+    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
+        self.synchronizer.record_response(neighbour, response, self._scheduler.now_s)
+        self.receive_advertisements(response.advertisements)
         if not self.synchronizer.is_synchronized:
             self._scheduler.call_at(self.synchronizer.timeout_at_s, self._send_updates)
 

@@ -8,25 +8,26 @@ from __future__ import annotations
 import math
 import time
 from abc import ABC, abstractmethod
-from collections import deque
 from collections.abc import Callable, Iterable
+from contextlib import suppress
 from functools import partial
 from typing import TYPE_CHECKING
 
 from geltrun.controller.core import BuildController
 from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.lab.simulation.environment import Machine, WriteOutcome
-from geltrun.lab.simulation.scheduler import Action
-from geltrun.model.events import CycleTimed, Event, RecordSaved, RolloutFinished
+from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
+    RouterStatus,
 )
 from geltrun.model.node import NodeId, Role
-from geltrun.router.core import PendingWrite, Router
-from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
+from geltrun.router.clock import ClockReading
+from geltrun.router.core import Router
+from geltrun.router.sequencer import QueueFullError, Sequencer
 from geltrun.storage.store import StoreError
 
 if TYPE_CHECKING:
@@ -52,9 +53,14 @@ class Process(ABC):
         self._clock_offset_s = world.environment.draw_clock_offset(self.node)
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time
+        self._paused_at_s = self._total_pause_s = 0.0
 
     def read_clock(self) -> float:
         return self.world.scheduler.now_s + self._clock_offset_s
+
+    def step_clock(self, step_s: float) -> None:
+        self._clock_offset_s += step_s
+        self.run_step(lambda _: None)
 
     def schedule_step(self, delay_s: float, step: Step) -> None:
         self.world.scheduler.call_later(delay_s, partial(self.run_step, step))
@@ -72,7 +78,13 @@ class Process(ABC):
 
     def set_paused(self, is_paused: bool) -> None:
         """A paused process receives its inputs when it resumes, as from socket buffers."""
-        steps, self._paused_steps = self._paused_steps or [], [] if is_paused else None
+        now_s = self.world.scheduler.now_s
+        if self._paused_steps is not None:
+            self._total_pause_s += now_s - self._paused_at_s
+        self._paused_at_s = now_s
+        steps, self._paused_steps = self._paused_steps or [], None
+        if is_paused:
+            self._paused_steps = [lambda _: None]
         for step in steps:
             self.schedule_step(0.0, step)
 
@@ -110,13 +122,18 @@ class RouterProcess(Process):
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
-        self.status = self.core.get_status()  # as of the last step
-        self._requests: deque[tuple[RouterRequest, ControllerProcess]] = deque()
-        self._held_replies: list[Action] = []
-        self.is_writing = self._is_status_withheld = False
+        self.sequencer = Sequencer(self.core, world.settings, machine.log, self._read_clocks())
+
+    @property
+    def status(self) -> RouterStatus:
+        return self.core.get_status()
 
     def receive_request(self, request: RouterRequest, sender: ControllerProcess) -> None:
-        self.run_step(lambda _: self._requests.append((request, sender)))
+        def submit_request(now_s: float) -> None:
+            with suppress(QueueFullError):
+                self.sequencer.submit_request(request, partial(self._send_reply, sender))
+
+        self.run_step(submit_request)
 
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.run_step(partial(self.core.set_down_links, own_down_links))
@@ -124,67 +141,41 @@ class RouterProcess(Process):
     def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         self.run_step(partial(self.core.receive_advertisements, advertisements))
 
-    def receive_answer(self, neighbour: int, answer: LinkStateUpdate) -> None:
-        def apply_answer(now_s: float) -> None:
-            if self.core.receive_answer(neighbour, answer, now_s):
-                self._complete_write(b"", self.world.environment.draw_write_outcome(self.node))
-
-        self.run_step(apply_answer)
+    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
+        self.run_step(partial(self.core.receive_response, neighbour, response))
 
     def push_status(self, now_s: float) -> None:
-        self.core.advance(now_s)
-        self._is_status_withheld = not self.synchronizer.is_synchronized
-        if self._is_status_withheld:
-            return
-        for controller in self.world.controllers[self.slice_index]:
-            step = partial(controller.core.receive_status, self.core.get_status())
-            self.world.send_message(
-                self.machine, controller.machine, partial(controller.run_step, step)
-            )
+        self.sequencer.request_status()
+
+    def _read_clocks(self) -> ClockReading:
+        """A simulated router does not poll its clocks, so it counts as running unless paused."""
+        true_s = self.world.scheduler.now_s
+        return ClockReading(self.read_clock(), true_s, true_s - self._total_pause_s)
 
     def _execute_step(self, step: Step, now_s: float) -> float:
-        self.core.advance(now_s)
-        step(now_s)
-        while self._requests and self.synchronizer.is_synchronized and not self.is_writing:
-            request, sender = self._requests.popleft()
-            result = self.core.begin_request(request, now_s)
-            if isinstance(result, PendingWrite):
-                self._start_write(result, sender)
-            else:
-                self._hold_reply(result, sender)
-        while self._held_replies and not self.synchronizer.awaits_confirmation:
-            self._send_reply(self._held_replies[0])
-        previous, status = self.status, self.core.get_status()
-        self.status = status
-        is_new = (status.kind, status.advertisements) != (previous.kind, previous.advertisements)
-        if is_new or self._is_status_withheld:
-            self.push_status(now_s)
+        step(self.sequencer.observe_clock(self._read_clocks()))
+        output = self.sequencer.advance(now_s)
+        if output.record is not None:
+            self._start_write(output.record)
+        if output.status:
+            for controller in self.world.controllers[self.slice_index]:
+                self._send_step(controller, partial(controller.core.receive_status, output.status))
         self.world.link_layer.send_updates(self.node.index, self)
-        return self.core.get_next_deadline()
+        return self.sequencer.get_next_deadline()
 
-    def _start_write(self, pending: PendingWrite, sender: ControllerProcess) -> None:
+    def _start_write(self, record: bytes) -> None:
         def finish_write(now_s: float) -> None:
-            is_durable = self._complete_write(pending.record, outcome)
-            if outcome.is_reported:
-                self.machine.log(RecordSaved(now_s))
-            self.is_writing = False
-            self._hold_reply(self.core.finish_request(pending, is_durable, now_s), sender)
+            self.sequencer.finish_write(self._complete_write(record, outcome), now_s)
 
         outcome = self.world.environment.draw_write_outcome(self.node)
-        self.is_writing = True
         self.schedule_step(outcome.duration_s, finish_write)
 
-    def _hold_reply(self, reply: RouterReply, controller: ControllerProcess) -> None:
-        deliver = partial(controller.run_step, partial(controller.core.receive_reply, reply))
-        send = partial(self.world.send_message, self.machine, controller.machine, deliver)
-        self._held_replies.append(send)
-        timeout = partial(self._send_reply, send)
-        self.world.scheduler.call_later(CONFIRMATION_TIMEOUT_S, timeout)
+    def _send_reply(self, controller: ControllerProcess, reply: RouterReply) -> None:
+        self._send_step(controller, partial(controller.core.receive_reply, reply))
 
-    def _send_reply(self, send: Action) -> None:
-        if self.is_alive and send in self._held_replies:
-            self._held_replies.remove(send)
-            send()
+    def _send_step(self, controller: ControllerProcess, step: Step) -> None:
+        deliver_message = partial(controller.run_step, step)
+        self.world.send_message(self.machine, controller.machine, deliver_message)
 
 
 class ControllerProcess(Process):

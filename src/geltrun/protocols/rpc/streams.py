@@ -25,7 +25,7 @@ from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 SENDER_METADATA_KEY = "geltrun-sender"
 # Between a stream's end and the next. The channel has its own backoff for connection attempts.
 REOPEN_DELAY_S = 0.2
-EXCHANGE_TIMEOUT_S = 10.0
+SYNCHRONIZATION_TIMEOUT_S = 10.0
 
 Value = TypeVar("Value")
 # Called once per stream. It yields the whole state first, then each change.
@@ -50,15 +50,15 @@ class ForwardingClient:
     async def stream_conditions(self, source: ValueSource[SiteConditions]) -> None:
         await self._maintain_stream("StreamConditions", source, encode_conditions)
 
-    async def exchange_link_state(
+    async def synchronize_database(
         self, update: LinkStateUpdate, topology: Topology
     ) -> LinkStateUpdate:
-        """Return the answer. Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is none."""
+        """Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is no valid response."""
         try:
-            answer = await self._stub.ExchangeLinkState(
+            response = await self._stub.ExchangeLinkState(
                 encode_link_state(update),
                 metadata=self._metadata,
-                timeout=EXCHANGE_TIMEOUT_S,
+                timeout=SYNCHRONIZATION_TIMEOUT_S,
                 wait_for_ready=True,
             )
         except grpc.aio.AioRpcError as error:
@@ -66,7 +66,7 @@ class ForwardingClient:
                 raise
             # A router of version 0.1 sends its database on its stream only.
             return LinkStateUpdate()
-        return decode_link_state(answer, topology)
+        return decode_link_state(response, topology)
 
     async def _maintain_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]

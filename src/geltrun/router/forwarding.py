@@ -1,0 +1,165 @@
+"""What a router forwards by: the routing of its lease state, fitted to its budget. No I/O.
+
+Invariants:
+
+1. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
+2. The policies are a pure function of the record, the lease state, the link state and the offered
+   rates. They are never fitted from earlier policies, so the order of inputs does not matter.
+3. A router that is not trusted (see ``router.recovery``) keeps its paths and admits no traffic.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model import events
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.link_state import LinkState
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.router import migration
+from geltrun.router.headend import fit_policies
+from geltrun.router.lease import RouterRecord
+
+# A headend needs this long to measure a change of its offered rates and to reprogram its policers.
+POOLING_DELAY_SCENARIO_S = 1.0
+MIN_POOLING_DELAY_S = 0.05
+# Absorbs the rounding error of summing the loads of many headends.
+BUDGET_FRACTION = 1 - 1e-12
+
+
+class Forwarding:
+    """Call ``start_lease`` first, and ``advance`` before each later input."""
+
+    def __init__(
+        self,
+        config: RouterConfig,
+        settings: ClusterSettings,
+        log: events.EventSink,
+        link_state: LinkState,
+        is_trusted: bool,
+    ) -> None:
+        self._config = config
+        self._settings = settings
+        self._log = log
+        self._link_state = link_state
+        self._is_trusted = is_trusted
+        site_count = migration.build_forwarding_config(config).network.topology.site_count
+        self._offered_gbps: FloatArray = np.zeros(site_count)
+        self._measured_gbps: FloatArray = self._offered_gbps
+        self._pool_at_s = math.inf
+        self.policies = NO_POLICIES
+        self.allowance = NO_ALLOWANCE
+
+    @property
+    def expires_at_s(self) -> float:
+        """When the data plane must stop admitting by the policies, even if no timer has run.
+
+        A bridge fits the safe allowance as well, so only a plan's policies expire.
+        """
+        kind, end_s = self._get_lease_state()
+        return end_s if kind is ForwardingKind.PLAN else math.inf
+
+    def start_lease(self, record: RouterRecord, now_s: float) -> None:
+        """Forward by a record that was just recovered, or that holds a new plan."""
+        self._record, self._now_s = record, now_s
+        # The latest clock reading during the current lease, so that an ended lease stays ended.
+        self._lease_clock_s = now_s
+        self._hold_bridge_until_s = -math.inf
+        self.kind = self._get_lease_state()[0]
+        self._refit_policies(self.kind)
+
+    def set_config(self, config: RouterConfig) -> None:
+        self._config = config
+        is_safe = self.kind is ForwardingKind.SAFE
+        self._refit_policies(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
+
+    def set_link_state(self, link_state: LinkState, is_trusted: bool, now_s: float) -> None:
+        self._now_s = now_s
+        if (link_state, is_trusted) != (self._link_state, self._is_trusted):
+            self._link_state, self._is_trusted = link_state, is_trusted
+            self._refit_policies(ForwardingKind.REPAIR)
+
+    def set_offered(self, offered_gbps: FloatArray) -> None:
+        """Record the rate offered to each site. The policies follow after the pooling delay."""
+        if self._settings.mode is Mode.BUDGETED and np.any(offered_gbps != self._offered_gbps):
+            self._offered_gbps = offered_gbps.astype(np.float64)
+            delay_s = POOLING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
+            self._pool_at_s = min(self._pool_at_s, self._now_s + max(delay_s, MIN_POOLING_DELAY_S))
+
+    def record_clock_step(self, step_s: float) -> None:
+        """Hold the bridge, which is safe at any time, until the lease has ended on both clocks."""
+        if plan := self.get_leased_plan():
+            safe_at_s = max(plan.safe_at_s, self._hold_bridge_until_s)
+            self._hold_bridge_until_s = max(plan.safe_at_s, safe_at_s + step_s)
+            self._lease_clock_s += min(step_s, 0.0)
+
+    def advance(self, now_s: float) -> None:
+        self._now_s = now_s
+        self._lease_clock_s = max(self._lease_clock_s, now_s)
+        is_pooling_due = now_s >= self._pool_at_s
+        if is_pooling_due:
+            self._measured_gbps, self._pool_at_s = self._offered_gbps, math.inf
+        kind = self._get_lease_state()[0]
+        if kind is not self.kind:
+            self.kind = kind
+            self._refit_policies(kind)
+        elif is_pooling_due:
+            self._refit_policies(ForwardingKind.REPAIR)
+
+    def get_next_deadline(self) -> float:
+        return min(self._get_lease_state()[1], self._pool_at_s)
+
+    def find_plan_routing(self) -> Routing | None:
+        """Return the last accepted plan's routing, if its deployment is loaded."""
+        config, plan = self._config, self._record.plan
+        if plan is None or (share := migration.find_share(config, plan.deployment_id)) is None:
+            return None
+        allowance = migration.rescale_allowance(plan.routing.allowance, share, config.share)
+        return Routing(plan.routing.policies, allowance)
+
+    def get_leased_plan(self) -> Plan | None:
+        return None if self.kind is ForwardingKind.SAFE else self._record.plan
+
+    def get_avoided_links(self) -> frozenset[int]:
+        """Under a lease, a drain takes effect only with the plan that reroutes the traffic."""
+        plan = self.get_leased_plan()
+        return frozenset(plan.drained_links) if plan else self._link_state.drained_links
+
+    def _get_lease_state(self) -> tuple[ForwardingKind, float]:
+        if self._lease_clock_s < self._hold_bridge_until_s:
+            return ForwardingKind.BRIDGE, self._hold_bridge_until_s
+        return self._record.get_lease_state(self._lease_clock_s)
+
+    def _refit_policies(self, kind: ForwardingKind) -> None:
+        routing = self._select_routing()
+        share = migration.compute_usable_share(self._config)
+        self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
+        if not self._is_trusted:
+            self.allowance = NO_ALLOWANCE
+        policies = fit_policies(routing.policies, self._compute_budget(), self._measured_gbps)
+        if kind is ForwardingKind.REPAIR and (
+            np.array_equal(policies.weight, self.policies.weight)
+            and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
+        ):
+            return
+        self.policies = policies
+        self._log(events.ForwardingChanged(self._now_s, kind, self._record.version, policies))
+
+    def _select_routing(self) -> Routing:
+        """Return the routing of the lease state, in terms of the active deployment's share."""
+        safe_allowance = migration.compute_safe_allowance(self._config)
+        if self.kind is ForwardingKind.SAFE:
+            return Routing(self._config.safe_routing.policies, safe_allowance)
+        routing = self.find_plan_routing() or Routing(NO_POLICIES, NO_ALLOWANCE)
+        if self.kind is ForwardingKind.BRIDGE:
+            return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
+        return routing
+
+    def _compute_budget(self) -> FloatArray:
+        unusable_links = self._link_state.down_links | self.get_avoided_links()
+        capacity_gbps = migration.compute_usable_capacity(self._config, unusable_links)
+        if self._settings.mode is not Mode.BUDGETED:
+            return np.where((capacity_gbps > 0) & self._is_trusted, np.inf, 0.0)
+        return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION

@@ -1,0 +1,142 @@
+"""The order of a router's work, which every adapter drives. No I/O.
+
+A request passes through these stages, and at most one is being written::
+
+    queued --> being written --> awaiting a witness --> replied
+
+The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` after each input to
+the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
+"""
+
+import logging
+import operator
+from collections import deque
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from geltrun.model import events
+from geltrun.model.errors import RunError
+from geltrun.model.messages import Drain, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.settings import ClusterSettings
+from geltrun.router.clock import ClockMonitor, ClockReading
+from geltrun.router.core import PendingWrite, Router
+from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
+
+MAX_QUEUED_REQUESTS = 16
+
+SendReply = Callable[[RouterReply], None]
+
+_get_watched_fields = operator.attrgetter("kind", "advertisements", "deployment_id")
+logger = logging.getLogger(__name__)
+
+
+class QueueFullError(RunError):
+    """The router did not accept a request. The caller may retry."""
+
+
+@dataclass(frozen=True)
+class Output:
+    record: bytes | None  # to save; the adapter then calls ``finish_write``
+    status: RouterStatus | None  # to push to the watchers
+
+
+@dataclass(frozen=True)
+class _HeldReply:
+    reply: RouterReply
+    send_reply: SendReply
+    timeout_at_s: float
+
+
+class Sequencer:
+    def __init__(
+        self,
+        router: Router,
+        settings: ClusterSettings,
+        log: events.EventSink,
+        reading: ClockReading,
+    ) -> None:
+        self._router = router
+        self._settings = settings
+        self._log = log
+        self._clock_monitor = ClockMonitor(settings.clock_error_s, reading)
+        self._requests: dict[SendReply, RouterRequest | Drain] = {}  # oldest first
+        self._write: tuple[PendingWrite, SendReply | None] | None = None
+        self._held_replies: deque[_HeldReply] = deque()
+        self._pushed_status: RouterStatus | None = None
+
+    def observe_clock(self, reading: ClockReading) -> float:
+        """Return the node clock, after reporting any step or pause to the router."""
+        if step_s := self._clock_monitor.detect_step(reading):
+            logger.error("the clock stepped by %+.3f s", step_s)
+            self._router.record_clock_step(step_s)
+        if self._clock_monitor.detect_pause(reading) and reading.now_s > self._settings.epoch_s:
+            self._router.record_pause(reading.now_s)
+        return reading.now_s
+
+    def submit_request(self, request: RouterRequest | Drain, send_reply: SendReply) -> None:
+        """``advance`` later calls ``send_reply``, which must be a new object for each request."""
+        if len(self._requests) >= MAX_QUEUED_REQUESTS:
+            raise QueueFullError(f"{MAX_QUEUED_REQUESTS} requests are already queued")
+        self._requests[send_reply] = request
+
+    def cancel_request(self, send_reply: SendReply) -> None:
+        """Discard the request if it is still queued. A write is never interrupted."""
+        self._requests.pop(send_reply, None)
+
+    def request_status(self) -> None:
+        """Push the status even if it has not changed, because a watcher has connected."""
+        self._pushed_status = None
+
+    def finish_write(self, is_durable: bool, now_s: float) -> None:
+        assert self._write, "advance has returned a record"
+        (pending, send_reply), self._write = self._write, None
+        if is_durable:
+            self._log(events.RecordSaved(now_s))
+        if send_reply:
+            reply = self._router.finish_request(pending, is_durable, now_s)
+            self._hold_reply(reply, send_reply, now_s)
+
+    def advance(self, now_s: float) -> Output:
+        self._router.advance(now_s)
+        record = None
+        if self._write is None:
+            self._write = self._begin_write(now_s)
+            record = self._write[0].record if self._write else None
+        self._release_replies(now_s)
+        return Output(record, self._take_status())
+
+    def get_next_deadline(self) -> float:
+        deadlines_s = [each.timeout_at_s for each in self._held_replies]
+        return min([self._router.get_next_deadline(), *deadlines_s])
+
+    def _begin_write(self, now_s: float) -> tuple[PendingWrite, SendReply | None] | None:
+        """Process the queue up to the first request that needs a write."""
+        if pending := self._router.begin_unsolicited_write():
+            return pending, None
+        while self._requests and self._router.synchronizer.is_synchronized:
+            send_reply = next(iter(self._requests))
+            outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
+            if isinstance(outcome, PendingWrite):
+                return outcome, send_reply
+            self._hold_reply(outcome, send_reply, now_s)
+        return None
+
+    def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
+        self._held_replies.append(_HeldReply(reply, send_reply, now_s + CONFIRMATION_TIMEOUT_S))
+
+    def _release_replies(self, now_s: float) -> None:
+        while self._held_replies and self._is_releasable(self._held_replies[0], now_s):
+            held = self._held_replies.popleft()
+            held.send_reply(held.reply)
+
+    def _is_releasable(self, held: _HeldReply, now_s: float) -> bool:
+        return now_s >= held.timeout_at_s or not self._router.synchronizer.awaits_confirmation
+
+    def _take_status(self) -> RouterStatus | None:
+        if not self._router.synchronizer.is_synchronized:
+            return None
+        previous, status = self._pushed_status, self._router.get_status()
+        if previous and _get_watched_fields(previous) == _get_watched_fields(status):
+            return None
+        self._pushed_status = status
+        return status
