@@ -8,7 +8,12 @@ from pathlib import Path
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.generate_command import print_summary
-from geltrun.cli.import_options import add_file_options, build_topology_options
+from geltrun.cli.import_options import (
+    add_file_options,
+    build_topology_options,
+    find_traffic_file,
+    read_traffic_file,
+)
 from geltrun.lab.generator.imported import synthesize_traffic
 from geltrun.lab.generator.scaling import scale_to_utilization
 from geltrun.lab.generator.traffic import TrafficSettings
@@ -18,7 +23,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.scenario import get_default_slice_count, write_scenario
 from geltrun.ops.formats.topology_import import import_topology
-from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
+from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S
 
 GRAVITY_UTILIZATION = 0.8
 
@@ -31,7 +36,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "topology",
         type=Path,
         metavar="TOPOLOGY",
-        help="CSV, GraphML, GML, node-link JSON, REPETITA or Abilene's link list",
+        help="CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's link list",
     )
     add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
     add_file_options(parser)
@@ -66,6 +71,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     slice_count = arguments.slices or get_default_slice_count(topology)
     if slice_count > topology.site_count:
         raise InputError(f"--slices is {slice_count}; expected at most {topology.site_count}")
+    arguments.traffic = find_traffic_file(arguments, arguments.topology)
     history, traffic = _load_traffic(arguments, topology)
     scenario = Scenario(topology, traffic, history, slice_count, seed=arguments.seed)
     if arguments.utilization or not arguments.traffic:
@@ -86,8 +92,8 @@ def _load_traffic(
         logger.warning("no --traffic: synthesizing gravity traffic")
         return synthesize_traffic(topology, arguments.seed, settings)
 
-    unit, interval_s = arguments.traffic_unit, arguments.interval_seconds
-    history = traffic = import_traffic(arguments.traffic, topology, unit, interval_s)
+    interval_s = arguments.interval_seconds
+    history = traffic = read_traffic_file(arguments, arguments.traffic, topology, interval_s)
     if arguments.vary:
         mean = Demands(traffic.source, traffic.target, traffic.rate_gbps.mean(axis=0, dtype=float))
         return synthesize_traffic(topology, arguments.seed, settings, mean)
@@ -97,7 +103,7 @@ def _load_traffic(
             f"{traffic.row_count}; pass --vary to synthesize any number of cycles"
         )
     if arguments.history:
-        history = import_traffic(arguments.history, topology, unit, interval_s)
+        history = read_traffic_file(arguments, arguments.history, topology, interval_s)
         if traffic.start_time_s == 0:
             traffic = replace(traffic, start_time_s=history.end_time_s)
     else:

@@ -4,13 +4,19 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
+from geltrun.model.errors import InputError
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats import sndlib
+from geltrun.ops.formats.table import read_text
 from geltrun.ops.formats.topology_import import TopologyOptions
+from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
 from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT
 
 
 def add_file_options(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument_group("input files").add_argument
-    add("--traffic", type=Path, metavar="FILE", help="CSV, text matrices, REPETITA or .npz")
+    add("--traffic", type=Path, metavar="FILE", help="CSV, text matrices, REPETITA, SNDlib or .npz")
     add("--sites", type=Path, metavar="FILE", help="CSV with site,latitude,longitude")
     for option, units in [
         ("--traffic-unit", GBPS_PER_UNIT),
@@ -31,7 +37,24 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
         metavar="MS",
         help="for links with neither a latency nor coordinates (default: %(default)s)",
     )
-    add("--directed", action="store_true", help="the topology has one row per direction of a link")
+    add(
+        "--directed",
+        action=argparse.BooleanOptionalAction,
+        help="whether each row of the topology is one direction of a link",
+    )
+    for option, metavar, summary in [
+        ("--column", "FIELD=HEADER", "a column of the topology, as in capacity_kbps=CIR"),
+        ("--traffic-column", "FIELD=HEADER", "a column of the traffic, as in rate_mbps=p95"),
+        ("--traffic-class", "LABEL=CLASS", "a label in the class column, as in voice=interactive"),
+    ]:
+        add(option, action="append", default=[], type=_parse_mapping, metavar=metavar, help=summary)
+    add(
+        "--active-status",
+        action="append",
+        default=[],
+        metavar="STATUS",
+        help="keep only the circuits with one of these statuses (default: those in service)",
+    )
 
 
 def build_topology_options(arguments: argparse.Namespace) -> TopologyOptions:
@@ -42,4 +65,39 @@ def build_topology_options(arguments: argparse.Namespace) -> TopologyOptions:
         arguments.default_capacity_gbps,
         arguments.default_latency_ms,
         arguments.directed,
+        _build_mapping(arguments.column),
+        arguments.active_status,
     )
+
+
+def find_traffic_file(arguments: argparse.Namespace, topology_path: Path) -> Path | None:
+    """Return ``--traffic``, or else a topology file that also holds demands."""
+    if arguments.traffic:
+        return Path(arguments.traffic)
+    return topology_path if sndlib.has_demands(read_text(topology_path)) else None
+
+
+def read_traffic_file(
+    arguments: argparse.Namespace,
+    path: Path,
+    topology: Topology,
+    interval_s: float = DEFAULT_INTERVAL_S,
+) -> TrafficSeries:
+    columns, classes = map(_build_mapping, (arguments.traffic_column, arguments.traffic_class))
+    unit = arguments.traffic_unit
+    return import_traffic(path, topology, unit, interval_s, columns=columns, classes=classes)
+
+
+def _parse_mapping(text: str) -> tuple[str, str]:
+    name, separator, value = text.partition("=")
+    if not separator:
+        raise argparse.ArgumentTypeError(f"{text!r} has no '='")
+    return name.strip(), value.strip()
+
+
+def _build_mapping(items: list[tuple[str, str]]) -> dict[str, str]:
+    mapping = dict(items)
+    for name, value in items:
+        if mapping[name] != value:
+            raise InputError(f"{name!r} is mapped to {value!r} and {mapping[name]!r}; expected one")
+    return mapping

@@ -12,7 +12,12 @@ from geltrun import api
 from geltrun.cli import plan_text
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.cli.import_options import add_file_options, build_topology_options
+from geltrun.cli.import_options import (
+    add_file_options,
+    build_topology_options,
+    find_traffic_file,
+    read_traffic_file,
+)
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
 
@@ -126,12 +131,13 @@ def _format_sections(
 def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Demands]:
     if arguments.network.is_dir():
         topology = read_topology(arguments.network)
+        traffic_path = arguments.traffic or arguments.network / "traffic.npz"
     else:
         topology = api.import_topology(arguments.network, build_topology_options(arguments))
-        if arguments.traffic is None:
-            raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
-    traffic_path = arguments.traffic or arguments.network / "traffic.npz"
-    traffic = api.import_traffic(traffic_path, topology, arguments.traffic_unit)
+        traffic_path = find_traffic_file(arguments, arguments.network)
+    if traffic_path is None:
+        raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
+    traffic = read_traffic_file(arguments, traffic_path, topology)
     cycle = traffic.rate_gbps.sum(axis=1).argmax() if arguments.cycle is None else arguments.cycle
     if cycle >= traffic.row_count:
         raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {traffic.row_count - 1}")

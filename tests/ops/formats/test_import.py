@@ -72,12 +72,19 @@ def test_ambiguous_or_malformed_topology_is_refused(tmp_path, file_name, text, e
     ("text", "expected"),
     [
         ("source,target,rate\nParis,London,1", "pass --traffic-unit"),
-        ("source,target,rate_mbps\nParis,London,1\nParis,London,2", "row 3"),
+        ("source,target,rate_mbps\nParis,London,1\nParis,,2", "row 3: target is ''"),
+        ("source,target,rate (MB/s)\nParis,London,1", "--traffic-column rate=HEADER"),
+        ("source,target,rate_gbps\nParis,London,", "no rows of traffic"),
+        (LONG_HEADER + "202601051430,Paris,London,1", "time is '202601051430'"),
         ("source;target;rate_mbps\nParis;London;1,5\nLondon;Paris;1.200", "'1.200'"),
         (LONG_HEADER + "46027.83,Paris,London,1", "time is '46027.83'"),
         (LONG_HEADER + "05/01/2026,Paris,London,1", "time is '05/01/2026'"),
-        (LONG_HEADER + "".join(f"2026-01-05 20:{m}0,Paris,London,1\n" for m in "013"), "1200 s"),
-        (",London,Paris,Rome\nParis,1,2,3", "'Rome' is not a site"),
+        (
+            LONG_HEADER + "".join(f"2026-01-05 20:{m},Paris,London,1\n" for m in (10, 15, 22)),
+            "420 s",
+        ),
+        (LONG_HEADER + "".join(f"{t}000000,Paris,London,1\n" for t in (1700, 1701, 1800)), "half"),
+        ("source,target,rate_gbps\nLHR,CDG,1", "not in the topology: 'CDG', 'LHR'"),
         ("1 2 3 4", "has 4 cells; expected 25"),
     ],
 )
@@ -110,7 +117,7 @@ def test_a_gml_number_may_have_an_exponent_without_a_point(tmp_path):
     assert (topology.link_capacity_gbps[0], topology.link_latency_ms[0]) == (10, 0.25)
 
 
-def test_directed_edges_merge_only_with_an_equal_opposite(tmp_path):
+def test_directed_edges_merge_and_keep_the_capacity_of_each_direction(tmp_path):
     def import_edges(*edges):
         keys = ("source", "target", "capacity_mbps")
         links = [dict(zip(keys, edge, strict=True)) for edge in edges]
@@ -123,8 +130,9 @@ def test_directed_edges_merge_only_with_an_equal_opposite(tmp_path):
     assert topology.site_names == ("x", "y")
     assert (topology.link_source.tolist(), topology.link_capacity_gbps.tolist()) == ([0], [0.5])
     assert topology.link_latency_ms == pytest.approx([10_007 * 1.3 / 200], rel=1e-3)
-    with pytest.raises(InputError, match="full duplex"):
-        import_edges((0, 1, 500), (1, 0, 400))
+    topology = import_edges((0, 1, 500), (0, 1, 100), (1, 0, 100), (1, 0, 400), (1, 0, 200))
+    assert topology.compute_link_capacity().tolist() == [[0.5, 0.4], [0.1, 0.1], [0.2, 0]]
+    assert topology.compute_arc_capacity() == pytest.approx([0.6, 0.7])
 
 
 @pytest.mark.parametrize(

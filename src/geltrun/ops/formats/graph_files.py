@@ -1,17 +1,19 @@
 """Parse each supported topology format into rows of nodes and edges, without interpreting them."""
 
+import math
 import re
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
-from unicodedata import normalize
 from xml.etree.ElementTree import ParseError
 
 import msgspec
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
+from geltrun.ops.formats import sndlib
+from geltrun.ops.formats.columns import LINK_FIELDS, SITE_FIELDS, Field, Schema, normalize_header
 from geltrun.ops.formats.repetita import parse_section
 from geltrun.ops.formats.table import (
     Row,
@@ -21,21 +23,17 @@ from geltrun.ops.formats.table import (
     read_text,
     split_rows,
 )
-from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, find_unit_column
 
 MAX_EDGE_COUNT = 2 * MAX_LINK_COUNT  # a directed file has two edges per link
 MAX_GRAPH_BYTES = 64 * 2**20  # a parsed document takes up to 30 times its size
+_NODE_SCHEMA = Schema([Field("id"), Field("label"), Field("name"), *SITE_FIELDS[1:]])
 
 
 @dataclass(frozen=True)
 class GraphFile:
-    nodes: dict[str, Row]  # by node ID; columns site, latitude, longitude
-    edges: list[Row]  # columns source and target hold node IDs
-    is_directed: bool
-    capacity_column: str = "capacity"
-    capacity_unit: str | None = None
-    latency_column: str = "latency"
-    latency_unit: str | None = None
+    nodes: dict[str, Row] | None  # by node ID, with SITE_FIELDS; None if only edges name them
+    edges: list[Row]  # with LINK_FIELDS; source and target hold node IDs
+    is_directed: bool | None  # None if the format does not say
 
 
 class _NodeLinkDocument(msgspec.Struct):
@@ -45,59 +43,74 @@ class _NodeLinkDocument(msgspec.Struct):
     directed: bool = False
 
 
-def read_graph_file(path: Path) -> GraphFile:
-    parsers: dict[str, Callable[[Path, str], GraphFile]] = {
-        ".gml": _parse_with_networkx,
-        ".graphml": _parse_with_networkx,
-        ".json": _parse_node_link,
-        ".graph": _parse_repetita,
-    }
-    text = read_text(path, MAX_GRAPH_BYTES)
+def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
+    text, suffix = read_text(path, MAX_GRAPH_BYTES), path.suffix.lower()
+    schema = Schema(LINK_FIELDS, column_mapping, "--column")
     if text.startswith("Node_num:"):
         return _parse_abilene(path, text)
-    return parsers.get(path.suffix.lower(), _parse_csv)(path, text)
-
-
-def _parse_csv(path: Path, text: str) -> GraphFile:
-    rows = parse_table(path, text, ["source", "target"])
+    if sndlib.is_native_format(text):
+        return _parse_sndlib(path, text)
+    if suffix == ".graph":
+        return _parse_repetita(path, text)
+    if suffix in (".gml", ".graphml", ".json"):
+        parse_document = _parse_node_link if suffix == ".json" else _parse_with_networkx
+        return _convert_document(path, parse_document(path, text), schema)
+    rows = parse_table(path, text, ["source", "target"], schema)
     if rows is None:
         raise InputError(
-            f"{path}: expected a header row with source,target,capacity_gbps, "
-            "or a file name that ends in .graphml, .gml, .json or .graph"
+            f"{path}: expected a header row with source,target,capacity_gbps (--column maps other "
+            "names), or a file name that ends in .graphml, .gml, .json or .graph"
         )
-    edges = list(limit_rows(rows, MAX_EDGE_COUNT))
-    return _build_graph_file(path, _collect_nodes(edges), edges, is_directed=False)
+    return GraphFile(None, list(limit_rows(rows, MAX_EDGE_COUNT)), is_directed=None)
+
+
+def _parse_sndlib(path: Path, text: str) -> GraphFile:
+    nodes = list(limit_rows(sndlib.parse_records(path, text, "NODES"), MAX_SITE_COUNT))
+    # Some instances have drawing coordinates in place of degrees.
+    if any(
+        abs(node.parse_number(column, -math.inf, math.inf, 0.0)) > max_degrees
+        for node in nodes
+        for column, max_degrees in (("latitude", 90), ("longitude", 180))
+    ):
+        nodes = [Row(node.location, {"site": node.get_text("site")}) for node in nodes]
+    edges = list(limit_rows(sndlib.parse_records(path, text, "LINKS"), MAX_EDGE_COUNT))
+    column = f"capacity{sndlib.find_unit_suffix(text)}"
+    for index, edge in enumerate(edges):
+        if edge.parse_number(column, 0, math.inf) == 0:
+            first_module = edge.get_text("modules").partition(" ")[0]
+            cells = {**edge.cells, column: "", f"module_{column}": first_module}
+            edges[index] = Row(edge.location, cells)
+    return GraphFile({node.get_text("site"): node for node in nodes}, edges, is_directed=False)
 
 
 def _parse_abilene(path: Path, text: str) -> GraphFile:
     header = re.match(r"Node_num:\s*\d+\s+Edge_num:\s*(\d{1,9}).*\n.*\n", text)
     if header is None:
         raise InputError(f"{path}, row 1: expected 'Node_num: count Edge_num: count' and a header")
-    columns = ["index", "source", "target", "weight", "capacity"]
+    columns = ["index", "source", "target", "weight", "capacity_kbps"]
     edges = list(limit_rows(split_rows(path, text[header.end() :], 3, columns), MAX_EDGE_COUNT))
     if len(edges) != int(header[1]):
         raise InputError(f"{path} has {len(edges)} links; its Edge_num is {header[1]}")
-    return GraphFile(_collect_nodes(edges), edges, is_directed=True, capacity_unit="kbps")
+    return GraphFile(None, edges, is_directed=True)
 
 
 def _parse_repetita(path: Path, text: str) -> GraphFile:
     # x and y are degrees in some files and drawing coordinates in others, so they are ignored.
     nodes = parse_section(path, text, "NODES", ["site", "x", "y"], MAX_SITE_COUNT)
-    columns = ["label", "source", "target", "weight", "capacity", "latency"]
+    columns = ["label", "source", "target", "weight", "capacity_kbps", "latency"]
     edges = parse_section(path, text, "EDGES", columns, MAX_EDGE_COUNT)
     nodes_by_id = {str(index): node for index, node in enumerate(nodes)}
-    return GraphFile(nodes_by_id, edges, is_directed=True, capacity_unit="kbps")
+    return GraphFile(nodes_by_id, edges, is_directed=True)
 
 
-def _parse_node_link(path: Path, text: str) -> GraphFile:
+def _parse_node_link(path: Path, text: str) -> _NodeLinkDocument:
     try:
-        document = msgspec.json.decode(text, type=_NodeLinkDocument)
+        return msgspec.json.decode(text, type=_NodeLinkDocument)
     except (msgspec.DecodeError, RecursionError) as error:
         raise InputError(f"{path} is not node-link JSON: {error}") from error
-    return _convert_document(path, document)
 
 
-def _parse_with_networkx(path: Path, text: str) -> GraphFile:
+def _parse_with_networkx(path: Path, text: str) -> _NodeLinkDocument:
     import networkx  # slow to import, and no other format needs it
 
     try:
@@ -126,7 +139,7 @@ def _parse_with_networkx(path: Path, text: str) -> GraphFile:
         ValueError,
     ) as error:
         raise InputError(f"cannot parse {path}: {error}") from error
-    document = _NodeLinkDocument(
+    return _NodeLinkDocument(
         nodes=[node_default | values | {"id": node} for node, values in graph.nodes(data=True)],
         edges=[
             edge_default | values | {"source": source, "target": target}
@@ -134,15 +147,14 @@ def _parse_with_networkx(path: Path, text: str) -> GraphFile:
         ],
         directed=graph.is_directed(),
     )
-    return _convert_document(path, document)
 
 
-def _convert_document(path: Path, document: _NodeLinkDocument) -> GraphFile:
+def _convert_document(path: Path, document: _NodeLinkDocument, schema: Schema) -> GraphFile:
+    records = document.links + document.edges
     check_count(path, "nodes", len(document.nodes), 1, MAX_SITE_COUNT)
-    check_count(path, "edges", len(document.links) + len(document.edges), 0, MAX_EDGE_COUNT)
+    check_count(path, "edges", len(records), 0, MAX_EDGE_COUNT)
     nodes = {}
-    for index, attributes in enumerate(document.nodes):
-        cells = _format_cells(attributes)
+    for index, cells in enumerate(_map_attributes(f"{path}, nodes", document.nodes, _NODE_SCHEMA)):
         node_id = cells.get("id", "")
         name = cells.get("label") or cells.get("name") or node_id
         row = Row(f"{path}, node {index}", cells | {"site": name})
@@ -150,44 +162,28 @@ def _convert_document(path: Path, document: _NodeLinkDocument) -> GraphFile:
             raise row.build_error("id", "a unique ID")
         nodes[node_id] = row
     edges = [
-        Row(f"{path}, edge from {edge.get('source')} to {edge.get('target')}", _format_cells(edge))
-        for edge in document.links + document.edges
+        Row(f"{path}, edge from {cells.get('source')} to {cells.get('target')}", cells)
+        for cells in _map_attributes(f"{path}, edges", records, schema)
     ]
-    return _build_graph_file(path, nodes, edges, document.directed)
+    return GraphFile(nodes, edges, document.directed)
 
 
-def _format_cells(attributes: Mapping[str, object]) -> dict[str, str]:
-    return {
-        "capacity_bps" if key == "LinkSpeedRaw" else key.lower(): normalize_cell(str(value))
-        for key, value in attributes.items()
-        if value is not None
+def _map_attributes(
+    origin: str, records: list[dict[str, Any]], schema: Schema
+) -> list[dict[str, str]]:
+    """Return each record's cells by column. Keys that differ only in case are one attribute."""
+    key_headers = {
+        key: "capacity_bps" if key == "LinkSpeedRaw" else normalize_header(key)
+        for key in dict.fromkeys(key for record in records for key in record)
     }
-
-
-def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
-    """Return the sites that ``edges`` name. Two spellings of a name would split a site in two."""
-    nodes: dict[str, Row] = {}
-    spellings: dict[str, str] = {}
-    for edge in edges:
-        for column in ("source", "target"):
-            name = edge.get_text(column)
-            if not name:
-                raise edge.build_error(column, "a site name")
-            spelling = spellings.setdefault(normalize("NFKC", name).casefold().rstrip("."), name)
-            if spelling != name:
-                raise edge.build_error(column, f"{spelling!r}, as in an earlier row")
-            nodes.setdefault(name, Row(edge.location, {"site": name}))
-    return nodes
-
-
-def _build_graph_file(
-    path: Path, nodes: dict[str, Row], edges: list[Row], is_directed: bool
-) -> GraphFile:
-    columns = {column for edge in edges for column in edge.cells}
-    return GraphFile(
-        nodes,
-        edges,
-        is_directed,
-        *find_unit_column(path, columns, "capacity", GBPS_PER_UNIT),
-        *find_unit_column(path, columns, "latency", MS_PER_UNIT),
-    )
+    headers = list(dict.fromkeys(key_headers.values()))
+    schema.check_headers(origin, headers)
+    columns = dict(zip(headers, schema.find_columns(headers), strict=True))
+    return [
+        {
+            columns[key_headers[key]]: normalize_cell(str(value))
+            for key, value in record.items()
+            if value is not None
+        }
+        for record in records
+    ]

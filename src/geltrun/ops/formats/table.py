@@ -13,9 +13,12 @@ from unicodedata import normalize
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_count
+from geltrun.ops.formats.columns import Schema, normalize_header
+from geltrun.ops.formats.units import Quantity
 from geltrun.storage.files import read_file
 
 DELIMITERS = ",;\t|"
+MISSING_VALUES = frozenset({"", "-", "n/a", "#n/a", "nan", "none", "null"})
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
@@ -47,6 +50,32 @@ class Row:
         text = self.get_text(column)
         if not text and default is not None:
             return default
+        return self._convert_number(column, text, minimum, maximum)
+
+    def parse_quantity(
+        self, quantity: Quantity, column: str = "", default: float = math.nan
+    ) -> float:
+        """Return the cell in the unit whose factor is 1, or ``default`` if it has no value."""
+        column = column or quantity.find_column(self.cells)
+        text = self.get_text(column)
+        if text.lower() in MISSING_VALUES:
+            return default
+        text, factor = quantity.split_cell(column, text)
+        value = self._convert_number(column, text, 0, quantity.maximum / factor)
+        return value if factor == 1 else round(factor * value, 12)
+
+    def get_site_name(self, column: str) -> str:
+        if not (name := self.get_text(column)):
+            raise self.build_error(column, "a site name")
+        return name
+
+    def parse_site(self, column: str, site_index: Mapping[str, int]) -> int:
+        index = site_index.get(self.get_text(column))
+        if index is None:
+            raise self.build_error(column, "a site of the topology")
+        return index
+
+    def _convert_number(self, column: str, text: str, minimum: float, maximum: float) -> float:
         if self.has_decimal_comma and "." in text:
             raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
         try:
@@ -57,21 +86,16 @@ class Row:
             raise self.build_error(column, f"a number from {minimum:g} to {maximum:g}")
         return value
 
-    def parse_quantity(self, column: str, unit_factor: float, maximum: float) -> float:
-        """Return the cell times ``unit_factor``, from 0 to ``maximum``."""
-        return round(unit_factor * self.parse_number(column, 0, maximum / unit_factor), 12)
-
-    def parse_site(self, column: str, site_index: Mapping[str, int]) -> int:
-        index = site_index.get(self.get_text(column))
-        if index is None:
-            raise self.build_error(column, "a site of the topology")
-        return index
-
 
 def normalize_cell(text: str) -> str:
     """Return the one spelling by which files are joined: NFC, one line, no padding or escape."""
     text = normalize("NFC", text).strip().replace("\n", " ").replace("\t", " ")
     return text[1:] if text.startswith("'") and FORMULA.match(text, 1) else text
+
+
+def fold_spelling(name: str) -> str:
+    """Return one key for names that differ only in case, character width or a final period."""
+    return normalize("NFKC", name).casefold().rstrip(".")
 
 
 def write_table(path: Path, columns: Mapping[str, Iterable[object]]) -> None:
@@ -92,18 +116,24 @@ def read_text(path: Path, max_bytes: int | None = None) -> str:
     return text
 
 
-def read_table(path: Path, required_columns: Sequence[str]) -> Iterator[Row]:
-    rows = parse_table(path, read_text(path), required_columns)
+def read_table(
+    path: Path, required_columns: Sequence[str], schema: Schema | None = None
+) -> Iterator[Row]:
+    rows = parse_table(path, read_text(path), required_columns, schema)
     if rows is None:
         raise InputError(f"{path}: expected a header row with {','.join(required_columns)}")
     return rows
 
 
-def parse_table(path: Path, text: str, required_columns: Sequence[str]) -> Iterator[Row] | None:
+def parse_table(
+    path: Path, text: str, required_columns: Sequence[str], schema: Schema | None = None
+) -> Iterator[Row] | None:
     """Return the rows below the first header that has ``required_columns``, or None."""
     for line_index, delimiter, cells in find_header_candidates(text):
-        columns = [re.sub(r"\W+", "_", cell.lower()).strip("_") for cell in cells]
+        columns = schema.find_columns(cells) if schema else list(map(normalize_header, cells))
         if set(required_columns) <= set(columns):
+            if schema:
+                schema.check_headers(f"{path}, row {line_index + 1}", cells)
             return parse_rows(path, text, line_index, delimiter, columns)
     return None
 
@@ -126,13 +156,15 @@ def parse_rows(
         if column and count > 1:
             raise InputError(f"{path}, row {header_index + 1}: column {column!r} is repeated")
     has_decimal_comma = delimiter == ";" and DECIMAL_COMMA.search(text) is not None
+    empty_cells = dict.fromkeys(columns, "")
     for location, cells in _read_records(path, text, header_index + 1, delimiter):
         if cells == ["```"]:
             raise InputError(f"{location}: '```' is a Markdown fence; expected a row of the table")
         if any(cells[len(columns) :]):
             raise _build_length_error(location, delimiter.join(cells), len(cells), len(columns))
         if any(cells):
-            yield Row(location, dict(zip(columns, cells, strict=False)), has_decimal_comma)
+            values = empty_cells | dict(zip(columns, cells, strict=False))
+            yield Row(location, values, has_decimal_comma)
 
 
 def limit_rows(rows: Iterable[Row], max_row_count: int) -> Iterator[Row]:

@@ -13,12 +13,16 @@ from msgspec import UNSET
 from geltrun.model import limits
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.table import Row, limit_rows, read_table, write_table
+from geltrun.ops.formats.columns import SITE_FIELDS, Field, Schema
+from geltrun.ops.formats.table import MISSING_VALUES, Row, limit_rows, read_table, write_table
 
 LINK_COLUMNS = ("source", "target", "capacity_gbps", "latency_ms")
+LINK_SCHEMA = Schema(
+    [Field(name) for name in (*LINK_COLUMNS, "circuit_id", "srlg", "reverse_capacity_gbps")]
+)
 # These would control a terminal or reorder a line: C0, C1, separators and bidirectional overrides.
 CONTROL_CHARACTER = re.compile(r"[\x00-\x1f\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
-GROUP_SEPARATOR = re.compile(r"[;,|]")
+GROUP_SEPARATOR = re.compile(r"[;,|]|(?<=\d) +(?=\S*\d)")  # a space only between numbered names
 
 
 class Site(NamedTuple):
@@ -52,8 +56,11 @@ def parse_name(row: Row, column: str, name: str) -> str:
 
 def parse_link_names(row: Row) -> tuple[str, tuple[str, ...]]:
     """Return the circuit ID and the shared-risk groups, which are both optional."""
-    circuit_id = row.get_text("circuit_id")
-    groups = filter(None, map(str.strip, GROUP_SEPARATOR.split(row.get_text("srlg"))))
+    circuit_id, srlg = (
+        "" if text.lower() in MISSING_VALUES else text
+        for text in (row.get_text("circuit_id"), row.get_text("srlg"))
+    )
+    groups = filter(None, map(str.strip, GROUP_SEPARATOR.split(srlg)))
     return (
         circuit_id and parse_name(row, "circuit_id", circuit_id),
         tuple(parse_name(row, "srlg", name) for name in dict.fromkeys(groups)),
@@ -72,6 +79,10 @@ def parse_sites(rows: Iterable[Row]) -> list[Site]:
             row.parse_number("longitude", -360, 360, default=math.nan),
         )
     return list(sites.values())
+
+
+def read_sites(path: Path) -> list[Site]:
+    return parse_sites(read_table(path, ["site"], Schema(SITE_FIELDS)))
 
 
 def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -> Topology:
@@ -105,9 +116,9 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
 
 
 def read_topology(directory: Path) -> Topology:
-    sites = parse_sites(read_table(directory / "sites.csv", ["site"]))
+    sites = read_sites(directory / "sites.csv")
     site_index = index_names(site.name for site in sites)
-    link_rows = read_table(directory / "links.csv", LINK_COLUMNS)
+    link_rows = read_table(directory / "links.csv", LINK_COLUMNS, LINK_SCHEMA)
     links = [
         Link(
             row.parse_site("source", site_index),

@@ -1,20 +1,37 @@
-"""Convert a topology file of any supported format, keeping every node and link."""
+"""Convert a topology file of any supported format, keeping every node and every link in service."""
 
 import logging
 import math
 from collections import Counter, defaultdict, deque
-from dataclasses import dataclass, replace
+from collections.abc import Callable, Collection, Mapping
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 
 import numpy as np
 
 from geltrun.model import limits
-from geltrun.model.geography import estimate_latency_ms
+from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.table import Row, read_table
-from geltrun.ops.formats.topology_csv import Link, Site, build_topology, index_names, parse_sites
-from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, resolve_unit
+from geltrun.ops.formats.columns import normalize_header
+from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, read_graph_file
+from geltrun.ops.formats.table import Row, fold_spelling
+from geltrun.ops.formats.topology_csv import (
+    Link,
+    Site,
+    build_topology,
+    index_names,
+    parse_link_names,
+    parse_sites,
+    read_sites,
+)
+from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, Quantity
+
+ACTIVE_STATUSES = "active up in_service in_use live online operational production connected enabled"
+INACTIVE_STATUSES = (
+    "decommissioned decommissioning deprovisioning retired cancelled canceled terminated planned "
+    "disconnected disabled inactive offline down out_of_service ordered pending provisioning"
+)
+MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
 
 logger = logging.getLogger(__name__)
 
@@ -26,27 +43,63 @@ class TopologyOptions:
     latency_unit: str | None = None  # a key of MS_PER_UNIT, likewise
     default_capacity_gbps: float | None = None  # None makes a missing capacity an error
     default_latency_ms: float = 1.0  # for a link with neither a latency nor coordinates
-    is_directed: bool = False  # the file lists each direction of a link separately
+    is_directed: bool | None = None  # each row is one direction of a link; None follows the file
+    columns: Mapping[str, str] = field(default_factory=dict)  # column to the file's header
+    active_statuses: Collection[str] = ()  # if given, every other status is out of service
 
 
 def import_topology(path: Path | str, options: TopologyOptions | None = None) -> Topology:
-    """Read CSV, GraphML, GML, node-link JSON, REPETITA or Abilene's link list."""
+    """Read CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's link list."""
     path, options = Path(path), options or TopologyOptions()
-    graph = read_graph_file(path)
-    limits.check_count(path, "edges", len(graph.edges), 1, MAX_EDGE_COUNT)
-    sites, node_index = _convert_nodes(graph.nodes, options.sites_path)
-    links = _convert_edges(path, graph, node_index, options)
-    if graph.is_directed or options.is_directed:
-        links = _merge_directions(graph, links)
-    elif Counter(link[:2] for link in links) == Counter(
-        (link.target, link.source) for link in links
-    ):
+    graph = read_graph_file(path, options.columns)
+    edges = _select_active_edges(path, graph.edges, options.active_statuses)
+    limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
+    sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), options.sites_path)
+    links = _convert_edges(path, edges, node_index, options)
+    is_directed = graph.is_directed or options.is_directed
+    if is_directed is None and _lists_both_directions(links):
+        circuit_ids = {link.circuit_id for link in links}
+        is_directed = graph.is_directed is None and len(circuit_ids) < len(links)
         logger.warning(
-            "%s lists every link in both directions, and each row counts as a full-duplex link; "
-            "if each row is one direction, pass --directed",
+            "%s lists every link in both directions; each row counts as %s",
             path,
+            "one direction, unless you pass --no-directed"
+            if is_directed
+            else "a full-duplex link, unless you pass --directed",
         )
+    if is_directed:
+        links = _merge_directions(path, links)
     return _fill_latency(path, build_topology(path, sites, links), options.default_latency_ms)
+
+
+def _select_active_edges(path: Path, edges: list[Row], statuses: Collection[str]) -> list[Row]:
+    active_statuses = set(map(normalize_header, statuses)) or {"", *ACTIVE_STATUSES.split()}
+    active_edges, inactive_count = [], Counter[str]()
+    for edge in edges:
+        status = normalize_header(edge.get_text("status"))
+        if status in active_statuses:
+            active_edges.append(edge)
+        elif statuses or status in INACTIVE_STATUSES.split():
+            inactive_count[status] += 1
+        else:
+            raise edge.build_error("status", "active or decommissioned, or --active-status STATUS")
+    for status, count in inactive_count.items():
+        logger.warning("%s: leaving out %d circuits with status %r", path, count, status)
+    return active_edges
+
+
+def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
+    """Return the sites that ``edges`` name. Two spellings of a name would split a site in two."""
+    nodes: dict[str, Row] = {}
+    spellings: dict[str, str] = {}
+    for edge in edges:
+        for column in ("source", "target"):
+            name = edge.get_site_name(column)
+            spelling = spellings.setdefault(fold_spelling(name), name)
+            if spelling != name:
+                raise edge.build_error(column, f"{spelling!r}, as in an earlier row")
+            nodes.setdefault(name, Row(edge.location, {"site": name}))
+    return nodes
 
 
 def _convert_nodes(
@@ -65,7 +118,7 @@ def _convert_nodes(
     ]
     if sites_path is None:
         return parse_sites(rows), index_names(nodes)
-    sites = parse_sites(read_table(sites_path, ["site"]))
+    sites = read_sites(sites_path)
     site_index = index_names(site.name for site in sites)
     is_unnamed = list(name_count) == [str(index) for index in range(len(sites))]
     if is_unnamed and site_index.keys() != name_count.keys():
@@ -75,57 +128,94 @@ def _convert_nodes(
 
 
 def _convert_edges(
-    path: Path, graph: GraphFile, node_index: dict[str, int], options: TopologyOptions
+    path: Path, edges: list[Row], node_index: dict[str, int], options: TopologyOptions
 ) -> list[Link]:
-    def parse_capacity(edge: Row) -> float:
-        if edge.get_text(graph.capacity_column):
-            factor = resolve_unit(
-                path, graph.capacity_unit, options.capacity_unit, "--capacity-unit", GBPS_PER_UNIT
-            )
-            return edge.parse_quantity(graph.capacity_column, factor, limits.MAX_RATE_GBPS)
-        if options.default_capacity_gbps is None:
+    capacity, reverse_capacity, module_capacity = (
+        Quantity(
+            name,
+            GBPS_PER_UNIT,
+            limits.MAX_RATE_GBPS,
+            path,
+            "--capacity-unit",
+            options.capacity_unit,
+        )
+        for name in ("capacity", "reverse_capacity", "module_capacity")
+    )
+    latency = Quantity(
+        "latency", MS_PER_UNIT, limits.MAX_LATENCY_MS, path, "--latency-unit", options.latency_unit
+    )
+    default_gbps = options.default_capacity_gbps
+    links, module_count = [], 0
+    for edge in edges:
+        capacity_gbps = edge.parse_quantity(capacity)
+        if math.isnan(capacity_gbps) and default_gbps is not None:
+            capacity_gbps = default_gbps
+        if math.isnan(capacity_gbps):
+            capacity_gbps, module_count = edge.parse_quantity(module_capacity), module_count + 1
+        if math.isnan(capacity_gbps):
             raise edge.build_error(
-                graph.capacity_column, "a link speed; add one, or pass --default-capacity-gbps"
+                capacity.find_column(edge.cells),
+                "a link speed; pass --default-capacity-gbps or --column capacity=HEADER",
             )
-        return options.default_capacity_gbps
-
-    def parse_latency(edge: Row) -> float:
-        if not edge.get_text(graph.latency_column):
-            return math.nan
-        factor = resolve_unit(
-            path, graph.latency_unit, options.latency_unit, "--latency-unit", MS_PER_UNIT
+        length_km = edge.parse_number("length_km", 0, MAX_LENGTH_KM, math.nan)
+        links.append(
+            Link(
+                edge.parse_site("source", node_index),
+                edge.parse_site("target", node_index),
+                capacity_gbps,
+                edge.parse_quantity(latency, default=length_km / FIBER_KM_PER_MS),
+                *parse_link_names(edge),
+                edge.parse_quantity(reverse_capacity, default=capacity_gbps),
+            )
         )
-        return edge.parse_quantity(graph.latency_column, factor, limits.MAX_LATENCY_MS)
-
-    return [
-        Link(
-            edge.parse_site("source", node_index),
-            edge.parse_site("target", node_index),
-            parse_capacity(edge),
-            parse_latency(edge),
-        )
-        for edge in graph.edges
-    ]
-
-
-def _merge_directions(graph: GraphFile, arcs: list[Link]) -> list[Link]:
-    """Merge each two opposite edges of equal capacity into a link with their mean latency."""
-    links: list[Link] = []
-    unmatched: dict[tuple[int, int, float], deque[tuple[int, Row]]] = defaultdict(deque)
-    for edge, arc in zip(graph.edges, arcs, strict=True):
-        if opposite := unmatched[arc.target, arc.source, arc.capacity_gbps]:
-            index, _ = opposite.popleft()
-            latency_ms = (links[index].latency_ms + arc.latency_ms) / 2
-            links[index] = links[index]._replace(latency_ms=latency_ms)
-            continue
-        if arc.source != arc.target:
-            unmatched[arc.source, arc.target, arc.capacity_gbps].append((len(links), edge))
-        links.append(arc)
-    for queue in filter(None, unmatched.values()):
-        raise queue[0][1].build_error(
-            graph.capacity_column, "an opposite edge of equal capacity, as links are full duplex"
+    if module_count:
+        logger.warning(
+            "%s: %d links have no installed capacity; using that of their first module, "
+            "unless you pass --default-capacity-gbps",
+            path,
+            module_count,
         )
     return links
+
+
+def _lists_both_directions(links: list[Link]) -> bool:
+    ends = [(link.source, link.target) for link in links if link.source != link.target]
+    return bool(ends) and Counter(ends) == Counter(pair[::-1] for pair in ends)
+
+
+def _merge_directions(path: Path, arcs: list[Link]) -> list[Link]:
+    """Pair opposite edges: those of one circuit, then those of equal capacity, then any."""
+    links = dict(enumerate(arcs))
+    unmatched = {index: arc for index, arc in links.items() if arc.source != arc.target}
+    criteria: list[Callable[[Link], object]] = [
+        lambda arc: arc.circuit_id or (arc.capacity_gbps, str(arc.latency_ms)),
+        lambda arc: arc.capacity_gbps,
+        lambda _: None,
+    ]
+    for get_key in criteria:
+        waiting: dict[object, deque[int]] = defaultdict(deque)
+        for index, arc in list(unmatched.items()):
+            if opposite := waiting[arc.target, arc.source, get_key(arc)]:
+                first_index = opposite.popleft()
+                links[first_index] = _join_arcs(unmatched.pop(first_index), arc)
+                del links[index], unmatched[index]
+            else:
+                waiting[arc.source, arc.target, get_key(arc)].append(index)
+    for index, arc in unmatched.items():
+        links[index] = arc._replace(reverse_capacity_gbps=0.0)
+    if unmatched:
+        logger.warning("%s: %d edges have no opposite edge and are one-way", path, len(unmatched))
+    return list(links.values())
+
+
+def _join_arcs(forward: Link, reverse: Link) -> Link:
+    known_ms = [arc.latency_ms for arc in (forward, reverse) if not math.isnan(arc.latency_ms)]
+    return forward._replace(
+        latency_ms=sum(known_ms) / len(known_ms) if known_ms else math.nan,
+        circuit_id=forward.circuit_id or reverse.circuit_id,
+        groups=tuple(dict.fromkeys(forward.groups + reverse.groups)),
+        reverse_capacity_gbps=reverse.capacity_gbps,
+    )
 
 
 def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> Topology:

@@ -1,6 +1,9 @@
 """Units of imported values. A unit comes from the format or the user, and is never guessed."""
 
+import re
 from collections.abc import Collection
+from dataclasses import dataclass
+from functools import cached_property
 from pathlib import Path
 
 from geltrun.model.errors import InputError
@@ -14,25 +17,48 @@ GBPS_PER_UNIT = {
     "abilene": 800 / 300 * 1e-9,  # 100 bytes per 5 minutes
 }
 MS_PER_UNIT = {"us": 1e-3, "ms": 1.0, "s": 1e3}
+# A number and its unit, as in "10 Gbps", "400G", "100GbE" or "2.5 ms".
+_NUMBER_WITH_UNIT = re.compile(r"([\d.,]+)\s*([^\W\d][^\d\s]*)")
+_UNIT_ABBREVIATIONS = {"m": "mbps", "g": "gbps", "ge": "gbps", "gbe": "gbps", "t": "tbps"}
 
 
-def find_unit_column(
-    path: Path, columns: Collection[str], quantity: str, units: Collection[str]
-) -> tuple[str, str | None]:
-    """Return the column for ``quantity``, such as ``rate_mbps``, and the unit in its name."""
-    matches = [(f"{quantity}_{unit}", unit) for unit in units if f"{quantity}_{unit}" in columns]
-    if len(matches) > 1:
-        raise InputError(f"{path} has columns {matches[0][0]} and {matches[1][0]}; expected one")
-    return matches[0] if matches else (quantity, None)
+def normalize_units(text: str) -> str:
+    """Return lower case with one spelling per unit. Bytes per second do not become bits."""
+    text = re.sub(r"(?<![A-Za-z])([kKMGT])B(?:ps|/s)\b", r"\1bytes/s", text).lower()
+    return re.sub(r"b(?:its?)?/s(?:ec)?\b", "bps", text).replace("\N{MICRO SIGN}s", "us")
 
 
-def resolve_unit(
-    path: Path, file_unit: str | None, option_unit: str | None, option: str, units: dict[str, float]
-) -> float:
-    """Return the factor of the unit that the file or ``option`` states."""
-    unit = file_unit or option_unit
-    if unit is None or unit not in units:
-        raise InputError(f"{path} does not state its unit; pass {option} {'|'.join(units)}")
-    if option_unit not in (None, unit):
-        raise InputError(f"{path} is in {file_unit}, but {option} is {option_unit}")
-    return units[unit]
+@dataclass(frozen=True)
+class Quantity:
+    """A field of one file. Its unit is in a cell, or else in its column's name or an option."""
+
+    name: str
+    factors: dict[str, float]  # by unit
+    maximum: float  # after conversion
+    path: Path
+    option: str
+    option_unit: str | None
+
+    @cached_property
+    def column_units(self) -> dict[str, str]:
+        return {f"{self.name}_{unit}": unit for unit in self.factors}
+
+    def find_column(self, columns: Collection[str]) -> str:
+        return next((column for column in self.column_units if column in columns), self.name)
+
+    def get_factor(self, file_unit: str | None) -> float:
+        path, option, unit = self.path, self.option, file_unit or self.option_unit
+        if unit is None or unit not in self.factors:
+            units = "|".join(self.factors)
+            raise InputError(f"{path} does not state its unit; pass {option} {units}")
+        if self.option_unit not in (None, unit):
+            raise InputError(f"{path} is in {file_unit}, but {option} is {self.option_unit}")
+        return self.factors[unit]
+
+    def split_cell(self, column: str, text: str) -> tuple[str, float]:
+        """Return the number in ``text``, and the factor of its unit."""
+        if not text[-1].isdecimal() and (match := _NUMBER_WITH_UNIT.fullmatch(text)):
+            unit = normalize_units(match[2])
+            if factor := self.factors.get(_UNIT_ABBREVIATIONS.get(unit, unit)):
+                return match[1], factor
+        return text, self.get_factor(self.column_units.get(column))

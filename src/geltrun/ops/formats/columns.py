@@ -1,0 +1,111 @@
+"""Map the headers of exported files to the fields that the importers read."""
+
+import logging
+import re
+from collections.abc import Collection, Mapping, Sequence
+from dataclasses import dataclass, field
+
+from geltrun.model.errors import InputError, shorten_message
+from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, normalize_units
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class Field:
+    name: str
+    synonyms: str = ""  # normalized headers, separated by spaces
+    units: Collection[str] = ()  # one may follow the name or a synonym, as in rate_mbps
+
+    def list_columns(self, stems: Collection[str]) -> dict[str, str]:
+        """Return the column for each header that consists of a stem and an optional unit."""
+        suffixes = ["", *(f"_{unit}" for unit in self.units)]
+        return {stem + suffix: self.name + suffix for stem in stems for suffix in suffixes}
+
+
+_SOURCE = "src from origin source_site src_site from_site"
+_TARGET = "dst dest destination to target_site destination_site dst_site to_site"
+_LINK_END = "{0}_site site_{0} {0}_side side_{0} {0}_end node_{0} {0}_location termination_{0}"
+
+SITE_FIELDS = (
+    Field("site", "name site_name"),
+    Field("latitude", "lat"),
+    Field("longitude", "lon long lng"),
+)
+LINK_FIELDS = (
+    Field("source", f"{_SOURCE} {_LINK_END.format('a')}"),
+    Field("target", f"{_TARGET} {_LINK_END.format('z')} {_LINK_END.format('b')}"),
+    Field("capacity", "bandwidth bw speed commit_rate port_speed", GBPS_PER_UNIT),
+    Field("latency", "delay", MS_PER_UNIT),
+    Field("length_km", "distance_km"),
+    Field("reverse_capacity", "", GBPS_PER_UNIT),
+    Field("circuit_id", "cid circuit link_id"),
+    Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
+    Field("status", "circuit_status"),
+)
+TRAFFIC_FIELDS = (
+    Field("source", f"{_SOURCE} ingress"),
+    Field("target", f"{_TARGET} egress"),
+    Field("rate", "traffic demand throughput value", GBPS_PER_UNIT),
+    Field("time", "timestamp datetime date_time epoch", (*MS_PER_UNIT, "ns", "utc")),
+    Field("class", "traffic_class"),
+)
+
+
+def normalize_header(header: str) -> str:
+    return re.sub(r"\W+", "_", normalize_units(header)).strip("_")
+
+
+@dataclass(frozen=True)
+class Schema:
+    fields: Sequence[Field]
+    mapping: Mapping[str, str] = field(default_factory=dict)  # column to header; "" for none
+    option: str = ""  # the command-line option that sets ``mapping``, if there is one
+
+    def find_columns(self, headers: Sequence[str]) -> list[str]:
+        """Return each header's column, or "" if it is ignored.
+
+        A field takes its header in ``mapping``, or else its own name, or else a synonym.
+        """
+        names = list(map(normalize_header, headers))
+        mapped = {normalize_header(header): column for column, header in self.mapping.items()}
+        columns = {name: mapped[name] for name in names if name and name in mapped}
+        unknown_columns = set(self.mapping)
+        for each in self.fields:
+            exact = each.list_columns([each.name])
+            unknown_columns -= exact.keys()
+            if name := normalize_header(self.mapping.get(each.name, "")):
+                # A mapped header may end in its unit.
+                columns[name] = exact.get(f"{each.name}_{name.rpartition('_')[2]}", each.name)
+            elif exact.keys().isdisjoint(self.mapping):
+                has_name = any(name in exact and name not in mapped for name in names)
+                columns = (
+                    exact if has_name else each.list_columns(each.synonyms.split())
+                ) | columns
+        if unknown_columns:
+            expected = ", ".join(each.name for each in self.fields)
+            raise InputError(f"{self.option} sets {min(unknown_columns)!r}; expected {expected}")
+        return [columns.get(name, "") for name in names]
+
+    def check_headers(self, origin: object, headers: Sequence[str]) -> None:
+        """Refuse a mapped header that is absent, and an ambiguous field. Log ignored headers."""
+        names = ["", *map(normalize_header, headers)]
+        for column, header in self.mapping.items():
+            if normalize_header(header) not in names:
+                raise InputError(f"{origin} has no column {header!r} for {self.option} {column}")
+        header_columns = list(zip(headers, self.find_columns(headers), strict=True))
+        for each in self.fields:
+            own_columns = each.list_columns([each.name])
+            matches = [header for header, column in header_columns if column in own_columns]
+            if len(matches) > 1:
+                advice = f", or {self.option} {each.name}=HEADER" if self.option else ""
+                raise InputError(
+                    f"{origin}: column {each.name!r} is repeated, as {matches[0]!r} and "
+                    f"{matches[1]!r}; expected one{advice}"
+                )
+        if ignored := [header for header, column in header_columns if header and not column]:
+            logger.warning("%s: ignoring the columns %s", origin, format_names(ignored))
+
+
+def format_names(names: Collection[str]) -> str:
+    return shorten_message(", ".join(map(repr, names)))

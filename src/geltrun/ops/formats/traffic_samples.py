@@ -1,0 +1,122 @@
+"""Collect the rates of a traffic file one by one, and build its series."""
+
+import logging
+import math
+from array import array
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+from pathlib import Path
+
+import numpy as np
+
+from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, TrafficClass
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_RATE_GBPS, check_traffic_size
+from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
+from geltrun.ops.formats.columns import format_names
+from geltrun.ops.formats.polls import assign_rows, interpolate_gaps
+from geltrun.ops.formats.table import fold_spelling
+from geltrun.ops.formats.topology_csv import index_names
+
+MAX_FLOAT64_RATE_COUNT = 2**24  # a larger series is float32
+
+logger = logging.getLogger(__name__)
+
+
+class TrafficSamples:
+    def __init__(
+        self, path: Path, site_names: Sequence[str], class_mapping: Mapping[str, str]
+    ) -> None:
+        self._path = path
+        self._site_index = index_names(site_names)
+        self._spelling_sites = defaultdict(list)
+        for site, name in enumerate(site_names):
+            self._spelling_sites[fold_spelling(name)].append(site)
+        self._class_index = index_names(CLASS_NAMES)
+        for label, name in class_mapping.items():
+            if name not in CLASS_NAMES:
+                raise InputError(f"{label!r} maps to {name!r}; expected {', '.join(CLASS_NAMES)}")
+            self._class_index[label.lower()] = CLASS_NAMES.index(name)
+        self._indexes = array("i")  # source, target and class of each sample
+        self._values = array("d")  # time and rate of each sample
+        self._unknown_sites: set[str] = set()
+        self._unknown_classes: set[str] = set()
+        self._skipped_gbps = 0.0
+
+    def add_rate(
+        self, source: str, target: str, rate_gbps: float, time_s: float = 0.0, label: str = ""
+    ) -> None:
+        """``rate_gbps`` is NaN for a blank rate, and ``label`` is the file's name of the class."""
+        ends = self.find_site(source), self.find_site(target)
+        if -1 in ends:
+            names = zip((source, target), ends, strict=True)
+            self._unknown_sites.update(name for name, site in names if site < 0)
+            self._skipped_gbps += 0.0 if math.isnan(rate_gbps) else rate_gbps
+            return
+        if label and label.lower() not in self._class_index:
+            self._unknown_classes.add(label)
+        self._indexes.extend((*ends, self._class_index.get(label.lower(), TrafficClass.DEFAULT)))
+        self._values.extend((time_s, rate_gbps))
+
+    def find_site(self, name: str) -> int:
+        """Return the site with this name, or the only one with a variant of it, or -1."""
+        if name in self._site_index:
+            return self._site_index[name]
+        sites = self._spelling_sites.get(fold_spelling(name), [])
+        return sites[0] if len(sites) == 1 else -1
+
+    def build_series(self, default_interval_s: float) -> TrafficSeries:
+        """Allocate the dense rates only once, because they can be far larger than the file."""
+        indexes = np.asarray(self._indexes).reshape(-1, 3)
+        time_s, sample_gbps = np.asarray(self._values).reshape(-1, 2).T
+        self._report_unknown_names(len(np.unique(indexes[:, :2])), float(np.nansum(sample_gbps)))
+        if np.isnan(sample_gbps).all():
+            raise InputError(f"{self._path} has no rows of traffic with a rate")
+        keys, pair = np.unique(compute_pair_keys(*indexes.T), return_inverse=True)
+        row, interval_s = assign_rows(self._path, time_s, pair, default_interval_s)
+        shape = int(row.max()) + 1, len(keys)
+        check_traffic_size(self._path, *shape)
+
+        cells, sample_cell = np.unique(row * len(keys) + pair, return_inverse=True)
+        cell_gbps = np.bincount(sample_cell, np.nan_to_num(sample_gbps))
+        if cell_gbps.max() > MAX_RATE_GBPS:
+            raise InputError(f"{self._path}: a pair's rates sum to over {MAX_RATE_GBPS:g} Gbps")
+        has_rate = np.bincount(sample_cell, ~np.isnan(sample_gbps)) > 0
+        is_large = math.prod(shape) > MAX_FLOAT64_RATE_COUNT
+        rate_gbps = np.zeros(shape, np.float32 if is_large else np.float64)
+        rate_gbps.flat[cells] = np.where(has_rate, cell_gbps, np.nan)
+        polled_rows = np.unique(row)
+        interpolate_gaps(
+            self._path, rate_gbps, polled_rows, np.unique(cells[~has_rate] % len(keys))
+        )
+        for count, message in [
+            (len(pair) - len(cells), "rows repeat a pair and are added to its rate"),
+            (
+                np.isnan(sample_gbps[has_rate[sample_cell]]).sum(),
+                "of those rates are blank and add 0",
+            ),
+            (len(polled_rows) * len(keys) - len(cells), "rates are absent at their time and are 0"),
+        ]:
+            if count:
+                logger.warning("%s: %d %s", self._path, count, message)
+        source, target, pair_class = split_pair_keys(keys)
+        classes = pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES
+        return TrafficSeries(source, target, rate_gbps, float(time_s.min()), interval_s, classes)
+
+    def _report_unknown_names(self, known_site_count: int, total_gbps: float) -> None:
+        site_names = format_names(sorted(self._unknown_sites))
+        if len(self._unknown_sites) > known_site_count:
+            raise InputError(f"{self._path}: most sites are not in the topology: {site_names}")
+        if site_names:
+            logger.warning(
+                "%s: leaving out %.3g%% of the traffic, whose sites are not in the topology: %s",
+                self._path,
+                100 * self._skipped_gbps / (total_gbps + self._skipped_gbps or 1.0),
+                site_names,
+            )
+        if self._unknown_classes:
+            logger.warning(
+                "%s: the classes %s count as default; --traffic-class LABEL=CLASS maps them",
+                self._path,
+                format_names(sorted(self._unknown_classes)),
+            )

@@ -1,0 +1,228 @@
+"""Inventories and traffic as other tools export them."""
+
+import json
+import re
+import tracemalloc
+from itertools import permutations
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from geltrun.cli.main import main
+from tests.topologies import build_topology
+
+CIRCUITS = """Circuit ID,Status,Side A,Side Z,Commit Rate,Provider
+C-1,Active,A,B,100000000,Acme
+C-2,Decommissioned,A,B,400000000,Acme
+C-3,Planned,A,,,Acme
+C-4,In Service,B,C,10000000,Acme
+"""
+SNDLIB = """?SNDlib native format; type: network; version: 1.0
+META (
+  unit = MBITPERSEC
+)
+# <node_id> [(<longitude>, <latitude>)]
+NODES (
+  A ( 0.00 0.00 )
+  B (90.00 0.00)
+  C
+)
+LINKS (
+  L1 ( A B ) 9920.00 0.00 0.00 0.00 ( 40000.00 133.00 )
+  L2 ( B C ) 0.00 0.00 0.00 0.00 ( 155.00 1.00 622.00 3.00 ) # not installed
+)
+DEMANDS (
+  A_C ( A C ) 1 0.42 UNLIMITED
+)
+"""
+START_S = 1_767_607_200  # 2026-01-05 10:00 UTC
+
+
+@pytest.fixture
+def write_file(tmp_path):
+    def write_text(name, text):
+        (tmp_path / name).write_text(text)
+        return str(tmp_path / name)
+
+    return write_text
+
+
+@pytest.fixture
+def import_links(write_file):
+    def import_text(text, name="links.csv", **options):
+        return api.import_topology(write_file(name, text), api.TopologyOptions(**options))
+
+    return import_text
+
+
+@pytest.fixture
+def import_rates(write_file, import_links):
+    def import_text(header, rows, **options):
+        text = "\n".join([header, *rows])
+        topology = import_links(CIRCUITS, capacity_unit="kbps")
+        return api.import_traffic(write_file("traffic.csv", text), topology, **options)
+
+    return import_text
+
+
+def test_only_circuits_in_service_are_capacity(import_links, caplog):
+    topology = import_links(CIRCUITS, capacity_unit="kbps")
+    assert topology.circuit_ids == {0: "C-1", 1: "C-4"}
+    assert topology.link_capacity_gbps.tolist() == [100, 10]
+    assert "1 circuits with status 'decommissioned'" in caplog.text
+    assert "ignoring the columns 'Provider'" in caplog.text
+
+
+def test_commands_accept_mapped_columns_statuses_and_circuit_ids(write_file, capsys):
+    links = write_file(
+        "a.csv", "Ref,Near,Far,CIR (Mbit/s),Phase\nX,A,B,1,lit\nY,A,B,2,lit\nZ,A,B,4,dark"
+    )
+    traffic = write_file("b.csv", "In,Out,p95\nA,B,9000")
+    options = [
+        "circuit_id=Ref",
+        "source=Near",
+        "target=Far",
+        "capacity=CIR (Mbit/s)",
+        "status=Phase",
+    ]
+    options = [f"--column={option}" for option in options]
+    options += [f"--traffic-column={each}" for each in ("source=In", "target=Out", "rate_kbps=p95")]
+    options += ["--active-status=lit", "--fail-link=X", f"--traffic={traffic}"]
+    assert main(["plan", links, *options]) == 0
+    assert re.search(r"carried Gbps +0.0030 +0.0020\n", capsys.readouterr().out)
+
+
+@pytest.mark.parametrize(
+    ("text", "options", "expected"),
+    [
+        (CIRCUITS, {}, "pass --capacity-unit"),
+        (CIRCUITS.replace("Planned", "Dark"), {}, "row 4: status is 'Dark'"),
+        (CIRCUITS.replace("C-4", "C-1"), {"capacity_unit": "kbps"}, "circuit_id 'C-1'"),
+        (CIRCUITS, {"columns": {"status": "State"}}, "no column 'State'"),
+        (CIRCUITS, {"columns": {"colour": "Provider"}}, "--column sets 'colour'"),
+        ("from,to,Commit Rate,Port Speed\nA,B,1G,10G", {}, "--column capacity=HEADER"),
+        ("from,to,capacity_gbps\nA,B,10 GB/s", {}, "'10 GB/s'"),
+    ],
+)
+def test_doubtful_inventories_are_refused(import_links, text, options, expected):
+    with pytest.raises(api.InputError, match=re.escape(expected)):
+        import_links(text, **options)
+
+
+def test_a_cell_may_state_its_unit(import_links):
+    topology = import_links("src,dst,Speed,Delay\nA,B,400G,2.5 ms\nB,C,155 Mbit/s,800us")
+    assert topology.link_capacity_gbps.tolist() == [400, 0.155]
+    assert topology.link_latency_ms.tolist() == [2.5, 0.8]
+
+
+@pytest.mark.parametrize(("is_directed", "expected"), [(None, [100, 80]), (False, [180, 180])])
+def test_a_table_of_both_directions_is_not_counted_twice(import_links, is_directed, expected):
+    topology = import_links("source,target,capacity_gbps\nA,B,100\nB,A,80", is_directed=is_directed)
+    assert topology.compute_arc_capacity().tolist() == expected
+
+
+def test_the_control_plane_respects_unequal_and_one_way_links(write_file, tmp_path):
+    links = write_file("a.csv", "source,target,capacity_gbps\nA,B,100\nB,A,80\nB,C,50\nC,A,10")
+    traffic = write_file("b.csv", "source,target,rate_gbps\nA,B,150\nB,A,150")
+    scenario = str(tmp_path / "scenario")
+    assert main(["import", links, scenario, "--directed", "--traffic", traffic, "--slices=1"]) == 0
+    assert main(["simulate", scenario, "--output", str(tmp_path / "run")]) == 0
+    report = json.loads((tmp_path / "run" / "report.json").read_text())
+    assert report["max_utilization"] <= 1
+    assert report["throughput_vs_offered"] == pytest.approx((100 + 80 + 10) / 300, abs=0.005)
+
+
+@pytest.mark.parametrize("keys", ["lon lat", "lng lat", "Longitude Latitude"])
+def test_gml_coordinates_give_the_latency(import_links, keys):
+    text = (
+        "graph [ node [ id 0 {0} 0 {1} 0 ] node [ id 1 {0} 90 {1} 0 ] edge [ source 0 target 1 ] ]"
+    )
+    topology = import_links(text.format(*keys.split()), "map.gml", default_capacity_gbps=1)
+    assert topology.link_latency_ms == pytest.approx([65], rel=1e-3)
+
+
+def test_sndlib_gives_the_topology_and_its_demands(write_file, tmp_path):
+    assert main(["import", write_file("net.txt", SNDLIB), str(tmp_path / "scenario")]) == 0
+    scenario = api.read_scenario(tmp_path / "scenario")
+    assert scenario.topology.circuit_ids == {0: "L1", 1: "L2"}
+    assert scenario.topology.link_capacity_gbps.tolist() == [9.92, 0.155]
+    assert scenario.topology.link_latency_ms == pytest.approx([65, 1], rel=1e-3)
+    assert scenario.traffic.rate_gbps.tolist() == [[0.00042]]
+
+
+def test_sndlib_drawing_coordinates_are_not_degrees(import_links):
+    assert np.isnan(import_links(SNDLIB.replace("90.00 0.00", "283 248")).latitude).all()
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [(SNDLIB.replace("( A B )", "( A )"), "row 12"), (SNDLIB.partition("  L2")[0], "no closing")],
+)
+def test_damaged_sndlib_is_refused(import_links, text, expected):
+    with pytest.raises(api.InputError, match=expected):
+        import_links(text)
+
+
+@pytest.mark.parametrize(
+    ("samples", "expected"),
+    [
+        ({0: 1, 300: 2, 900: 6}, [1, 2, 4, 6]),
+        ({0: 1, 600: 3, 1200: 5, 1500: 6}, [1, 2, 3, 4, 5, 6]),
+        ({0: 1, 300: 2, 612: 3, 1205: 5}, [1, 2, 3, 4, 5]),
+        ({0: "", 300: 2, 600: "NaN", 900: 6, 1200: "N/A"}, [2, 2, 4, 6, 6]),
+    ],
+)
+@pytest.mark.parametrize("ticks_per_s", [1, 10**3, 10**6, 10**9])
+def test_missed_polls_and_blank_rates_are_interpolated(
+    import_rates, caplog, samples, expected, ticks_per_s
+):
+    rows = [f"{(START_S + offset) * ticks_per_s},A,B,{rate}" for offset, rate in samples.items()]
+    series = import_rates("timestamp,source,target,rate_gbps", reversed(rows))
+    assert series.rate_gbps[:, 0].tolist() == expected
+    assert (series.start_time_s, series.interval_s) == (START_S, 300)
+    assert "interpolated" in caplog.text
+
+
+@pytest.mark.parametrize(("offset_s", "poll_count"), [(2, 1), (2, 3), (40, 2)])
+def test_pairs_that_are_polled_seconds_apart_share_a_matrix(import_rates, offset_s, poll_count):
+    times = range(START_S, START_S + 300 * poll_count, 300)
+    rows = [f"{time},A,B,1\n{time + offset_s},B,C,2" for time in times]
+    series = import_rates("time,source,target,rate_gbps", rows)
+    assert (series.rate_gbps.tolist(), series.interval_s) == ([[1, 2]] * poll_count, 300)
+
+
+@pytest.mark.parametrize(
+    ("header", "rows"), [("source,target,rate", ["a,B,3", "A,OLD,1"]), (",B,C,OLD", ["A,3,,1"])]
+)
+def test_a_retired_site_is_left_out_and_named(import_rates, caplog, header, rows):
+    assert import_rates(header, rows, unit="gbps").rate_gbps.sum() == 3
+    assert "25% of the traffic, whose sites are not in the topology: 'OLD'" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("column", "classes", "expected"),
+    [
+        ("service", {}, {1: 25}),
+        ("class", {}, {1: 25}),
+        ("Traffic Class", {"Voice": "interactive", "backup": "bulk"}, {0: 5, 2: 20}),
+    ],
+)
+def test_rows_of_one_pair_and_class_are_summed(import_rates, column, classes, expected):
+    rows = ["A,B,20,backup", "A,B,5,voice"]
+    series = import_rates(f"source,target,rate_gbps,{column}", rows, classes=classes)
+    assert dict(zip(series.pair_class, series.rate_gbps[0], strict=True)) == expected
+
+
+def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):
+    monkeypatch.setattr("geltrun.model.limits.MAX_FILE_BYTES", 2**20)  # the size of the read buffer
+    topology = build_topology([(0, 1, 1, 1)], site_count=66)
+    pairs = list(permutations(topology.site_names, 2))
+    rows = [f"{START_S + 300 * index},{a},{b},1" for index, (a, b) in enumerate(pairs)]
+    path = write_file("traffic.csv", "\n".join(["time,source,target,rate_gbps", *rows]))
+    tracemalloc.start()
+    series = api.import_traffic(path, topology)
+    peak_bytes = tracemalloc.get_traced_memory()[1]
+    tracemalloc.stop()
+    assert series.rate_gbps.trace() == series.rate_gbps.sum() == len(pairs)
+    assert peak_bytes < 5 * len(pairs) ** 2
