@@ -1,4 +1,4 @@
-"""Time the ledger's part of one wave of a rollout, on synthetic allowances."""
+"""Time the reservation table's part of one wave of a rollout, on synthetic allowances."""
 
 import argparse
 import time
@@ -27,12 +27,12 @@ def time_wave(router_count: int) -> float:
 
     config = build_contended_network(1, False)[1].build_controller_config(0)
     config = replace(config, share=np.ones(ARC_COUNT), safe_allowances=draw_allowances())
-    ledger = ReservationTable(config, ClusterSettings(), version=0)
-    ledger.extend_bridge(900.0)
+    table = ReservationTable(config, ClusterSettings(), version=0)
+    table.extend_bridge(900.0)
     targets, started_s = draw_allowances(), time.perf_counter()
-    for site, allowance in list(ledger.grant_allowances(targets, 0.0)):
+    for site, allowance in list(table.grant_allowances(targets, 0.0)):
         routing = Routing(NO_POLICIES, allowance)
-        ledger.record_sent(Plan("", 0, site, 1, 1, 0, 900.0, 1200.0, 0, routing))
+        table.record_sent(Plan("", 0, site, 1, 1, 0, 900.0, 1200.0, 0, routing))
     return 1e3 * (time.perf_counter() - started_s)
 
 

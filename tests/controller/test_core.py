@@ -115,7 +115,7 @@ def test_minority_falls_back_to_its_safe_plan():
     assert world.routers[2].status.kind == "safe"
 
 
-def test_ledger_is_rebuilt_at_once_if_every_router_answers():
+def test_reservation_table_is_rebuilt_at_once_if_every_router_answers():
     world = start_world()
     world.machines[CONTROLLER].record = None
     restart_controller(world)
@@ -162,10 +162,10 @@ def test_returning_controller_grants_all_that_a_unresponsive_router_leaves_withi
     outage_cycles,
 ):
     world = start_world()
-    share, silent_router = world.deployment.share[0], world.routers[4].core
-    reserved = silent_router.config.safe_routing.allowance
+    share, unresponsive_router = world.deployment.share[0], world.routers[4].core
+    reserved = unresponsive_router.config.safe_routing.allowance
     if outage_cycles < LEASE_CYCLES:
-        reserved = reserved.compute_maximum(silent_router.allowance)
+        reserved = reserved.compute_maximum(unresponsive_router.allowance)
     world.environment.delays_s[LAST_ROUTER] = None
     world.stop_controller(world.controllers[0][0])
     run_cycles(world, outage_cycles)
@@ -245,13 +245,13 @@ def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migratio
     world = start_world()
     config = world.deployment.build_controller_config(0)
     reduced = Allowance.from_dense(0.1 * config.share)
-    ledger = ReservationTable(config, SETTINGS, version=0)
+    table = ReservationTable(config, SETTINGS, version=0)
     for site in 2, 3:
         reply = RouterReply(1, 0, world.routers[site].status, safe_allowance=reduced)
-        ledger.record_fenced(reply, has_plan_in_flight=False, now_s=0.0)
+        table.record_fenced(reply, has_plan_in_flight=False, now_s=0.0)
     now_s = SETTINGS.get_cycle_start(LEASE_CYCLES + 1)
-    ledger.finish_rebuild({4}, now_s)
-    assert ledger.compute_available_share([4], now_s) == pytest.approx(0.2 * config.share)
+    table.finish_rebuild({4}, now_s)
+    assert table.compute_available_share([4], now_s) == pytest.approx(0.2 * config.share)
 
 
 @pytest.mark.parametrize("cycle_count", range(3))

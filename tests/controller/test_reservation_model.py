@@ -1,4 +1,4 @@
-"""Random chains of controller instances that rebuild their ledgers from a majority, on one arc.
+"""Random chains of controller instances that rebuild their tables from a majority, on one arc.
 
 The controllers are real, so each schedule is one that the election and the rollout permit. A
 router is only its record. The share must hold at every future instant, for every tolerated router
@@ -158,7 +158,7 @@ class Model:
     def start_rollout(self, instance):
         clock_s = self.now_s + instance.clock_offset_s
         sites = self.random.choice([self.sites, instance.reachable_sites])
-        # Targets above the share take all that the ledger can grant.
+        # Targets above the share take all that the table can grant.
         allowances = self.draw_allowances(sites, SHARE * len(sites) / len(instance.reachable_sites))
         routings = {site: Routing(replace(NO_POLICIES), each) for site, each in allowances.items()}
         cycle = SETTINGS.get_cycle(clock_s) - (self.random.random() < 0.1)
@@ -225,8 +225,8 @@ def test_chains_of_rebuilds_keep_the_share():
 def test_the_model_detects_a_rebuild_that_ignores_later_cycles(monkeypatch):
     add_report = ReservationTable._add_report
 
-    def add_current_report(ledger, missing, site, now_s):
-        add_report(ledger, replace(missing, times_s=[now_s] * len(missing.times_s)), site, now_s)
+    def add_current_report(table, missing, site, now_s):
+        add_report(table, replace(missing, times_s=[now_s] * len(missing.times_s)), site, now_s)
 
     monkeypatch.setattr(ReservationTable, "_add_report", add_current_report)
     assert any(compute_peak_total(seed) > MAX_TOTAL for seed in SEEDS)

@@ -24,29 +24,29 @@ def test_rebuild_with_missing_routers_grants_the_least_sum_of_any_cycle(
     fractions, safe_cycles, expected
 ):
     config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
-    ledger, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(2) + 10
+    table, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(2) + 10
     for site, fraction, safe_cycle in zip([2, 3, 6], fractions, safe_cycles, strict=True):
         safe_at_s = SETTINGS.get_cycle_start(safe_cycle)
-        lease = ForwardingKind.PLAN, ledger.compute_bridge_time(safe_at_s), safe_at_s
+        lease = ForwardingKind.PLAN, table.compute_bridge_time(safe_at_s), safe_at_s
         status = RouterStatus(site, config.deployment_id, 0, 1, 1, *lease, ())
         routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([fraction])))
-        ledger.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
-    ledger.finish_rebuild({4, 5}, now_s)
-    assert ledger.compute_available_share([4, 5], now_s)[ARC] == pytest.approx(expected)
+        table.record_fenced(RouterReply(1, 0, status, routing=routing), False, now_s)
+    table.finish_rebuild({4, 5}, now_s)
+    assert table.compute_available_share([4, 5], now_s)[ARC] == pytest.approx(expected)
 
 
 def test_rebuild_counts_only_the_bridge_of_a_router_whose_clock_failed_after_its_report():
     config = build_contended_network(5, is_saturated=True)[1].build_controller_config(0)
-    ledger, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(5) + 10
+    table, now_s = ReservationTable(config, SETTINGS, 0), SETTINGS.get_cycle_start(5) + 10
     safe_at_s = SETTINGS.get_cycle_start(4)
-    lease = ForwardingKind.SAFE, ledger.compute_bridge_time(safe_at_s), safe_at_s
+    lease = ForwardingKind.SAFE, table.compute_bridge_time(safe_at_s), safe_at_s
     status = RouterStatus(2, config.deployment_id, 0, 1, 1, *lease, ())
     routing = Routing(NO_POLICIES, Allowance(np.array([ARC]), np.array([0.6])))
     reply = RouterReply(1, 0, status, routing=routing)
     empty_lease = ForwardingKind.EMPTY, 0.0, SETTINGS.compute_lease_bound(now_s)
     empty_status = RouterStatus(3, config.deployment_id, 0, 1, 0, *empty_lease, ())
-    ledger.record_fenced(RouterReply(1, 0, empty_status), False, now_s)
-    ledger.record_fenced(reply, False, now_s)
-    ledger.record_clock_fault(reply)
-    ledger.finish_rebuild({4, 5, 6}, now_s)
-    assert ledger.compute_available_share([4, 5, 6], now_s)[ARC] == pytest.approx(SAFE_FRACTION)
+    table.record_fenced(RouterReply(1, 0, empty_status), False, now_s)
+    table.record_fenced(reply, False, now_s)
+    table.record_clock_fault(reply)
+    table.finish_rebuild({4, 5, 6}, now_s)
+    assert table.compute_available_share([4, 5, 6], now_s)[ARC] == pytest.approx(SAFE_FRACTION)

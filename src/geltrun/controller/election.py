@@ -1,22 +1,28 @@
-"""Which instance of a slice's controller may send plans, and when it must rebuild its ledger.
+"""Which instance of a slice's controller may send plans, and when it must rebuild its reservations.
 
 Invariants:
 
 1. An instance sends a router plans only after a quorum has acknowledged requests that were sent
    after that router was fenced. Any two quorums intersect in a router that has kept its store.
 2. A fence replaces only an election ID that this instance has seen. With invariant 1, if another
-   instance has sent plans since the ledger was built, this one sees its ID and starts over.
+   instance has sent plans since the table was built, this one sees its ID and starts over.
 3. A bridge time is at most one lease after the cycle of a quorum's last acknowledgment (see
    ``controller.rollout``). One lease after an instance gains a quorum, the routers that it cannot
    reach are therefore within their safe allowances, even if a deposed instance still runs.
 
-An election sends no plan until every router has either reported or fallen silent.
+The states::
+
+    CAMPAIGNING --a quorum is fenced, and the other routers are unresponsive--> LEADING
+    CAMPAIGNING, LEADING --a known router reports a higher ID--> STANDBY
+    CAMPAIGNING, LEADING --another report contradicts the reservation table--> CAMPAIGNING
+    STANDBY --the successor makes no progress--> CAMPAIGNING
 """
 
 import itertools
 import logging
 import math
 import operator
+from enum import Enum, auto
 
 from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.session import RouterSession, Stamp
@@ -35,21 +41,28 @@ _get_progress = operator.attrgetter("election_id", "version")
 logger = logging.getLogger(__name__)
 
 
+class ElectionState(Enum):
+    STANDBY = auto()  # polls the routers with election ID 0, which fences nothing
+    CAMPAIGNING = auto()  # fences the routers and rebuilds the reservation table
+    LEADING = auto()  # may send plans
+
+
 class Election:
     def __init__(
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        ledger: ReservationTable,
+        reservation_table: ReservationTable,
         instance_nonce: int,
     ) -> None:
         self._config = config
         self._settings = settings
-        self._reservation_table = ledger
+        self._reservation_table = reservation_table
         self._nonce = instance_nonce % 2**NONCE_BITS
         self._sequences = itertools.count(1)
         self.sessions = {site: RouterSession(settings) for site in sorted(config.safe_allowances)}
-        self.election_id = 0  # 0 on standby, where a fence only asks for the status
+        self.state = ElectionState.STANDBY
+        self.election_id = 0
         self._highest_seen = (0, 0)  # (ID, version)
         self._standby_s = INITIAL_STANDBY_CYCLES * settings.cycle_s
         self._campaign_at_s = math.inf
@@ -58,6 +71,7 @@ class Election:
     def start_campaign(self, now_s: float) -> None:
         # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
         next_round = max(self._highest_seen[0] >> NONCE_BITS, self._settings.get_cycle(now_s)) + 1
+        self.state = ElectionState.CAMPAIGNING
         self.election_id = next_round << NONCE_BITS | self._nonce
         self._highest_seen = (self.election_id, 0)
         self._campaign_at_s = math.inf
@@ -79,12 +93,12 @@ class Election:
         previous, session.status = session.status, status
         has_progress = _get_progress(status) > self._highest_seen
         self._highest_seen = max(self._highest_seen, _get_progress(status))
-        if self.election_id == 0:
+        if self.state is ElectionState.STANDBY:
             session.close_probe(now_s)
             if has_progress:
                 self._campaign_at_s = now_s + self._standby_s
             return False
-        if not self._contradicts_ledger(status, previous):
+        if not self._contradicts_reservations(status, previous):
             return True
         logger.info("router-%d reports election %d", status.site, status.election_id)
         self._reservation_table.start_rebuild()
@@ -114,10 +128,11 @@ class Election:
             self._standby_s = min(2 * self._standby_s, MAX_STANDBY_CYCLES * self._settings.cycle_s)
             self.start_campaign(now_s)
         barrier = self._find_barrier()
-        if not self._reservation_table.is_rebuilt and self.find_quorum_stamp().sequence > barrier:
+        if self.state is ElectionState.CAMPAIGNING and self.find_quorum_stamp().sequence > barrier:
             sessions = self.sessions.items()
             missing_sites = {site for site, each in sessions if each.confirmed.sequence <= barrier}
             if all(self.sessions[site].is_unresponsive(now_s) for site in missing_sites):
+                self.state = ElectionState.LEADING
                 self._reservation_table.finish_rebuild(missing_sites, now_s)
                 for site in missing_sites:
                     self.sessions[site].fenced_sequence = None
@@ -129,9 +144,8 @@ class Election:
         def is_outdated(stamp: Stamp) -> bool:
             return stamp.sequence <= barrier or stamp.time_s < confirm_since_s
 
-        needs_votes = not self._reservation_table.is_rebuilt or is_outdated(
-            self.find_quorum_stamp()
-        )
+        is_leading = self.state is ElectionState.LEADING
+        needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
         for site, session in self.sessions.items():
             needs_vote = needs_votes and is_outdated(session.confirmed)
             if session.is_idle(now_s) and (session.fenced_sequence is None or needs_vote):
@@ -159,7 +173,9 @@ class Election:
         """Return the sequence at which the latest router was fenced."""
         return max((session.fenced_sequence or 0 for session in self.sessions.values()), default=0)
 
-    def _contradicts_ledger(self, status: RouterStatus, previous: RouterStatus | None) -> bool:
+    def _contradicts_reservations(
+        self, status: RouterStatus, previous: RouterStatus | None
+    ) -> bool:
         if status.election_id in (0, self.election_id):
             return False
         if status.election_id > self.election_id or status.site in self._fenced_sites:
@@ -167,10 +183,10 @@ class Election:
         # After the rebuild, so does any new report of a lower ID: a deposed instance regains its
         # quorum when a router that this one fenced loses its store.
         is_new = previous is None or _get_progress(previous) != _get_progress(status)
-        return self._reservation_table.is_rebuilt and is_new
+        return self.state is ElectionState.LEADING and is_new
 
     def _enter_standby(self, now_s: float) -> None:
-        self.election_id = 0
+        self.state, self.election_id = ElectionState.STANDBY, 0
         self._campaign_at_s = now_s + self._standby_s
         for session in self.sessions.values():
             session.reset_election()

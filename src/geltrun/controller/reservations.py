@@ -16,7 +16,7 @@ bridge time plus the clock error has passed, then by rule 2 each router holds at
 allowance, and these fit the share. Otherwise, by rule 3, no lease that was not reserved for has
 ended, so each other router holds at most what rule 1 reserved for it when that plan was sent.
 
-The ledger is not stored, because no instance can tell whether another one has continued from the
+The table is not stored, because no instance can tell whether another one has continued from the
 same store. Each election rebuilds it from the routers' reports. If some are missing, then for one
 lease the others share only the least that they would hold together in any cycle without new plans.
 By the invariant, the missing routers leave that much in each cycle. Between two cycles they hold no
@@ -33,7 +33,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import RouterReply
-from geltrun.model.plan import NO_ALLOWANCE, Allowance, Plan
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings, Mode
 
 # Left out of the planner's share, so that rounding errors never withhold part of its allowances.
@@ -87,14 +87,12 @@ class ReservationTable:
         self.start_rebuild()
 
     def start_rebuild(self) -> None:
-        self.is_rebuilt = False
         self._reservations: dict[int, Reservation] = {}  # by site
         self._reported_safe_allowances: dict[int, Allowance | None] = {}  # by site
         self._missing: _MissingReports | None = None
 
     def finish_rebuild(self, missing_sites: set[int], now_s: float) -> None:
         """Call once a quorum is fenced, and all but ``missing_sites`` have reported."""
-        self.is_rebuilt = True
         if not missing_sites or self._settings.mode is not Mode.BUDGETED:
             return
         for site in missing_sites:
@@ -131,9 +129,10 @@ class ReservationTable:
         self._reservations[plan.headend] = Reservation.from_plan(plan)
 
     def record_fenced(self, reply: RouterReply, has_plan_in_flight: bool, now_s: float) -> None:
-        """Reserve what the router reports."""
-        status = reply.status
-        allowance = reply.routing.allowance if reply.routing else NO_ALLOWANCE
+        """Reserve what the router reports. An empty router may keep a plan, but holds none."""
+        status, allowance = reply.status, NO_ALLOWANCE
+        if reply.routing and status.kind is not ForwardingKind.EMPTY:
+            allowance = reply.routing.allowance
         reservation = Reservation(allowance, status.bridge_at_s, status.safe_at_s)
         if has_plan_in_flight:
             reservation = reservation.merge(self._get_reservation(status.site))

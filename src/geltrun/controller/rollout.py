@@ -1,7 +1,7 @@
 """Moves a slice's routers to one planning result: shrink, then grow.
 
 There are no phases to wait for. Each wave sends every idle router as much of its target allowance
-as the ledger can grant. The first wave releases what the routers no longer need and renews their
+as can be granted. The first wave releases what the routers no longer need and renews their
 leases; the second grants the rest and extends the bridge time. A slow router withholds only its own
 reservation. Outside mode budgeted allowances are empty, so the first wave is the last.
 
@@ -10,7 +10,7 @@ Invariant: the last plan of a completed rollout holds the planner's routing, unc
 
 import numpy as np
 
-from geltrun.controller.election import Election
+from geltrun.controller.election import Election, ElectionState
 from geltrun.controller.planning_job import PlanningResult
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.model.deployment import ControllerConfig
@@ -29,21 +29,21 @@ class Rollout:
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        ledger: ReservationTable,
+        reservation_table: ReservationTable,
         election: Election,
         result: PlanningResult,
         now_s: float,
     ) -> None:
         self._config = config
         self._settings = settings
-        self._reservation_table = ledger
+        self._reservation_table = reservation_table
         self._election = election
         self.result = result
         self._planned_at_s = now_s
         self._cycle = result.inputs.cycle
         self.cycle_start_s = settings.get_cycle_start(self._cycle)
         self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
-        self._bridge_at_s = ledger.compute_bridge_time(self._safe_at_s)
+        self._bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
 
     def find_unfinished_sites(self) -> list[int]:
@@ -57,10 +57,10 @@ class Rollout:
         )
 
     def build_wave(self, now_s: float) -> list[Plan]:
-        """Return the plans that can be sent now. The caller records them in the ledger."""
+        """Return the plans that can be sent now. The caller reserves them."""
         quorum = self._election.find_quorum_stamp()
         if (
-            not self._reservation_table.is_rebuilt
+            self._election.state is not ElectionState.LEADING
             or quorum.time_s < self._settings.get_cycle_start(self._cycle - 1)
             or max(now_s, self._reservation_table.bridge_at_s) > self._bridge_at_s
         ):

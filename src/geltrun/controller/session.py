@@ -14,10 +14,10 @@ from geltrun.model.settings import ClusterSettings
 # Each timer is also capped at a fraction of the cycle, which can be short in an emulation.
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
-SILENCE_TIMEOUT_S = 40.0
+RESPONSE_TIMEOUT_S = 40.0
 # For a router that this instance has never heard. The instance's first plan waits that long for it.
-FIRST_SILENCE_TIMEOUT_S = 3.0
-REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as silent
+FIRST_RESPONSE_TIMEOUT_S = 3.0
+REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as unresponsive
 
 
 class Stamp(NamedTuple):
@@ -41,7 +41,7 @@ class RouterSession:
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
         self.confirmed = Stamp()  # of the last acknowledged request
-        self.is_voter = False  # the router had its store at that acknowledgment
+        self.is_voter = False  # the router trusted its store at that acknowledgment
         self._sent = Stamp()
         self._send_at_s = -math.inf
         self._retry_count = 0
@@ -61,7 +61,7 @@ class RouterSession:
         self.request, self._sent, self._retry_count = request, stamp, 0
         if isinstance(request, Plan):
             self.installed, self.has_plan_in_flight = None, True
-        timeout_s = SILENCE_TIMEOUT_S if self.status else FIRST_SILENCE_TIMEOUT_S
+        timeout_s = RESPONSE_TIMEOUT_S if self.status else FIRST_RESPONSE_TIMEOUT_S
         timeout_at_s = stamp.time_s + min(timeout_s, self._settings.cycle_s / 2)
         self._unresponsive_at_s = min(
             self._unresponsive_at_s, max(timeout_at_s, self._exempt_until_s)
@@ -93,11 +93,11 @@ class RouterSession:
         return not self._sent.time_s - tolerance_s <= status.clock_s <= now_s + tolerance_s
 
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
+        self.confirmed, self.is_voter = self._sent, status.kind is not ForwardingKind.EMPTY
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
-        elif self.installed and self.installed.version != status.version:
+        elif self.installed and (self.installed.version != status.version or not self.is_voter):
             self.installed = None
-        self.confirmed, self.is_voter = self._sent, status.kind is not ForwardingKind.EMPTY
         if self.is_unresponsive(now_s):
             # Otherwise a slow router would leave and rejoin the plan with each request.
             cycle = self._settings.get_cycle(now_s)

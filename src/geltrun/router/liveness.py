@@ -1,6 +1,6 @@
 """Whether one neighbour is alive, as in BFD (RFC 5880). No I/O. See journal/failure-detection.md.
 
-Silence is summed from polls, not read from a clock. The caller caps each poll's duration, so
+The hold timer counts polls and reads no clock. The caller caps each poll's duration, so
 neither a clock step nor this router's own stall can expire a neighbour.
 """
 
@@ -9,8 +9,8 @@ import math
 HELLO_INTERVAL_S = 1.0
 # In a larger network, routers on one host exchange no hellos, which cost 0.6 ms of CPU time each.
 MAX_LOCAL_HELLO_ARCS = 500
-# The links to a neighbour are down after this much silence. A process restart is faster, and so
-# causes no rerouting.
+# The links to a neighbour are down after this long without a message. A process restart is
+# faster, and so causes no rerouting.
 HOLD_TIME_S = 3.0
 # The hold time doubles, up to this, whenever a stream outlives it: that neighbour was only slow.
 MAX_HOLD_TIME_S = 12.0

@@ -60,16 +60,16 @@ def ignore_clock_error(monkeypatch):
 def release_before_acknowledgment(monkeypatch):
     record_sent = ReservationTable.record_sent
 
-    def record_as_acknowledged(ledger, plan):
-        record_sent(ledger, plan)
-        ledger.record_acknowledged(plan)
+    def record_as_acknowledged(table, plan):
+        record_sent(table, plan)
+        table.record_acknowledged(plan)
 
     monkeypatch.setattr(ReservationTable, "record_sent", record_as_acknowledged)
 
 
 def ignore_missing_reports(monkeypatch):
     monkeypatch.setattr(
-        ReservationTable, "_compute_usable_share", lambda ledger, _: ledger._config.share
+        ReservationTable, "_compute_usable_share", lambda table, _: table._config.share
     )
 
 
