@@ -3,10 +3,12 @@
 import heapq
 import itertools
 import math
+from dataclasses import replace
 
 import numpy as np
 
 from geltrun.lab.dataplane.forwarder import Forwarder
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable, Routing
@@ -65,11 +67,21 @@ class FluidNetwork:
         self._in_flight = []
         self._last_arrival_s = {}
 
-    def send_traffic(self, sites, offered_gbps, rate_limit_gbps=math.inf, expires_at_s=math.inf):
+    def send_traffic(
+        self,
+        sites,
+        offered_gbps,
+        rate_limit_gbps=math.inf,
+        expires_at_s=math.inf,
+        traffic_class=None,
+    ):
         """Replace the traffic of headend ``sites[0]``, and return its new generation."""
         headend = self.forwarders[sites[0]]
         offered = offered_gbps * np.eye(self.topology.site_count)[sites[-1]]
         policies = build_policy(self.topology, sites, rate_limit_gbps)
+        if traffic_class is not None:
+            offered = np.outer(np.arange(CLASS_COUNT) == traffic_class, offered)
+            policies = replace(policies, traffic_class=np.array([traffic_class], np.int8))
         headend.set_ingress(policies, offered, expires_at_s, self.now_s)
         return headend.generation
 

@@ -5,6 +5,7 @@ import pytest
 
 from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.lab.dataplane.links import police_load
+from geltrun.model.classes import TrafficClass
 from geltrun.model.settings import Mode
 from tests.router.fluid_network import FluidNetwork
 from tests.topologies import build_topology
@@ -148,13 +149,15 @@ def test_drops_converge_on_an_overloaded_ring():
     assert network.get_delivered(0) == pytest.approx(30 * fraction**hop_count, rel=1e-3)
 
 
-def test_scavenger_traffic_gets_only_the_capacity_that_is_left():
-    network = build_bottleneck([0, 1, 0, 0, 0, 0, 0], has_scavenger_class=True)
-    network.send_traffic([0, 2, 4, 5], 30)
-    network.send_traffic([1, 3, 4, 5, 6], 90, rate_limit_gbps=50)
+@pytest.mark.parametrize("mode", [Mode.BUDGETED, Mode.LP])
+def test_policers_and_links_drop_the_lowest_class_first(mode):
+    network = build_bottleneck(mode=mode)
+    network.send_traffic([0, 2, 4, 5], 90, traffic_class=TrafficClass.BULK)
+    network.send_traffic([1, 3, 4, 5, 6], 70, traffic_class=TrafficClass.INTERACTIVE)
     network.run_for(5)
-    assert (network.get_delivered(5), network.get_delivered(6)) == (30, 70)
-    assert network.get_peak_load(4, 5) == 80
+    assert (network.get_delivered(5), network.get_delivered(6)) == pytest.approx((30, 70))
+    assert network.get_peak_load(4, 5) == 160
+    assert network.forwarders[1].admitted.rate_gbps[:, 6].tolist() == [70, 0, 0]
 
 
 def test_a_dead_bundle_forwards_nothing_until_it_returns():

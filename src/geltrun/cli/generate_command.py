@@ -5,6 +5,7 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
+from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
 from geltrun.lab.generator.presets import PRESETS, generate_scenario
 from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
 from geltrun.model.scenario import Scenario
@@ -26,6 +27,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
     add("--hold-peak", action="store_true", help="keep every cycle at the daily peak")
     add("--heavy-drift", action="store_true", help="move the traffic further from the history")
+    add(
+        "--classes",
+        type=_parse_class_mix,
+        nargs="?",
+        const=DEFAULT_CLASS_MIX,
+        metavar="MIX",
+        help="divide the traffic into interactive, default and bulk; without MIX, as 15,45,40",
+    )
+
+
+def _parse_class_mix(text: str) -> tuple[float, ...]:
+    try:
+        return tuple(map(float, text.split(",")))
+    except ValueError:
+        raise argparse.ArgumentTypeError(f"{text!r} is not three numbers, as in 15,45,40") from None
 
 
 def run_command(arguments: argparse.Namespace) -> int:
@@ -37,6 +53,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         drift=HEAVY_DRIFT if arguments.heavy_drift else ORDINARY_DRIFT,
         hold_peak=arguments.hold_peak,
     )
+    if arguments.classes:
+        scenario = assign_classes(scenario, arguments.classes)
     write_scenario(scenario, arguments.scenario_directory)
     print_summary(scenario, arguments.scenario_directory)
     return ExitStatus.SUCCESS

@@ -53,6 +53,9 @@ class LatencyBound:
         return self.factor * lowest_latency_ms + self.slack_ms
 
 
+DEFAULT_LATENCY_BOUND = LatencyBound()
+
+
 def select_classes(traffic_class: ClassArray, index: IntArray | BoolArray | slice) -> ClassArray:
     return NO_CLASSES if traffic_class is NO_CLASSES else traffic_class[index]
 

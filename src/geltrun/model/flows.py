@@ -15,7 +15,7 @@ FLOW_HEADER = np.dtype(
         ("expires_at_s", "<f8"),  # node clock; when the lease makes the headend change them
         ("headend", "<i4"),
         ("segment_count", "<u2"),  # 0 at the endpoint
-        ("is_scavenger", "<u2"),
+        ("class_offset", "<i2"),  # the policy's TrafficClass minus DEFAULT
     ]
 )
 # Generations start at the time in microseconds; this bound leaves room to increment any of them.

@@ -5,6 +5,7 @@ A segment list is a path's arcs: an arc index identifies an adjacency segment.
 
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import TypeVar
 
 import numpy as np
 
@@ -14,6 +15,8 @@ from geltrun.model.paths import PathSet
 
 # The weights of a computed policy sum to at most this value.
 WEIGHT_TOTAL = 2**16
+
+_Rates = TypeVar("_Rates", FloatArray, IntArray)  # rates, or their counters
 
 
 @dataclass(frozen=True, eq=False)
@@ -52,14 +55,14 @@ class PolicyTable:
         """[policy]; ``DEFAULT`` without classes."""
         return fill_classes(self.traffic_class, len(self.endpoint))
 
-    def select_rates(self, rate_gbps: FloatArray) -> FloatArray:
-        """Return each policy's part of ``rate_gbps[site]`` or ``rate_gbps[class, site]``."""
+    def select_rates(self, rate: _Rates) -> _Rates:
+        """Return each policy's part of ``rate[site]`` or ``rate[class, site]``."""
         if not self.has_classes:
-            total_gbps: FloatArray = rate_gbps if rate_gbps.ndim == 1 else rate_gbps.sum(axis=0)
-            return total_gbps[self.endpoint]
-        if rate_gbps.ndim == 2:
-            return rate_gbps[self.policy_class, self.endpoint]
-        return np.where(self.policy_class == TrafficClass.DEFAULT, rate_gbps[self.endpoint], 0.0)
+            total: _Rates = rate if rate.ndim == 1 else rate.sum(axis=0)
+            return total[self.endpoint]
+        if rate.ndim == 2:
+            return rate[self.policy_class, self.endpoint]
+        return np.where(self.policy_class == TrafficClass.DEFAULT, rate[self.endpoint], 0)
 
     def scatter_rates(self, policy_gbps: FloatArray, shape: tuple[int, ...]) -> FloatArray:
         """Sum ``policy_gbps[policy]`` into ``shape``, which is ``[site]`` or ``[class, site]``."""

@@ -7,6 +7,7 @@ from enum import StrEnum
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
 from geltrun.model.node import Role
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
@@ -69,6 +70,7 @@ class Scenario:
     seed: int = 1
     telemetry: TelemetrySettings = TelemetrySettings()
     faults: tuple[Fault, ...] = ()
+    latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND
 
     def get_offered_rates(self, site: int, cycle: int) -> FloatArray:
         """Return the Gbps that ``site`` is offered, as ``[site]`` or ``[class, site]``."""

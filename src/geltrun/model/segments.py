@@ -3,7 +3,7 @@
 from functools import cache
 from ipaddress import IPv4Address
 
-POLICY_COLOR = 100
+POLICY_COLORS = (200, 100, 50)  # by TrafficClass; a policy without a class has the default's
 # An arc's adjacency SID is this MPLS label plus its index. The range lies above the reserved labels
 # and the customary SRGB, and ends below 2**20 at MAX_LINK_COUNT.
 FIRST_ADJACENCY_LABEL = 100_000

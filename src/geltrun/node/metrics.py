@@ -33,6 +33,8 @@ class Metric(Enum):
     ROUTER_REFUSED_PLANS_TOTAL = "Plans refused.", "reason"
     ROUTER_OFFERED_BYTES_TOTAL = "Traffic offered to this headend."
     ROUTER_ADMITTED_BYTES_TOTAL = "Offered traffic that passed the rate limits."
+    ROUTER_CLASS_OFFERED_BYTES_TOTAL = "Offered traffic, if it has classes.", "traffic_class"
+    ROUTER_CLASS_ADMITTED_BYTES_TOTAL = "Admitted traffic, if it has classes.", "traffic_class"
     ROUTER_DELIVERED_BYTES_PER_SECOND = "Traffic whose endpoint is this router."
     ROUTER_POLICER_DROPPED_BYTES_TOTAL = "Traffic dropped by the slice policers.", "traffic_slice"
     ROUTER_EXHAUSTED_SHARES = (

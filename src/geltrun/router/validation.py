@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import shorten_message
 from geltrun.model.messages import Drain, Refusal
@@ -26,10 +27,11 @@ def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -
             Refusal.MALFORMED,
             f"bridge_at_s is {plan.bridge_at_s}; expected at most safe_at_s {plan.safe_at_s}",
         )
-    if len(policies.endpoint) > network.max_policy_count:
+    max_policy_count = network.max_policy_count * (CLASS_COUNT if policies.has_classes else 1)
+    if len(policies.endpoint) > max_policy_count:
         raise RefusalError(
             Refusal.OVER_LIMIT,
-            f"{len(policies.endpoint)} policies; expected at most {network.max_policy_count}",
+            f"{len(policies.endpoint)} policies; expected at most {max_policy_count}",
         )
     _check_indexes("drained_links", np.array(plan.drained_links), network.topology.link_count)
     _validate_shapes(policies, plan.routing.allowance)
@@ -54,6 +56,7 @@ def _validate_shapes(policies: PolicyTable, allowance: Allowance) -> None:
     paths = policies.paths
     for name, length, expected_length in (
         ("rate_limit_gbps", len(policies.rate_limit_gbps), len(policies.endpoint)),
+        ("traffic_class", len(policies.policy_class), len(policies.endpoint)),
         ("policy_offset", len(paths.demand_offset), len(policies.endpoint) + 1),
         ("path_offset", len(paths.path_offset), len(policies.weight) + 1),
         ("fraction", len(allowance.fraction), len(allowance.arc)),
@@ -74,7 +77,9 @@ def _validate_shapes(policies: PolicyTable, allowance: Allowance) -> None:
 def _validate_policies(policies: PolicyTable, config: RouterConfig) -> None:
     endpoint, limit_gbps = policies.endpoint, policies.rate_limit_gbps
     _check_indexes("endpoint", endpoint, config.network.topology.site_count)
-    _check_all("endpoint", endpoint, np.diff(endpoint, prepend=-1) > 0, "ascending sites")
+    _check_indexes("traffic_class", policies.policy_class, CLASS_COUNT)
+    is_ascending = np.diff(endpoint * CLASS_COUNT + policies.policy_class, prepend=-1) > 0
+    _check_all("endpoint", endpoint, is_ascending, "ascending sites, and classes within a site")
     _check_all("rate_limit_gbps", limit_gbps, limit_gbps >= 0, "at least 0")
 
 

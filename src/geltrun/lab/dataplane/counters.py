@@ -15,7 +15,10 @@ class ByteCounters:
         self._counted_until_s = 0.0
 
     def set_rates(self, rate_gbps: FloatArray, now_s: float) -> None:
+        """Rates of another shape, as when traffic starts to have classes, reset the counters."""
         self.read_counts(now_s)
+        if rate_gbps.shape != self.rate_gbps.shape:
+            self._byte_count = np.zeros(rate_gbps.shape, np.uint64)
         self.rate_gbps = rate_gbps
 
     def read_counts(self, now_s: float) -> IntArray:

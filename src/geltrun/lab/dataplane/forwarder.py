@@ -1,8 +1,9 @@
 """One router's part of the fluid data plane. No I/O.
 
 The forwarder holds the latest flows from each neighbour and from its own headend. Each step sums
-them per outgoing arc, applies the slice policer and the capacity, logs the reading, pops a segment
-and returns an update for each neighbour whose flows changed.
+them per outgoing arc, applies the slice policer and the capacity (both drop the lowest class
+first), logs the reading, pops a segment and returns an update for each neighbour whose flows
+changed.
 
 Updates travel by different routes at different speeds, so an arc can hold flows that never existed
 together. It therefore counts no flow that its headend is known to have replaced:
@@ -26,9 +27,15 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.lab.dataplane.counters import ByteCounters
-from geltrun.lab.dataplane.links import compute_pass_fraction, police_load, schedule_by_priority
+from geltrun.lab.dataplane.links import (
+    compute_pass_fraction,
+    limit_by_priority,
+    police_load,
+    schedule_by_priority,
+)
 from geltrun.lab.dataplane.pacing import StepPacer
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
@@ -96,11 +103,9 @@ class Forwarder:
         self._policies, self._expires_at_s = policies, expires_at_s
         self.generation = max(self.generation, min_generation) + 1
         path_flow_gbps = policies.compute_path_flow(offered_gbps)
-        path_endpoint = policies.endpoint[policies.paths.path_demand]
+        admitted_gbps = policies.paths.sum_by_demand(path_flow_gbps)
         self.offered.set_rates(offered_gbps, now_s)
-        self.admitted.set_rates(
-            sum_by_index(path_endpoint, path_flow_gbps, len(offered_gbps)), now_s
-        )
+        self.admitted.set_rates(policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s)
         self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
@@ -152,22 +157,13 @@ class Forwarder:
                 updates[self.neighbours[port]] = FlowUpdate(flows, self._min_generation)
         return updates
 
-    def _build_ingress(self, admitted_gbps: FloatArray) -> Flows:
-        flows = self._build_flows(admitted_gbps, is_scavenger=False)
-        if not self._settings.has_scavenger_class:
-            return flows
-        policies = self._policies
-        excess_gbps = self.offered.rate_gbps[policies.endpoint] - policies.rate_limit_gbps
-        path_excess_gbps = (
-            excess_gbps.clip(0)[policies.paths.path_demand] * policies.compute_splits()
-        )
-        return Flows.from_parts([flows, self._build_flows(path_excess_gbps, is_scavenger=True)])
-
-    def _build_flows(self, path_flow_gbps: FloatArray, is_scavenger: bool) -> Flows:
+    def _build_ingress(self, path_flow_gbps: FloatArray) -> Flows:
         paths = self._policies.paths.select_paths(path_flow_gbps > 0)
         header = np.zeros(paths.path_count, FLOW_HEADER)
-        header[:] = self.generation, self._expires_at_s, self._config.site, 0, is_scavenger
+        header[:] = self.generation, self._expires_at_s, self._config.site, 0, 0
         header["segment_count"] = np.diff(paths.path_offset)
+        path_class = self._policies.policy_class[paths.path_demand]
+        header["class_offset"] = path_class - TrafficClass.DEFAULT
         return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
 
     def _replace_flows(self, sender: int, flows: Flows, now_s: float) -> None:
@@ -197,9 +193,11 @@ class Forwarder:
 
         transit = np.argsort(port, kind="stable")[np.count_nonzero(port < 0) :]
         port, rate_gbps = port[transit], flows.rate_gbps[transit]
-        flow_class = flows.header["is_scavenger"][transit] > 0
+        class_offset = flows.header["class_offset"][transit].astype(np.int32)
+        class_count = CLASS_COUNT if class_offset.any() else 1
+        flow_class = class_offset + TrafficClass.DEFAULT if class_count > 1 else 0
         flow_slice = self._config.network.site_slice[flows.header["headend"][transit]]
-        shape = (2, *self._config.policer_share.shape)
+        shape = (class_count, *self._config.policer_share.shape)
         queue = (flow_class * shape[1] + flow_slice) * self._port_count + port
         load_gbps = sum_by_index(queue, rate_gbps * is_current[transit], math.prod(shape))
         delivered_gbps = float(flows.rate_gbps[is_delivered & is_unexpired].sum())
@@ -227,10 +225,12 @@ class Forwarder:
     ) -> FloatArray:
         """Count and log ``load_gbps[class, slice, port]``, and return the fraction that passes."""
         capacity_gbps = self._capacity_gbps
-        policed_gbps = slice_load_gbps = load_gbps[0]
+        policed_gbps = slice_load_gbps = load_gbps.sum(axis=0)
         if self._settings.mode is Mode.BUDGETED:
             policed_gbps = police_load(slice_load_gbps, self._config.policer_share, capacity_gbps)
-        passed_gbps = schedule_by_priority(np.stack([policed_gbps, load_gbps[1]]), capacity_gbps)
+        passed_gbps = schedule_by_priority(
+            limit_by_priority(load_gbps, policed_gbps), capacity_gbps
+        )
         self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
         # Loss on a bundle without a live member does not count as a policer drop.
         policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)

@@ -29,13 +29,21 @@ def compute_pass_fraction(load_gbps: FloatArray, limit_gbps: FloatArray) -> Floa
     return fraction
 
 
-def schedule_by_priority(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
-    """Return the part of ``load_gbps[class, slice, arc]`` that fits the arcs.
+def limit_by_priority(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
+    """Return the part of ``load_gbps[class, ...]`` that fits ``limit_gbps[...]``.
 
-    Each class gets the capacity that the classes before it leave, and loses its excess evenly.
+    Each class gets what the classes before it leave.
     """
-    passed_gbps = load_gbps.copy()
-    for class_gbps in passed_gbps:
-        class_gbps *= compute_pass_fraction(class_gbps.sum(axis=0), capacity_gbps)
-        capacity_gbps = np.maximum(capacity_gbps - class_gbps.sum(axis=0), 0.0)
-    return passed_gbps
+    left_gbps = np.maximum(limit_gbps - (load_gbps.cumsum(axis=0) - load_gbps), 0.0)
+    is_conforming = load_gbps.sum(axis=0) <= limit_gbps * (1 + POLICER_TOLERANCE)
+    return np.where(is_conforming, load_gbps, np.minimum(load_gbps, left_gbps))
+
+
+def schedule_by_priority(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+    """Return the part of ``load_gbps[class, slice, arc]`` that fits the arcs' priority queues.
+
+    The slices of one class lose equal fractions.
+    """
+    class_gbps = load_gbps.sum(axis=1, keepdims=True)
+    fraction = compute_pass_fraction(class_gbps, limit_by_priority(class_gbps, capacity_gbps))
+    return load_gbps * fraction

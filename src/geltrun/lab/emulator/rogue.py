@@ -94,6 +94,7 @@ class _RoguePlanner:
             policies.rate_limit_gbps * (1 + self._intensity),
             PathSet.from_lists(policy_paths),
             np.array(weights).astype(np.uint32),
+            policies.traffic_class,
         )
 
 

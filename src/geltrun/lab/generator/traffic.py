@@ -140,12 +140,13 @@ def generate_traffic(
     rate_gbps = sample_rates(daily_cycle.scale_to_peak(matrix, peak_gbps), time_s, noise)
     is_old = drift_rng.random(len(matrix.source)) >= NEW_PAIR_FRACTION
     history = TrafficSeries(
-        matrix.source[is_old],
-        matrix.target[is_old],
-        rate_gbps.compress(is_old, axis=1),
+        matrix.source,
+        matrix.target,
+        rate_gbps,
         float(time_s[0]),
         settings.history_interval_s,
-    )
+        matrix.traffic_class,
+    ).select_pairs(is_old)
 
     drifted = apply_drift(drift_rng, matrix, len(longitude), settings.drift)
     time_s = start_time_s + CYCLE_S * np.arange(settings.cycle_count)
@@ -155,7 +156,9 @@ def generate_traffic(
     rate_gbps = sample_rates(
         daily_cycle.scale_to_peak(drifted, peak_gbps * settings.load), time_s, noise
     )
-    return history, TrafficSeries(matrix.source, matrix.target, rate_gbps, start_time_s, CYCLE_S)
+    return history, TrafficSeries(
+        matrix.source, matrix.target, rate_gbps, start_time_s, CYCLE_S, matrix.traffic_class
+    )
 
 
 def _generate_noise(

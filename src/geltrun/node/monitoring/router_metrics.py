@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 
+from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
 from geltrun.model.plan import ForwardingKind
@@ -29,6 +30,16 @@ def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator
     yield Sample(Metric.ROUTER_ADMITTED_BYTES_TOTAL, float(state.admitted_byte_count.sum()))
     yield Sample(Metric.ROUTER_DELIVERED_BYTES_PER_SECOND, state.delivered_gbps * BYTES_PER_GIGABIT)
     yield from _collect_link_samples(config, state)
+    if state.offered_gbps.ndim == 2:
+        yield from _collect_class_samples(state)
+
+
+def _collect_class_samples(state: RouterState) -> Iterator[Sample]:
+    for metric, byte_count in (
+        (Metric.ROUTER_CLASS_OFFERED_BYTES_TOTAL, state.offered_byte_count),
+        (Metric.ROUTER_CLASS_ADMITTED_BYTES_TOTAL, state.admitted_byte_count),
+    ):
+        yield from label_samples(metric, zip(CLASS_NAMES, byte_count.sum(axis=1), strict=True))
 
 
 def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[Sample]:

@@ -10,14 +10,16 @@ import numpy as np
 
 from geltrun.model import limits
 from geltrun.model.arrays import IntArray
+from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassArray
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import TrafficSeries, compute_pair_keys
+from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.ops.formats.topology_csv import index_names
 
 KEYS = ("source", "target", "rate_gbps", "start_time", "interval_s")
+CLASS_KEY = "traffic_class"  # optional
 MAX_UNCOMPRESSED_BYTES = 2**31
 # What zipfile and numpy raise for a damaged, encrypted or pickled archive.
 _ARCHIVE_ERRORS = (
@@ -38,11 +40,9 @@ def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> 
     """With ``may_be_empty``, a file without rows is read as one row of zero rates."""
     arrays = _load_arrays(path)
     site_index = index_names(topology.site_names)
-    source = _parse_sites(path, arrays, "source", site_index)
-    target = _parse_sites(path, arrays, "target", site_index)
+    source = _parse_names(path, arrays, "source", site_index, "a site of the topology")
+    target = _parse_names(path, arrays, "target", site_index, "a site of the topology")
     rate_gbps = arrays["rate_gbps"]
-    if len(source) != len(target):
-        raise InputError(f"{path}: source has {len(source)} entries, but target has {len(target)}")
     if may_be_empty and rate_gbps.shape[:1] == (0,):
         rate_gbps = np.zeros((1, len(source)))
     if rate_gbps.shape[1:] != source.shape or rate_gbps.dtype.kind not in "fiu":
@@ -54,7 +54,9 @@ def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> 
         rate_gbps = rate_gbps.astype(np.float64, copy=False)
     start_time_s = _parse_seconds(path, arrays, "start_time", -MAX_TIME_S)
     interval_s = _parse_seconds(path, arrays, "interval_s", MIN_INTERVAL_S)
-    series = TrafficSeries(source, target, rate_gbps, start_time_s, interval_s)
+    series = TrafficSeries(
+        source, target, rate_gbps, start_time_s, interval_s, _parse_classes(path, arrays)
+    )
     return normalize_traffic(path, series, topology)
 
 
@@ -63,7 +65,9 @@ def normalize_traffic(origin: object, series: TrafficSeries, topology: Topology)
 
     def describe_pair(pair: int) -> str:
         names = topology.site_names
-        return f"pair {pair} ({names[series.source[pair]]} to {names[series.target[pair]]})"
+        ends = f"{names[series.source[pair]]} to {names[series.target[pair]]}"
+        suffix = f", {CLASS_NAMES[series.pair_class[pair]]}" if series.has_classes else ""
+        return f"pair {pair} ({ends}{suffix})"
 
     limits.check_traffic_size(origin, series.row_count, len(series.source))
     is_valid = (series.rate_gbps >= 0) & (series.rate_gbps <= limits.MAX_RATE_GBPS)
@@ -73,22 +77,19 @@ def normalize_traffic(origin: object, series: TrafficSeries, topology: Topology)
             f"{origin}, row {row}, {describe_pair(pair)}: rate_gbps is "
             f"{series.rate_gbps[row, pair]}; expected a number from 0 to {limits.MAX_RATE_GBPS:g}"
         )
-    keys = compute_pair_keys(series.source, series.target)
+    keys = series.pair_keys
     order = np.argsort(keys, kind="stable")
     repeated = order[1:][np.diff(keys[order]) == 0]
     if len(repeated):
         raise InputError(f"{origin}: {describe_pair(repeated[0])} repeats an earlier pair")
-    return TrafficSeries(
-        series.source[order],
-        series.target[order],
-        series.rate_gbps.take(order, axis=1),
-        series.start_time_s,
-        series.interval_s,
-    )
+    return series.select_pairs(order)
 
 
 def write_traffic(series: TrafficSeries, topology: Topology, path: Path) -> None:
     names = np.array(topology.site_names)
+    optional_arrays: dict[str, Any] = {}
+    if series.has_classes:
+        optional_arrays[CLASS_KEY] = np.array(CLASS_NAMES)[series.pair_class]
     np.savez_compressed(
         path,
         source=names[series.source],
@@ -96,6 +97,7 @@ def write_traffic(series: TrafficSeries, topology: Topology, path: Path) -> None
         rate_gbps=series.rate_gbps,
         start_time=series.start_time_s,
         interval_s=series.interval_s,
+        **optional_arrays,
     )
 
 
@@ -107,12 +109,21 @@ def _load_arrays(path: Path) -> _Arrays:
             limits.check_count("it", "uncompressed bytes", size, 0, MAX_UNCOMPRESSED_BYTES)
             if missing_keys := [key for key in KEYS if key not in archive]:
                 raise InputError(f"it has no array named {', '.join(missing_keys)}")
-            return {key: np.asarray(archive[key]) for key in KEYS}
+            return {key: np.asarray(archive[key]) for key in (*KEYS, CLASS_KEY) if key in archive}
     except _ARCHIVE_ERRORS as error:
         raise InputError(f"cannot read {path}: {error}") from error
 
 
-def _parse_sites(path: Path, arrays: _Arrays, key: str, site_index: dict[str, int]) -> IntArray:
+def _parse_classes(path: Path, arrays: _Arrays) -> ClassArray:
+    if CLASS_KEY not in arrays:
+        return NO_CLASSES
+    expected = f"one of {', '.join(CLASS_NAMES)}"
+    return _parse_names(path, arrays, CLASS_KEY, index_names(CLASS_NAMES), expected).astype(np.int8)
+
+
+def _parse_names(
+    path: Path, arrays: _Arrays, key: str, name_index: dict[str, int], expected: str
+) -> IntArray:
     names = arrays[key]
     if names.ndim != 1 or (names.size and names.dtype.kind not in "US"):
         raise InputError(
@@ -122,13 +133,13 @@ def _parse_sites(path: Path, arrays: _Arrays, key: str, site_index: dict[str, in
     if names.dtype.kind == "S":
         names = np.char.decode(names, "utf-8", "replace")
     index = np.array(
-        [site_index.get(normalize_cell(name), -1) for name in names.tolist()], np.int32
+        [name_index.get(normalize_cell(name), -1) for name in names.tolist()], np.int32
     )
     if (index < 0).any():
         pair = index.argmin()
-        raise InputError(
-            f"{path}: {key}[{pair}] is {str(names[pair])!r}; expected a site of the topology"
-        )
+        raise InputError(f"{path}: {key}[{pair}] is {str(names[pair])!r}; expected {expected}")
+    if len(names) != (pair_count := len(arrays["source"])):
+        raise InputError(f"{path}: source has {pair_count} entries, but {key} has {len(names)}")
     return index
 
 

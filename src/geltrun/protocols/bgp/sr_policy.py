@@ -7,7 +7,7 @@ import struct
 import numpy as np
 
 from geltrun.model.plan import PolicyTable
-from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLOR, compute_site_address
+from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLORS, compute_site_address
 
 AFI_IPV4 = 1
 SAFI_SR_POLICY = 73
@@ -43,14 +43,15 @@ def encode_policies(headend: int, policies: PolicyTable) -> dict[bytes, bytes]:
     """
     content, byte_offset = _encode_segment_lists(policies)
     encoded = {}
-    for endpoint, (start, end) in zip(
-        policies.endpoint.tolist(), itertools.pairwise(byte_offset), strict=True
+    colors = np.take(POLICY_COLORS, policies.policy_class).tolist()
+    for endpoint, color, (start, end) in zip(
+        policies.endpoint.tolist(), colors, itertools.pairwise(byte_offset), strict=True
     ):
         if end - start > MAX_SEGMENT_LIST_BYTES:
             logger.error("the policy of router-%d to site %d exceeds an UPDATE", headend, endpoint)
         elif end > start:
             # The distinguisher keeps different headends' policies to one endpoint apart.
-            nlri = _NLRI.pack(96, headend, POLICY_COLOR, compute_site_address(endpoint).packed)
+            nlri = _NLRI.pack(96, headend, color, compute_site_address(endpoint).packed)
             encoded[nlri] = content[start:end]
     return encoded
 
@@ -67,7 +68,7 @@ def build_attributes(headend: int, segment_lists: bytes) -> list[bytes]:
 def decode_headend(nlri: bytes) -> int | None:
     """Return the headend of an NLRI from ``encode_policies``, or None for another color."""
     _, distinguisher, color, _ = _NLRI.unpack_from(nlri)
-    return distinguisher if color == POLICY_COLOR else None
+    return distinguisher if color in POLICY_COLORS else None
 
 
 def _encode_segment_lists(policies: PolicyTable) -> tuple[bytes, list[int]]:

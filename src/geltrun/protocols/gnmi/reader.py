@@ -16,6 +16,7 @@ import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, TrafficClass
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
 
@@ -28,14 +29,20 @@ DEMANDS_REQUEST = gnmi_pb2.GetRequest(
 )
 # Added to every counter, so that an inferred value from before its start is not negative.
 _COUNTER_OFFSET = 2.0**56
-_NO_TARGETS = np.zeros(0, np.int32)
+_NO_COUNTERS = np.zeros(0, np.int32)
 
 logger = logging.getLogger(__name__)
+
+
+class _ClassCounter(msgspec.Struct, rename="kebab", gc=False):
+    name: str
+    offered_octets: int
 
 
 class _Demand(msgspec.Struct, rename="kebab", gc=False):
     site: int
     offered_octets: int
+    classes: tuple[_ClassCounter, ...] = msgspec.field(default=(), name="class")
 
 
 class _Demands(msgspec.Struct):
@@ -47,7 +54,7 @@ class _RouterRead:
     """A router's counters at ``time_s``. An unlisted counter is 0."""
 
     time_s: float
-    target: IntArray  # [demand], int32, ascending
+    counter: IntArray  # [demand], int32, ascending: target * CLASS_COUNT + class
     byte_count: FloatArray  # [demand]
 
 
@@ -100,7 +107,7 @@ class GnmiReader:
             except grpc.aio.AioRpcError as error:
                 if error.code() is grpc.StatusCode.NOT_FOUND:
                     # The router has never been offered traffic.
-                    reads[site] = _RouterRead(time.time(), _NO_TARGETS, np.zeros(0))
+                    reads[site] = _RouterRead(time.time(), _NO_COUNTERS, np.zeros(0))
                 else:
                     failures[site] = str(error.details())
             except (IndexError, OverflowError, ValueError, msgspec.DecodeError) as error:
@@ -116,27 +123,30 @@ class GnmiReader:
         self, last: _RouterRead, current: _RouterRead, is_first_read: bool
     ) -> _RouterRead:
         """Extrapolate the counters that the estimator has not seen to one cycle earlier."""
-        last_byte_count = np.zeros(len(self._stubs))
-        last_byte_count[last.target] = last.byte_count
-        is_new = (last_byte_count[current.target] == 0) | is_first_read
-        target, byte_count = current.target[is_new], current.byte_count[is_new]
-        bytes_per_s = (byte_count - last_byte_count[target]) / (current.time_s - last.time_s)
+        last_byte_count = np.zeros(len(self._stubs) * CLASS_COUNT)
+        last_byte_count[last.counter] = last.byte_count
+        is_new = (last_byte_count[current.counter] == 0) | is_first_read
+        counter, byte_count = current.counter[is_new], current.byte_count[is_new]
+        bytes_per_s = (byte_count - last_byte_count[counter]) / (current.time_s - last.time_s)
         cycle_s = self._settings.cycle_s
-        return _RouterRead(current.time_s - cycle_s, target, byte_count - bytes_per_s * cycle_s)
+        return _RouterRead(current.time_s - cycle_s, counter, byte_count - bytes_per_s * cycle_s)
 
     def _merge_reads(self, cycle: int, reads: dict[int, _RouterRead]) -> CounterReads:
         """Routers count on the node clock, and the estimator divides by scenario seconds."""
         settings = self._settings
-        demand_counts = np.array([len(read.target) for read in reads.values()], np.int64)
+        demand_counts = np.array([len(read.counter) for read in reads.values()], np.int64)
         read_time_s = [settings.to_scenario_seconds(read.time_s) for read in reads.values()]
         byte_count = np.concatenate([[], *(read.byte_count for read in reads.values())])
         byte_count = byte_count * (settings.interval_s / settings.cycle_s) + _COUNTER_OFFSET
+        counter = np.concatenate([_NO_COUNTERS, *(read.counter for read in reads.values())])
+        pair_class = (counter % CLASS_COUNT).astype(np.int8)
         return CounterReads(
             cycle,
             np.repeat(np.array(list(reads), np.int32), demand_counts),
-            np.concatenate([_NO_TARGETS, *(read.target for read in reads.values())]),
+            counter // CLASS_COUNT,
             (byte_count % 2.0**64).astype(np.uint64),
             np.repeat(read_time_s, demand_counts),
+            pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES,
         )
 
 
@@ -148,6 +158,14 @@ def _decode_read(response: gnmi_pb2.GetResponse | None, site_count: int) -> _Rou
     padded_target = np.array([-1, *[demand.site for demand in demands], site_count], np.int32)
     if (padded_target[1:] <= padded_target[:-1]).any():
         raise ValueError(f"the sites are not ascending indexes below {site_count}")
+    counter = padded_target[1:-1] * CLASS_COUNT + int(TrafficClass.DEFAULT)
     byte_count = np.array([demand.offered_octets for demand in demands], np.uint64)
+    if class_counts := {
+        demand.site * CLASS_COUNT + CLASS_NAMES.index(each.name): each.offered_octets
+        for demand in demands
+        for each in demand.classes
+    }:
+        counter = np.array(sorted(class_counts), np.int32)
+        byte_count = np.array([class_counts[index] for index in counter.tolist()], np.uint64)
     time_s = notification.timestamp / 1e9
-    return _RouterRead(time_s, padded_target[1:-1], byte_count.astype(np.float64))
+    return _RouterRead(time_s, counter, byte_count.astype(np.float64))

@@ -12,9 +12,10 @@ from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.messages import RouterState
-from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLOR, compute_site_address
+from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLORS, compute_site_address
 from geltrun.model.topology import Topology
 
 Scalar = bool | int | str
@@ -30,7 +31,7 @@ VERSION_BY_MODULE = {
     "openconfig-interfaces": "2.4.3",
     "openconfig-network-instance": "0.13.2",
     "openconfig-srte-policy": "0.1.0",
-    "geltrun": "1.0.0",
+    "geltrun": "1.1.0",
 }
 _INTERFACE = "interfaces/interface[name]/state"
 # The subtree of openconfig-srte-policy.
@@ -105,7 +106,7 @@ def _build_policy_columns(topology: Topology) -> list[Column]:
         return zip(_list_policy_keys(state), _compute_active_flags(state).tolist(), strict=True)
 
     def read_counters(state: RouterState) -> Iterable[Row]:
-        byte_count = state.offered_byte_count[state.policies.endpoint]
+        byte_count = state.policies.select_rates(state.offered_byte_count)
         return zip(_list_policy_keys(state), byte_count.tolist(), strict=True)
 
     return [
@@ -119,7 +120,10 @@ def _build_policy_columns(topology: Topology) -> list[Column]:
 
 
 def _build_native_columns() -> list[Column]:
-    """OpenConfig has no lease, no rate limit, and no counter of traffic without a policy."""
+    """OpenConfig has no lease, no rate limit, and no counter of traffic without a policy.
+
+    A site's leaves are totals over its list ``class``, which is empty without classes.
+    """
     readers: dict[str, Callable[[RouterState], Iterable[Row]]] = {
         "plan/deployment-id": lambda state: [((), state.status.deployment_id)],
         "plan/election-id": lambda state: [((), state.status.election_id)],
@@ -130,13 +134,21 @@ def _build_native_columns() -> list[Column]:
         "demands/demand[site]/offered-octets": _read_offered_counters,
         "policies/policy[site]/admitted-octets": _read_admitted_counters,
         "policies/policy[site]/rate-limit-bps": _read_rate_limits,
+        "demands/demand[site]/class[name]/offered-octets": _read_class_offered_counters,
+        "policies/policy[site]/class[name]/admitted-octets": _read_class_admitted_counters,
+        "policies/policy[site]/class[name]/rate-limit-bps": _read_class_rate_limits,
     }
     return [Column(f"geltrun/{path}", reader, is_64_bit=True) for path, reader in readers.items()]
 
 
 def _list_policy_keys(state: RouterState) -> list[Keys]:
-    sites = state.policies.endpoint.tolist()
-    return [(_NETWORK_INSTANCE, POLICY_COLOR, str(compute_site_address(site))) for site in sites]
+    policies = state.policies
+    return [
+        (_NETWORK_INSTANCE, POLICY_COLORS[policy_class], str(compute_site_address(site)))
+        for site, policy_class in zip(
+            policies.endpoint.tolist(), policies.policy_class, strict=True
+        )
+    ]
 
 
 def _generate_segment_list_keys(state: RouterState) -> Iterator[Keys]:
@@ -178,15 +190,44 @@ def _build_time_rows(time_s: float) -> list[Row]:
     return [((), round(time_s * 1e9))] if 0 < time_s < math.inf else []
 
 
+def _build_limit_rows(keys: Iterable[Keys], limit_gbps: FloatArray) -> Iterable[Row]:
+    limits = zip(keys, (limit_gbps * 1e9).tolist(), strict=True)
+    return [(key, int(limit_bps)) for key, limit_bps in limits if limit_bps < 2**64]
+
+
+def _list_class_keys(site: IntArray, traffic_class: IntArray) -> list[Keys]:
+    return list(zip(site.tolist(), np.take(CLASS_NAMES, traffic_class).tolist(), strict=True))
+
+
 def _read_rate_limits(state: RouterState) -> Iterable[Row]:
-    policies = state.policies
-    limits = zip(policies.endpoint.tolist(), (policies.rate_limit_gbps * 1e9).tolist(), strict=True)
-    return [((site,), int(limit_bps)) for site, limit_bps in limits if limit_bps < 2**64]
+    sites, index = np.unique(state.policies.endpoint, return_inverse=True)
+    limit_gbps = sum_by_index(index, state.policies.rate_limit_gbps, len(sites))
+    return _build_limit_rows(zip(sites.tolist()), limit_gbps)
 
 
 def _read_offered_counters(state: RouterState) -> Iterable[Row]:
-    return _build_site_rows(np.flatnonzero(state.offered_byte_count), state.offered_byte_count)
+    byte_count = np.atleast_2d(state.offered_byte_count).sum(axis=0)
+    return _build_site_rows(np.flatnonzero(byte_count), byte_count)
 
 
 def _read_admitted_counters(state: RouterState) -> Iterable[Row]:
-    return _build_site_rows(state.policies.endpoint, state.admitted_byte_count)
+    byte_count = np.atleast_2d(state.admitted_byte_count).sum(axis=0)
+    return _build_site_rows(np.unique(state.policies.endpoint), byte_count)
+
+
+def _read_class_rate_limits(state: RouterState) -> Iterator[Row]:
+    if (policies := state.policies).has_classes:
+        keys = _list_class_keys(policies.endpoint, policies.policy_class)
+        yield from _build_limit_rows(keys, policies.rate_limit_gbps)
+
+
+def _read_class_offered_counters(state: RouterState) -> Iterator[Row]:
+    if (byte_count := state.offered_byte_count.T).ndim == 2:
+        index = np.nonzero(byte_count)
+        yield from zip(_list_class_keys(*index), byte_count[index].tolist(), strict=True)
+
+
+def _read_class_admitted_counters(state: RouterState) -> Iterator[Row]:
+    if (policies := state.policies).has_classes:
+        keys = _list_class_keys(policies.endpoint, policies.policy_class)
+        yield from zip(keys, policies.select_rates(state.admitted_byte_count).tolist(), strict=True)

@@ -1,12 +1,12 @@
 """Summarize a traffic history as one peak matrix and each pair's variability."""
 
 import math
-from dataclasses import replace
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.traffic import Demands, TrafficSeries, match_pairs
 
 PEAK_ROW_FRACTION = 0.15
 # Every pair is assumed to have made one further log change of this size, for short histories.
@@ -15,13 +15,7 @@ MAX_LOG_CHANGE = 1.0
 
 
 def remove_self_pairs(history: TrafficSeries) -> TrafficSeries:
-    is_routed = history.source != history.target
-    return replace(
-        history,
-        source=history.source[is_routed],
-        target=history.target[is_routed],
-        rate_gbps=history.rate_gbps.compress(is_routed, axis=1),
-    )
+    return history.select_pairs(history.source != history.target)
 
 
 def compute_forecast(history: TrafficSeries) -> Demands:
@@ -32,7 +26,17 @@ def compute_forecast(history: TrafficSeries) -> Demands:
         history.rate_gbps[peak_rows].mean(axis=0, dtype=np.float64),
         history.rate_gbps.mean(axis=0, dtype=np.float64),
     )
-    return Demands(history.source, history.target, rate_gbps)
+    return history.build_demands(rate_gbps)
+
+
+def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatArray:
+    """Return ``fraction[class, pair]`` of each pair of ``forecast``, which has no classes."""
+    demands = compute_forecast(history)
+    rate_gbps = np.zeros((CLASS_COUNT, len(forecast.source)))
+    pair = match_pairs(demands.source, demands.target, forecast)
+    rate_gbps[demands.pair_class, pair] = demands.rate_gbps
+    rate_gbps[TrafficClass.DEFAULT, ~rate_gbps.any(axis=0)] = 1.0
+    return np.asarray(rate_gbps / rate_gbps.sum(axis=0))
 
 
 def compute_log_deviation(history: TrafficSeries) -> FloatArray:

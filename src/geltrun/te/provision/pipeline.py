@@ -4,8 +4,10 @@ from dataclasses import dataclass
 
 import joblib
 import numpy as np
+from msgspec import UNSET
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.errors import InputError
@@ -13,7 +15,12 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 from geltrun.solver.paths import compute_distances
 from geltrun.solver.problem import FlowSolution
-from geltrun.te.provision.forecast import compute_forecast, compute_log_deviation, remove_self_pairs
+from geltrun.te.provision.forecast import (
+    compute_class_fraction,
+    compute_forecast,
+    compute_log_deviation,
+    remove_self_pairs,
+)
 from geltrun.te.provision.reference import (
     compute_group_load,
     select_candidates,
@@ -47,25 +54,29 @@ class ProvisionSettings:
     stress_mix: tuple[Stress, ...] = STRESS_MIXES["all"]
     worker_count: int | None = None  # None: one per core. It does not affect the result
     show_progress: bool = False  # on standard error
+    latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND  # applies if the history has classes
 
 
 def provision_deployment(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:
     _check_slices(topology, settings)
-    history = remove_self_pairs(history)
+    class_history = remove_self_pairs(history)
+    has_classes, history = class_history.has_classes, class_history.merge_classes()
     forecast = compute_forecast(history)
     depth = _select_segment_depth(topology, settings.max_segment_depth)
     reference = solve_reference_routing(topology, forecast, settings.paths_per_demand, depth)
     site_slice = _assign_slices(topology, history, reference, settings)
     max_policy_count = max(2 * topology.site_count, MIN_POLICY_COUNT)
-    network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count)
+    bound = settings.latency_bound if has_classes else UNSET
+    network = Network(topology, settings.slice_count, site_slice, depth, max_policy_count, bound)
     load_gbps = compute_group_load(reference, site_slice[forecast.source], settings.slice_count)
     model = PlanningModel(
         forecast,
         compute_log_deviation(history),
         select_candidates(reference, settings.paths_per_demand),
         _select_regularized_arcs(topology, load_gbps),
+        compute_class_fraction(class_history, forecast) if has_classes else UNSET,
     )
 
     is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
