@@ -1,19 +1,21 @@
-"""A GET-only HTTP server. Sockets are served in threads, and responses built on the event loop."""
+"""Serves GET requests with Tornado. See journal/http-server.md."""
 
 import asyncio
 import logging
-import socket
-import socketserver
 import ssl
-import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass, field
 from http import HTTPStatus
-from http.server import BaseHTTPRequestHandler
 from typing import Any
 
+from tornado.httpserver import HTTPServer
+from tornado.httputil import HTTPHeaders, HTTPServerRequest, ResponseStartLine
+from tornado.iostream import IOStream
+from tornado.netutil import bind_sockets
+
 MAX_CONNECTIONS = 32
+MAX_REQUEST_BYTES = 2**16
 TIMEOUT_S = 30.0
 
 logger = logging.getLogger(__name__)
@@ -42,68 +44,66 @@ def serve_http(
     host: str, port: int, build_response: BuildResponse, tls: ssl.SSLContext | None = None
 ) -> Iterator[int]:
     """Listen during the block, on the running event loop, and yield the bound port."""
-    with _Server(host, port, build_response) as server:
-        if tls:
-            # The handshake then runs in the connection's thread, at its first read.
-            server.socket = tls.wrap_socket(
-                server.socket, server_side=True, do_handshake_on_connect=False
-            )
-        server.socket.setblocking(False)
-        server.loop.add_reader(server.socket, server.handle_request)
-        try:
-            yield server.socket.getsockname()[1]
-        finally:
-            server.loop.remove_reader(server.socket)
+    # Any peer could otherwise fill the log with failed handshakes and malformed requests.
+    logging.getLogger("tornado.general").setLevel(logging.ERROR)
+    tasks: set[asyncio.Task[None]] = set()
+
+    # The routing of tornado.web would cost a router 3 MiB more.
+    def handle_request(request: HTTPServerRequest) -> None:
+        tasks.add(task := asyncio.create_task(_send_response(request, build_response)))
+        task.add_done_callback(tasks.remove)
+
+    server = _BoundedServer(
+        handle_request, ssl_options=tls, no_keep_alive=True, max_body_size=MAX_REQUEST_BYTES
+    )
+    sockets = bind_sockets(port, host)
+    server.add_sockets(sockets)
+    try:
+        yield sockets[0].getsockname()[1]
+    finally:
+        server.stop()
 
 
-class _Server(socketserver.ThreadingTCPServer):
-    allow_reuse_address = True
-    daemon_threads = True
-    request_queue_size = MAX_CONNECTIONS
+class _BoundedServer(HTTPServer):
+    """Tornado limits neither the number of connections nor the time to send a response."""
 
-    def __init__(self, host: str, port: int, build_response: BuildResponse) -> None:
-        self.address_family = socket.AF_INET6 if ":" in host else socket.AF_INET
-        self.build_response = build_response
-        self.loop = asyncio.get_running_loop()
-        self._connection_limit = threading.Semaphore(MAX_CONNECTIONS)
-        super().__init__((host, port), _Handler)
+    def handle_stream(self, stream: IOStream, address: tuple[Any, ...]) -> None:
+        if len(self._timers) >= MAX_CONNECTIONS:
+            stream.close()
+            return
+        super().handle_stream(stream, address)
+        self._timers[stream] = asyncio.get_running_loop().call_later(TIMEOUT_S, stream.close)
 
-    def verify_request(self, request: Any, client_address: Any) -> bool:
-        return self._connection_limit.acquire(blocking=False)
+    def initialize(self, *arguments: Any, **options: Any) -> None:
+        super().initialize(*arguments, **options)
+        self._timers: dict[IOStream, asyncio.TimerHandle] = {}
 
-    def finish_request(self, request: Any, client_address: Any) -> None:
-        try:
-            with suppress(OSError):  # a failed handshake, a timeout or a disconnection
-                super().finish_request(request, client_address)
-        finally:
-            self._connection_limit.release()
-
-    def handle_error(self, request: Any, client_address: Any) -> None:
-        logger.exception("HTTP request from %s failed", client_address[0])
+    def on_close(self, server_conn: Any) -> None:
+        super().on_close(server_conn)
+        self._timers.pop(server_conn.stream).cancel()
 
 
-class _Handler(BaseHTTPRequestHandler):
-    server: _Server
-    timeout = TIMEOUT_S
+async def _send_response(request: HTTPServerRequest, build_response: BuildResponse) -> None:
+    response = Response(b"the only method is GET", status=HTTPStatus.NOT_IMPLEMENTED)
+    try:
+        if request.method == "GET":
+            host = request.headers.get("Host", "")
+            response = await build_response(Request(request.path, host, _get_peer_name(request)))
+    except Exception:
+        logger.exception("HTTP request from %s failed", request.remote_ip)
+        response = Response(b"see the server's log", status=HTTPStatus.INTERNAL_SERVER_ERROR)
+    headers = HTTPHeaders(response.headers)
+    headers["Content-Type"], headers["Connection"] = response.content_type, "close"
+    headers["Content-Length"] = str(len(response.body))
+    start_line = ResponseStartLine("HTTP/1.1", response.status.value, response.status.phrase)
+    assert request.connection is not None
+    body = b"" if request.method == "HEAD" else response.body
+    request.connection.write_headers(start_line, headers, body)
+    request.connection.finish()
 
-    def do_GET(self) -> None:
-        path = self.path.partition("?")[0]
-        request = Request(path, self.headers.get("Host", ""), self._get_peer_name())
-        coroutine = self.server.build_response(request)
-        response = asyncio.run_coroutine_threadsafe(coroutine, self.server.loop).result(TIMEOUT_S)
-        self.send_response(response.status)
-        self.send_header("Content-Type", response.content_type)
-        self.send_header("Content-Length", str(len(response.body)))
-        for name, value in response.headers.items():
-            self.send_header(name, value)
-        self.end_headers()
-        self.wfile.write(response.body)
 
-    def log_message(self, format: str, *arguments: Any) -> None:
-        logger.debug(format, *arguments)
-
-    def _get_peer_name(self) -> str | None:
-        if not isinstance(self.connection, ssl.SSLSocket):
-            return None
-        certificate: Any = self.connection.getpeercert()
-        return str(dict(names[0] for names in certificate["subject"]).get("commonName"))
+def _get_peer_name(request: HTTPServerRequest) -> str | None:
+    if request.protocol != "https":
+        return None
+    certificate: Any = request.get_ssl_certificate()
+    return str(dict(names[0] for names in certificate["subject"]).get("commonName"))
