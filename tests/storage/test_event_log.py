@@ -12,6 +12,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.storage import event_log
 from geltrun.storage.event_log import EventLogWriter, read_events
+from geltrun.storage.log_segments import RETAINED_SEGMENT_COUNT, Retention
 
 
 @pytest.fixture
@@ -163,3 +164,18 @@ def test_an_unreadable_log_is_bad_input(path):
     path.mkdir(parents=True)
     with pytest.raises(InputError, match=f"cannot read .*{path.name}"):
         list(read_events(path))
+
+
+def test_retention_bounds_the_log_and_keeps_the_events_of_the_run(tmp_path):
+    path, retention = tmp_path / "log", Retention(permanent_until_s=499, max_bytes=32_000)
+    for start, stop in ((0, 600), (600, 700), (700, 3000)):
+        assert list(read_events(path)) == build_events(0, start)
+        writer = EventLogWriter(path, retention)
+        for event in build_events(start, stop):
+            writer.append(event)
+    sizes = [segment.stat().st_size for segment in tmp_path.glob("log.*")]
+    assert len(sizes) == RETAINED_SEGMENT_COUNT
+    assert sum(sizes) == pytest.approx(retention.max_bytes, rel=0.07)
+    events = list(read_events(path))
+    start = int(events[501].time_s)
+    assert events == [*build_events(0, 500), LogGap(start, 499), *build_events(start, 3000)]

@@ -3,10 +3,12 @@
 import argparse
 from pathlib import Path
 
+from geltrun.cli.argument_types import parse_count
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.lab.supervisor.node import NodeOptions, run_node
 from geltrun.model.node import NodeId
 from geltrun.node.inventory import Inventory, read_inventory
+from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB
 from geltrun.storage.run_directory import RunDirectory
 
 
@@ -29,10 +31,24 @@ def add_node_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--insecure", action="store_true", help="allow connections beyond loopback without TLS"
     )
+    parser.add_argument(
+        "--retained-log-mib",
+        type=parse_count,
+        default=DEFAULT_RETAINED_MIB,
+        metavar="N",
+        help="a node's events to keep from after the scenario's last cycle (default: %(default)s)",
+    )
 
 
 def build_node_options(
     arguments: argparse.Namespace, inventory: Inventory, node: NodeId
 ) -> NodeOptions:
     directory = RunDirectory(arguments.cluster_directory.resolve())
-    return NodeOptions(directory, inventory, node, arguments.listen, arguments.insecure)
+    return NodeOptions(
+        directory,
+        inventory,
+        node,
+        arguments.listen,
+        arguments.insecure,
+        retained_log_mib=arguments.retained_log_mib,
+    )

@@ -21,7 +21,7 @@ import os
 import struct
 import threading
 import zlib
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Generator, Iterator
 from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
@@ -34,6 +34,13 @@ from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import Event, ForwardingChanged, LogGap
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.storage.files import sync_path
+from geltrun.storage.log_segments import (
+    Retention,
+    delete_old_segments,
+    get_segment_path,
+    list_segment_indexes,
+)
 
 FORMAT_VERSION = 2
 SIGNATURE = b"\xf7GE"
@@ -89,8 +96,12 @@ def _build_dictionary(base: _Base) -> zstandard.ZstdCompressionDict:
 class EventLogWriter:
     """No method raises on a disk error: records are buffered, and dropped past a bound."""
 
-    def __init__(self, path: Path) -> None:
-        self._path = path
+    def __init__(self, path: Path, retention: Retention | None = None) -> None:
+        self._first_path = path
+        self._retention = retention
+        self._segment_index = list_segment_indexes(path)[-1] if retention else 0
+        self._path = get_segment_path(path, self._segment_index)
+        self._byte_count = 0  # of the file at _path
         self._lock = threading.Lock()
         self._buffer = bytearray()
         self._bases: dict[type, tuple[_Base, int]] = {}
@@ -106,6 +117,8 @@ class EventLogWriter:
                 self._flush_buffer()
             elif not os.access(self._path, os.F_OK):  # A rotated log must start with keyframes.
                 self._bases.clear()
+            elif self._is_segment_complete(event.time_s):
+                self._start_segment()
             if len(self._buffer) < MAX_BUFFERED_BYTES:
                 self._buffer_gap()
                 self._buffer_event(self._omit_paths(event))
@@ -126,6 +139,21 @@ class EventLogWriter:
         with self._lock:
             self._buffer_gap()
             self._flush_buffer()
+
+    def _is_segment_complete(self, now_s: float) -> bool:
+        if (retention := self._retention) is None:
+            return False
+        return now_s > retention.permanent_until_s and self._byte_count >= retention.segment_bytes
+
+    def _start_segment(self) -> None:
+        self._segment_index += 1
+        try:
+            delete_old_segments(self._first_path, self._segment_index)
+            sync_path(self._path)
+        except OSError as error:
+            self._report_failure(error)
+        self._path = get_segment_path(self._first_path, self._segment_index)
+        self._bases.clear()
 
     def _buffer_gap(self) -> None:
         if self._gap is not None:
@@ -173,6 +201,7 @@ class EventLogWriter:
             with self._path.open("ab", buffering=0) as file:
                 while self._buffer:
                     del self._buffer[: file.write(self._buffer)]
+                self._byte_count = file.tell()
             self._is_failing = False
         except OSError as error:
             self._report_failure(error)
@@ -191,28 +220,45 @@ def read_events(
     Events before ``since_s`` may be omitted, except the last of each type. A node that never
     started has no file, and so no events.
     """
-    if not path.exists():
-        return
     types = {
         _compute_type_id(event_type): event_type
         for event_type in _list_subclasses(Event)
         if event_types is None or event_type in event_types or event_type is LogGap
     }
+    last_time_s, expected_index = -math.inf, 0
+    for index in list_segment_indexes(path):
+        gap_since_s = None if index == expected_index else last_time_s
+        end_s = yield from _read_segment(get_segment_path(path, index), types, since_s, gap_since_s)
+        if end_s is not None:
+            last_time_s, expected_index = end_s, index + 1
+
+
+def _read_segment(
+    path: Path, types: dict[int, type[Event]], since_s: float, gap_since_s: float | None
+) -> Generator[Event, None, float | None]:
+    """Return the time of the last record, or None if there is none."""
     try:
         with path.open("rb") as file:
             magic = file.read(len(MAGIC))
             if len(magic) < len(MAGIC):
-                return
+                return None
             content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+    except FileNotFoundError:
+        return None
     except (OSError, ValueError) as error:
         raise InputError(f"cannot read {path}: {error}") from error
     with content:
         if magic[:-1] == MAGIC[:-1] and magic[-1] > FORMAT_VERSION:
             raise InputError(f"{path} has format version {magic[-1]}, expected {FORMAT_VERSION}")
+        if not (records := list(_scan_records(content))):
+            return None
+        if gap_since_s is not None:
+            yield LogGap(records[0].time_s, gap_since_s)
         try:
-            yield from _decode_records(content, types, since_s)
+            yield from _decode_records(content, records, types, since_s)
         except (msgspec.DecodeError, zstandard.ZstdError) as error:
             raise InputError(f"{path} has an undecodable record: {error}") from error
+    return records[-1].time_s
 
 
 def _list_subclasses(parent: type[Event]) -> list[type[Event]]:
@@ -220,9 +266,8 @@ def _list_subclasses(parent: type[Event]) -> list[type[Event]]:
 
 
 def _decode_records(
-    content: mmap.mmap, types: dict[int, type[Event]], since_s: float
+    content: mmap.mmap, records: list[_Record], types: dict[int, type[Event]], since_s: float
 ) -> Iterator[Event]:
-    records = list(_scan_records(content))
     first_index: dict[int, int] = {}
     for index, record in enumerate(itertools.takewhile(lambda r: r.time_s < since_s, records)):
         if record.is_keyframe:

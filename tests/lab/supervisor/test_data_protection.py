@@ -187,7 +187,7 @@ def test_a_failed_write_keeps_the_earlier_output(root, command):
     "commands",
     [
         ["simulate scenario --deployment deployment"],
-        ["generate demo demo", "provision demo output --workers 2 --training-samples 2000"],
+        ["generate backbone large --cycles 1", "provision large output --workers 2"],
         [
             "simulate scenario --deployment deployment --cycles 8",
             "report geltrun-output --workers 2",

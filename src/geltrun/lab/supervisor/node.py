@@ -17,6 +17,7 @@ from pathlib import Path
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
 from geltrun.node.inventory import Inventory
@@ -26,6 +27,7 @@ from geltrun.node.monitoring.logs import configure_logging
 from geltrun.node.transport import Connector, read_credentials
 from geltrun.storage.deployment import read_controller_config, read_router_config
 from geltrun.storage.files import hold_lock
+from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
@@ -46,6 +48,7 @@ class NodeOptions:
     is_insecure: bool = False
     rogue_faults: tuple[Fault, ...] = ()
     has_unix_streams: bool = False  # only if every router is on this machine and has it set
+    retained_log_mib: int = DEFAULT_RETAINED_MIB
 
     @property
     def data_directory(self) -> Path:
@@ -117,8 +120,11 @@ def _run_locked_node(
     gc.freeze()
     wait_for_start()
 
-    settings = directory.read_manifest().settings
-    with closing(MonitoredEventLog(directory.get_event_log_path(options.node))) as event_log:
+    manifest = directory.read_manifest()
+    settings, event_log_path = manifest.settings, directory.get_event_log_path(options.node)
+    last_expiry_s = settings.get_cycle_start(manifest.cycle_count + LEASE_CYCLES)
+    retention = Retention(last_expiry_s, options.retained_log_mib << 20)
+    with closing(MonitoredEventLog(event_log_path, retention)) as event_log:
         context = NodeContext(
             options.node,
             settings,

@@ -14,11 +14,12 @@ from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.node.monitoring.logs import log_event
 from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.log_segments import Retention
 
 
 class MonitoredEventLog(EventLogWriter):
-    def __init__(self, path: Path) -> None:
-        super().__init__(path)
+    def __init__(self, path: Path, retention: Retention | None = None) -> None:
+        super().__init__(path, retention)
         self._event_counts: Counter[str] = Counter()
         self._refusal_counts: Counter[Refusal] = Counter()
         self._estimated_gbps: float | None = None

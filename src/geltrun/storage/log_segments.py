@@ -1,0 +1,35 @@
+"""The files of one event log: ``NAME.events``, then ``NAME.events.1``, ``NAME.events.2``, ..."""
+
+from dataclasses import dataclass
+from pathlib import Path
+
+DEFAULT_RETAINED_MIB = 256
+RETAINED_SEGMENT_COUNT = 16
+
+
+@dataclass(frozen=True)
+class Retention:
+    """Segment 0 holds at least the events until ``permanent_until_s``, and is never deleted."""
+
+    permanent_until_s: float
+    max_bytes: int  # of all later segments together
+
+    @property
+    def segment_bytes(self) -> int:
+        return self.max_bytes // RETAINED_SEGMENT_COUNT
+
+
+def get_segment_path(path: Path, index: int) -> Path:
+    return path.with_name(f"{path.name}.{index}") if index else path
+
+
+def list_segment_indexes(path: Path) -> list[int]:
+    """Return 0 and the indexes of the later segments that exist, in ascending order."""
+    names = (each.name.removeprefix(f"{path.name}.") for each in path.parent.glob(f"{path.name}.*"))
+    return sorted({0, *(int(name) for name in names if name.isdecimal())})
+
+
+def delete_old_segments(path: Path, newest_index: int) -> None:
+    for index in list_segment_indexes(path):
+        if 0 < index <= newest_index - RETAINED_SEGMENT_COUNT:
+            get_segment_path(path, index).unlink(missing_ok=True)
