@@ -193,7 +193,8 @@ def test_pairs_that_are_polled_seconds_apart_share_a_matrix(import_rates, offset
 
 
 @pytest.mark.parametrize(
-    ("header", "rows"), [("source,target,rate", ["a,B,3", "A,OLD,1"]), (",B,C,OLD", ["A,3,,1"])]
+    ("header", "rows"),
+    [("source,target,rate", ["a,B,3", "A,OLD,1"]), (",A,B,C,OLD,Remarks", ["A,,3,,1,checked"])],
 )
 def test_a_retired_site_is_left_out_and_named(import_rates, caplog, header, rows):
     assert import_rates(header, rows, unit="gbps").rate_gbps.sum() == 3
@@ -212,6 +213,32 @@ def test_rows_of_one_pair_and_class_are_summed(import_rates, column, classes, ex
     rows = ["A,B,20,backup", "A,B,5,voice"]
     series = import_rates(f"source,target,rate_gbps,{column}", rows, classes=classes)
     assert dict(zip(series.pair_class, series.rate_gbps[0], strict=True)) == expected
+
+
+@pytest.mark.parametrize("time", ["2026-01-0{}", "10:0{}", "{}/1/2026 10:00", "176760720{}"])
+def test_polls_under_an_unknown_header_are_not_summed(import_rates, time):
+    rows = [f"{time.format(day)},A,B,1" for day in (1, 2)]
+    with pytest.raises(api.InputError, match=r"row 3: column 1 .* time=HEADER"):
+        import_rates("Polled,source,target,rate_gbps", rows)
+    assert import_rates("Polled,source,target,rate_gbps", rows, columns={"time": ""}).rate_gbps == 2
+
+
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [("1,200,000", 1_200_000), ("1,200.5", 1200.5), ("1\xa0200", 1200), ("1.200", 1.2)],
+)
+def test_unambiguous_digit_groups_are_read(import_rates, text, expected):
+    assert import_rates("source,target,rate_gbps", [f'A,B,"{text}"']).rate_gbps == expected
+
+
+def test_a_single_comma_is_not_taken_for_a_digit_group(import_rates):
+    with pytest.raises(api.InputError, match="'1,200'"):
+        import_rates("source,target,rate_gbps", ['A,B,"1,200"'])
+
+
+def test_whole_float_node_ids_are_sorted_as_integers(import_links):
+    text = '{"nodes": [{"id": 1.0}, {"id": 0.0}], "links": [{"source": 0, "target": 1}]}'
+    assert import_links(text, "map.json", default_capacity_gbps=1).site_names == ("0", "1")
 
 
 def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):

@@ -41,13 +41,13 @@ LINK_FIELDS = (
     Field("reverse_capacity", "", GBPS_PER_UNIT),
     Field("circuit_id", "cid circuit link_id"),
     Field("srlg", "srlgs risk_group risk_groups shared_risk_group shared_risk_groups"),
-    Field("status", "circuit_status"),
+    Field("status", "circuit_status state lifecycle"),
 )
 TRAFFIC_FIELDS = (
     Field("source", f"{_SOURCE} ingress"),
     Field("target", f"{_TARGET} egress"),
     Field("rate", "traffic demand throughput value", GBPS_PER_UNIT),
-    Field("time", "timestamp datetime date_time epoch", (*MS_PER_UNIT, "ns", "utc")),
+    Field("time", "timestamp datetime date_time epoch ts", (*MS_PER_UNIT, "ns", "utc")),
     Field("class", "traffic_class"),
 )
 

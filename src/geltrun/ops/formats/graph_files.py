@@ -181,9 +181,16 @@ def _map_attributes(
     columns = dict(zip(headers, schema.find_columns(headers), strict=True))
     return [
         {
-            columns[key_headers[key]]: normalize_cell(str(value))
+            columns[key_headers[key]]: _format_cell(value)
             for key, value in record.items()
             if value is not None
         }
         for record in records
     ]
+
+
+def _format_cell(value: object) -> str:
+    """The numbers 1.0 and 1 are one node ID."""
+    if isinstance(value, float):
+        return str(value).removesuffix(".0")
+    return normalize_cell(str(value))

@@ -23,6 +23,8 @@ MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
 DECIMAL_COMMA = re.compile(r'(?:^|;)[" \t-]*\d+,\d+(?:[eE][-+]?\d+)?[" \t]*(?:;|$)', re.MULTILINE)
+# Digit groups that cannot be decimals: "1 200", "1,200,000" and "1,200.5", but not "1,200".
+GROUPED_NUMBER = re.compile(r"(?!\d+,\d+$)[1-9]\d{0,2}(?:[, ]\d{3})+(?:\.\d+)?")
 # Text that a spreadsheet would execute. A sign before plain words, as in "-1" or "@hub", can call
 # nothing, and is left unescaped so that other tools can join on it. See journal/site-names.md.
 FORMULA = re.compile(r"=|[-+@].*[^\w .-]")
@@ -46,9 +48,9 @@ class Row:
     def parse_number(
         self, column: str, minimum: float, maximum: float, default: float | None = None
     ) -> float:
-        """An empty or absent cell is ``default``, and an error if that is None."""
+        """A cell without a value is ``default``, and an error if that is None."""
         text = self.get_text(column)
-        if not text and default is not None:
+        if text.lower() in MISSING_VALUES and default is not None:
             return default
         return self._convert_number(column, text, minimum, maximum)
 
@@ -76,10 +78,16 @@ class Row:
         return index
 
     def _convert_number(self, column: str, text: str, minimum: float, maximum: float) -> float:
-        if self.has_decimal_comma and "." in text:
+        if not text.isascii():
+            text = normalize("NFKC", text).replace("\N{MINUS SIGN}", "-")
+        if self.has_decimal_comma:
+            text = text.translate(str.maketrans(",.", ".,"))
+        if GROUPED_NUMBER.fullmatch(text):
+            text = re.sub("[, ]", "", text)
+        if self.has_decimal_comma and "," in text:
             raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
         try:
-            value = float(text.replace(",", ".") if self.has_decimal_comma else text)
+            value = float(text)
         except ValueError:
             raise self.build_error(column, "a number with no unit or digit grouping") from None
         if not (minimum <= value <= maximum and math.isfinite(value)):
@@ -134,6 +142,10 @@ def parse_table(
         if set(required_columns) <= set(columns):
             if schema:
                 schema.check_headers(f"{path}, row {line_index + 1}", cells)
+                columns = [
+                    column or (cell and f"column {index + 1}")
+                    for index, (column, cell) in enumerate(zip(columns, cells, strict=True))
+                ]
             return parse_rows(path, text, line_index, delimiter, columns)
     return None
 

@@ -1,6 +1,7 @@
 """Convert a traffic file of any supported format."""
 
 import math
+import re
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
 from pathlib import Path
@@ -21,6 +22,7 @@ from geltrun.ops.formats.traffic_samples import TrafficSamples
 from geltrun.ops.formats.units import GBPS_PER_UNIT, Quantity
 
 DEFAULT_INTERVAL_S = 300.0
+TIME_LIKE = re.compile(r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T]|$)|\d\d?:\d\d|1\d{9}(?:000)*$")
 
 
 def import_traffic(
@@ -52,7 +54,7 @@ def import_traffic(
     elif sndlib.is_native_format(text):
         _add_long_form(samples, sndlib.parse_records(path, text, "DEMANDS"), rate)
     elif rows := table.parse_table(path, text, ["source", "target"], schema):
-        _add_long_form(samples, rows, rate)
+        _add_long_form(samples, rows if "time" in schema.mapping else _check_times(rows), rate)
     elif rows := _find_matrix_rows(path, text, samples):
         _add_matrix_form(samples, rows, rate)
     elif text.lstrip()[:1].isdecimal():
@@ -74,7 +76,7 @@ def _add_long_form(samples: TrafficSamples, rows: Iterable[table.Row], rate: Qua
     for row in rows:
         if not rate_column:
             rate_column = rate.find_column(row.cells)
-            time_column = next((column for column in row.cells if column.startswith("time")), "")
+            time_column = _find_time_column(row)
             if rate_column not in row.cells:
                 raise InputError(
                     f"{rate.path}: expected rate_gbps, or --traffic-column rate=HEADER"
@@ -85,6 +87,30 @@ def _add_long_form(samples: TrafficSamples, rows: Iterable[table.Row], rate: Qua
         source, target = row.get_site_name("source"), row.get_site_name("target")
         rate_gbps = row.parse_quantity(rate, rate_column)
         samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"))
+
+
+def _check_times(rows: Iterable[table.Row]) -> Iterator[table.Row]:
+    """Refuse times under an unknown header, because the polls of each pair would be summed."""
+    columns: list[str] | None = None
+    first_times: dict[tuple[str, str, str], str] = {}
+    for row in rows:
+        if columns is None:
+            columns = [
+                column
+                for column, text in row.cells.items()
+                if column.startswith("column ")
+                and TIME_LIKE.match(text)
+                and not _find_time_column(row)
+            ]
+        for column in columns:
+            key = column, row.get_text("source"), row.get_text("target")
+            if first_times.setdefault(key, row.get_text(column)) != row.get_text(column):
+                raise row.build_error(column, "--traffic-column time=HEADER, or time= for none")
+        yield row
+
+
+def _find_time_column(row: table.Row) -> str:
+    return next((column for column in row.cells if column.startswith("time")), "")
 
 
 def _find_matrix_rows(path: Path, text: str, samples: TrafficSamples) -> Iterator[table.Row] | None:
@@ -101,9 +127,10 @@ def _add_matrix_form(samples: TrafficSamples, rows: Iterable[table.Row], rate: Q
     for row in rows:
         source = row.get_site_name("source")
         for column in row.cells:
-            if column.startswith("rate to "):
-                rate_gbps = row.parse_quantity(rate, column, default=0.0)
-                samples.add_rate(source, column.removeprefix("rate to "), rate_gbps)
+            target = column.removeprefix("rate to ")
+            is_remark = row.cells[column][:1].isalpha() and samples.find_site(target) < 0
+            if target != column and not is_remark:
+                samples.add_rate(source, target, row.parse_quantity(rate, column, default=0.0))
 
 
 def _parse_flattened_form(path: Path, text: str, site_count: int) -> FloatArray:

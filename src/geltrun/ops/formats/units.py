@@ -5,6 +5,7 @@ from collections.abc import Collection
 from dataclasses import dataclass
 from functools import cached_property
 from pathlib import Path
+from unicodedata import normalize
 
 from geltrun.model.errors import InputError
 
@@ -24,8 +25,10 @@ _UNIT_ABBREVIATIONS = {"m": "mbps", "g": "gbps", "ge": "gbps", "gbe": "gbps", "t
 
 def normalize_units(text: str) -> str:
     """Return lower case with one spelling per unit. Bytes per second do not become bits."""
-    text = re.sub(r"(?<![A-Za-z])([kKMGT])B(?:ps|/s)\b", r"\1bytes/s", text).lower()
-    return re.sub(r"b(?:its?)?/s(?:ec)?\b", "bps", text).replace("\N{MICRO SIGN}s", "us")
+    text = re.sub(
+        r"(?<![A-Za-z])([kKMGT])B(?:ps|/s)\b", r"\1bytes/s", normalize("NFKC", text)
+    ).lower()
+    return re.sub(r"b(?:its?)?/s(?:ec)?\b", "bps", text).replace("\N{GREEK SMALL LETTER MU}s", "us")
 
 
 @dataclass(frozen=True)
