@@ -39,6 +39,12 @@ groups:
         annotations:
           summary: The disk of {{ $labels.node }} refuses plans.
 
+      - alert: GeltrunCertificateExpiring
+        expr: count by (job) (geltrun_certificate_expiry_timestamp_seconds - time() < 21 * 86400)
+        labels: {severity: warning}
+        annotations:
+          summary: The certificates of {{ $value }} nodes expire within 21 days.
+
   - name: geltrun-traffic
     rules:
       - record: slice:geltrun_rate_limited:ratio5m

@@ -18,6 +18,7 @@ class Metric(Enum):
     CYCLE_SECONDS = "The wall time of one cycle."
     EVENTS_TOTAL = "Records appended to the event log.", "event"
     LOG_MESSAGES_TOTAL = "Lines written to the JSON log.", "level"
+    CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS = "The Unix time at which the certificate in use expires."
 
     CONTROLLER_ESTIMATED_DEMAND_BYTES_PER_SECOND = "The last estimate of all slices' traffic."
     CONTROLLER_ROLLOUT_TIMESTAMP_SECONDS = "The Unix time at which the last rollout ended."

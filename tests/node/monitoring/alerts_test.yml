@@ -98,3 +98,16 @@ tests:
         exp_alerts:
           - exp_labels: {site: a, neighbour: b, severity: critical}
             exp_annotations: {summary: The link from a to b is overloaded.}
+
+  - name: a certificate enters its last 21 days
+    interval: 1m
+    input_series:
+      - series: geltrun_certificate_expiry_timestamp_seconds{job="geltrun",node="router-1"}
+        values: 1814520+0x5
+    alert_rule_test:
+      - {alertname: GeltrunCertificateExpiring, eval_time: 1m}
+      - alertname: GeltrunCertificateExpiring
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: geltrun, severity: warning}
+            exp_annotations: {summary: The certificates of 1 nodes expire within 21 days.}

@@ -21,6 +21,8 @@ from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
 from geltrun.node.inventory import Inventory
+from geltrun.node.metrics import Metric, Sample
+from geltrun.node.monitoring.certificate_expiry import compute_expiry
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging
@@ -150,6 +152,13 @@ async def _serve_with_metrics(serve: Serve, context: NodeContext, options: NodeO
     entry, tls = options.inventory.get_entry(options.node), None
     if context.connector.credentials:
         tls = build_tls_context(options.directory.certificate_directory, options.node)
+        try:
+            expiry_s = compute_expiry(tls, context.connector.credentials.authority)
+        except RunError as error:  # The node still starts, because its clock may be the cause.
+            logger.error("%s", error)
+            expiry_s = 0
+        expiry = Sample(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiry_s)
+        context.sample_sources.append(lambda: [expiry])
     host = options.listen_host or entry.host
     with serve_metrics(host, entry.metrics_port, context.sample_sources, tls):
         await serve(context)
