@@ -33,7 +33,7 @@ def simulate_and_evaluate(
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
     has_scavenger_class: bool = False,
 ) -> Report:
-    interval_s = scenario.traffic.interval_s
+    interval_s = scenario.cycle_s
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
         directory = RunDirectory(Path(root))
         write_scenario(scenario, directory.scenario_directory)
@@ -44,7 +44,7 @@ def simulate_and_evaluate(
             ClusterSettings(
                 cycle_s=interval_s, interval_s=interval_s, has_scavenger_class=has_scavenger_class
             ),
-            cycle_count or scenario.traffic.row_count,
+            cycle_count or scenario.cycle_count,
             directory,
             with_reference=with_reference,
             worker_count=options.worker_count,

@@ -65,6 +65,6 @@ def print_summary(scenario: Scenario, directory: Path) -> None:
     print(
         f"Wrote {directory}: {topology.site_count:,} sites, {topology.link_count:,} links in "
         f"{topology.arc_count // 2:,} bundles, {scenario.slice_count} slices, "
-        f"{len(traffic.source):,} demands, {traffic.row_count:,} cycles, "
+        f"{len(traffic.source):,} demands, {scenario.cycle_count:,} cycles, "
         f"peak {traffic.rate_gbps.sum(axis=1).max():,.1f} Gbps"
     )

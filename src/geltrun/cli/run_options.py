@@ -113,10 +113,12 @@ def prepare_run(
         scenario = generate_scenario("demo", cycle_count=arguments.cycles)
     else:
         scenario = read_scenario(arguments.scenario_directory)
-    row_count, interval_s = scenario.traffic.row_count, scenario.traffic.interval_s
-    cycle_count = arguments.cycles or row_count
-    if cycle_count > row_count:
-        raise InputError(f"--cycles is {cycle_count}, but traffic.npz has only {row_count} rows")
+    cycle_count, interval_s = arguments.cycles or scenario.cycle_count, scenario.cycle_s
+    if cycle_count > scenario.cycle_count:
+        raise InputError(
+            f"--cycles is {cycle_count}, but traffic.npz has only {scenario.traffic.row_count} "
+            f"rows, which last {scenario.cycle_count} cycles"
+        )
     directory = RunDirectory(arguments.output.resolve())
     input_paths = [
         path.resolve() for path in (arguments.scenario_directory, arguments.deployment) if path

@@ -206,6 +206,10 @@ class Controller:
         """Return when to call ``advance`` and ``start_planning``; ``math.inf`` for never."""
         return min(self._batch_at_s, self._timer_at_s, self._scheduler.get_start_time(self._now_s))
 
+    def get_next_read_time(self) -> float:
+        """Return when the adapter is to read the feed. It also reads at each cycle's start."""
+        return self._settings.get_cycle_start(self._estimated_cycle + 1)
+
     def _merge_status(self, status: RouterStatus, now_s: float) -> None:
         self._migrated_sites.pop(status.site, None)
         if status.deployment_id != self._config.deployment_id:

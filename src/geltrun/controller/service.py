@@ -9,9 +9,9 @@ from contextlib import AsyncExitStack, closing, suppress
 import grpc
 
 from geltrun.controller.core import BuildController, Controller
-from geltrun.controller.estimator import WARM_UP_CYCLES
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.planning_job import PlanningJob
+from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.messages import RouterRequest
@@ -36,6 +36,8 @@ RETRY_DELAY_S = 0.1
 LOG_SYNC_INTERVAL_S = 1.0
 # Deadlines are on the node clock, which can step while the event loop sleeps.
 MAX_SLEEP_S = 0.5
+# The feed holds an early request until the cycle starts, which saves half a round trip.
+READ_LEAD_S = 1.0
 
 logger = logging.getLogger(__name__)
 
@@ -123,6 +125,8 @@ class ControllerRuntime:
         self._feed = feed
         self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()))
         self._has_input = asyncio.Event()
+        self._has_advanced = asyncio.Event()
+        self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
         self._next_deployment_id = ""
 
@@ -156,36 +160,40 @@ class ControllerRuntime:
                     raise _DeploymentChangedError
                 if job := self._core.start_planning(time.time()):
                     tasks.create_task(self._run_planning_job(job))
-                delay_s = min(self._core.get_next_deadline() - time.time(), MAX_SLEEP_S)
-                with suppress(TimeoutError):
-                    async with asyncio.timeout(delay_s):
-                        await self._has_input.wait()
+                self._has_advanced.set()
+                await _wait_for_event(self._has_input, self._core.get_next_deadline())
 
     async def _read_telemetry(self) -> None:
-        first_unread_cycle = -WARM_UP_CYCLES
+        samples: list[Telemetry] = []
+        is_catching_up = False
         while True:
-            cycle = max(first_unread_cycle, self._settings.get_cycle(time.time()), 0)
-            delay_s = self._settings.get_cycle_start(cycle) - time.time()
-            if delay_s > 2 * MAX_SLEEP_S:
-                await asyncio.sleep(MAX_SLEEP_S)
-                continue
-            # The feed holds an early request until the cycle starts, which saves half a round trip.
+            read = await self._wait_for_read()
             try:
-                samples = await self._read_cycles(first_unread_cycle, cycle)
-                # After a pause the reply is outdated. Planning from it would waste a rollout.
-                if (current_cycle := self._settings.get_cycle(time.time())) > cycle:
-                    samples += await self._read_cycles(cycle + 1, current_cycle)
-                    cycle = current_cycle
+                samples += await self._feed.read(
+                    read.first_cycle, read.last_cycle, TELEMETRY_TIMEOUT_S, read.offset_s
+                )
             except (grpc.aio.AioRpcError, InputError) as error:
-                await _delay_retry(f"telemetry read of cycle {cycle}", error)
+                await _delay_retry(f"telemetry read of cycle {read.last_cycle}", error)
                 continue
-            self._core.receive_telemetry(samples, time.time())
-            self._has_input.set()
-            first_unread_cycle = cycle + 1
+            self._read_schedule.record_read(read)
+            # After a pause the reply is outdated. Planning from it would waste a rollout.
+            is_outdated = self._settings.get_cycle(time.time()) > read.last_cycle
+            is_catching_up = is_outdated and not is_catching_up
+            if not is_catching_up:
+                self._core.receive_telemetry(samples, time.time())
+                self._has_input.set()
+                samples = []
 
-    async def _read_cycles(self, first_cycle: int, last_cycle: int) -> list[Telemetry]:
-        first_cycle = max(first_cycle, last_cycle - WARM_UP_CYCLES)
-        return await self._feed.read(first_cycle, last_cycle, TELEMETRY_TIMEOUT_S)
+    async def _wait_for_read(self) -> Read:
+        while True:
+            self._has_advanced.clear()
+            read = self._read_schedule.get_next_read(self._core.get_next_read_time(), time.time())
+            send_at_s = self._settings.get_time(read.last_cycle, read.offset_s)
+            if not read.offset_s:
+                send_at_s = max(send_at_s - READ_LEAD_S, self._read_schedule.get_request_deadline())
+            if send_at_s <= time.time():
+                return read
+            await _wait_for_event(self._has_advanced, send_at_s)
 
     async def _watch_router(self, site: int) -> None:
         while True:
@@ -227,6 +235,12 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
             config.share,
             network.find_slice_sites(config.slice_index),
         )
+
+
+async def _wait_for_event(event: asyncio.Event, deadline_s: float) -> None:
+    with suppress(TimeoutError):
+        async with asyncio.timeout(min(deadline_s - time.time(), MAX_SLEEP_S)):
+            await event.wait()
 
 
 def _check_sender(site: int, reported_site: int) -> None:

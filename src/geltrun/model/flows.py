@@ -56,9 +56,23 @@ class FlowUpdate:
 
 
 @dataclass(frozen=True, eq=False)
+class TrafficReading:
+    """A router's noisy measurement of its offered traffic: all that it may tell other nodes."""
+
+    arrives_at_s: float
+    rate_gbps: FloatArray  # [site] or [class, site], by endpoint; NaN where lost
+
+
+@dataclass(frozen=True, eq=False)
 class SiteConditions:
     """What a replayer imposes on one router from ``effective_at_s`` on."""
 
     effective_at_s: float
     offered_gbps: FloatArray  # [site] or [class, site], by endpoint
     down_links: tuple[int, ...]  # the router's own links that have no signal
+    # The latest at effective_at_s, then those that arrive before the next conditions.
+    readings: tuple[TrafficReading, ...] = ()
+
+    def get_reading(self, now_s: float) -> TrafficReading | None:
+        """Return the latest reading that has arrived."""
+        return next((each for each in self.readings[::-1] if each.arrives_at_s <= now_s), None)

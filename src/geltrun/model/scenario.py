@@ -3,12 +3,14 @@
 import math
 from dataclasses import dataclass
 from enum import StrEnum
+from functools import cached_property
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import DEFAULT_LATENCY_BOUND, LatencyBound
 from geltrun.model.node import Role
+from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
 
@@ -58,6 +60,16 @@ class Fault:
     # Exclusive. Without it a router starts again at once, and other faults never end.
     end_cycle: int | None = None
     is_creeping: bool = False  # a rogue controller that raises its load gradually
+    offset_s: float = 0.0  # of the start and the end, in scenario seconds; less than a cycle
+
+    @property
+    def end(self) -> tuple[float, float]:
+        """The (cycle, offset_s) at which the fault ends; the cycle is infinite for never."""
+        default_cycle = self.start_cycle if self.kind.role is Role.ROUTER else math.inf
+        return default_cycle if self.end_cycle is None else self.end_cycle, self.offset_s
+
+    def is_active(self, cycle: int, offset_s: float) -> bool:
+        return (self.start_cycle, self.offset_s) <= (cycle, offset_s) < self.end
 
 
 @dataclass(frozen=True, eq=False)
@@ -71,19 +83,55 @@ class Scenario:
     telemetry: TelemetrySettings = TelemetrySettings()
     faults: tuple[Fault, ...] = ()
     latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND
+    rows_per_cycle: int = 1
 
-    def get_offered_rates(self, site: int, cycle: int) -> FloatArray:
+    @property
+    def cycle_s(self) -> float:
+        return self.rows_per_cycle * self.traffic.interval_s
+
+    @property
+    def cycle_count(self) -> int:
+        """The cycles that have traffic. The last row fills an incomplete last cycle."""
+        return math.ceil(self.traffic.row_count / self.rows_per_cycle)
+
+    @cached_property
+    def relative_load(self) -> FloatArray:
+        """[row], the total demand over its peak."""
+        total_gbps: FloatArray = self.traffic.rate_gbps.sum(axis=1, dtype=np.float64)
+        return total_gbps / (total_gbps.max() or 1.0)
+
+    def list_row_offsets(self) -> list[float]:
+        """Return the scenario seconds from the start of a cycle to each of its rows."""
+        return [index * self.traffic.interval_s for index in range(self.rows_per_cycle)]
+
+    def get_row(self, cycle: int, offset_s: float = 0.0) -> int:
+        """The first row also holds before it, and the last row after it."""
+        index = math.floor((offset_s + TIME_TOLERANCE_S) / self.traffic.interval_s)
+        return min(max(cycle * self.rows_per_cycle + index, 0), self.traffic.row_count - 1)
+
+    def compute_mean_rates(self, cycle: int, start_s: float, end_s: float) -> FloatArray:
+        """Return each pair's mean Gbps between two offsets from the start of ``cycle``."""
+        row_s, mean_gbps = self.traffic.interval_s, np.zeros(len(self.traffic.source))
+        for index in range(math.floor(start_s / row_s), math.ceil(end_s / row_s)):
+            if (overlap_s := min(end_s, (index + 1) * row_s) - max(start_s, index * row_s)) > 0:
+                demands = self.traffic.get_demands(self.get_row(cycle, index * row_s))
+                mean_gbps += overlap_s / (end_s - start_s) * demands.rate_gbps
+        return mean_gbps
+
+    def get_offered_rates(self, site: int, cycle: int, offset_s: float = 0.0) -> FloatArray:
         """Return the Gbps that ``site`` is offered, as ``[site]`` or ``[class, site]``."""
-        traffic = self.traffic
-        pairs = slice(*traffic.source.searchsorted(np.array([site, site + 1], np.int32)))
-        demands = traffic.select_pairs(pairs).get_demands(traffic.get_row(cycle))
+        return self.select_site_rates(site, self.traffic.rate_gbps[self.get_row(cycle, offset_s)])
+
+    def select_site_rates(self, site: int, rate_gbps: FloatArray) -> FloatArray:
+        """Return the part of ``rate_gbps[pair]`` whose source is ``site``, by endpoint."""
+        pairs = slice(*self.traffic.source.searchsorted(np.array([site, site + 1], np.int32)))
+        demands = self.traffic.build_demands(rate_gbps).select_pairs(pairs)
         return demands.to_offered_rates(self.topology.site_count)
 
-    def find_failed_links(self, cycle: int) -> list[int]:
-        """Return the links that a ``link_down`` fault covers during ``cycle``."""
+    def find_failed_links(self, cycle: int, offset_s: float = 0.0) -> list[int]:
+        """Return the links that a ``link_down`` fault covers at that time."""
         return [
             fault.target
             for fault in self.faults
-            if fault.kind is FaultKind.LINK_DOWN
-            and fault.start_cycle <= cycle < (fault.end_cycle or math.inf)
+            if fault.kind is FaultKind.LINK_DOWN and fault.is_active(cycle, offset_s)
         ]

@@ -19,6 +19,7 @@ from geltrun.model.shares import ShareMode
 LEASE_CYCLES = 4
 # Of a cycle. Routers leave a plan about two clock errors before it expires.
 MAX_CLOCK_ERROR_FRACTION = 0.05
+TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
 
 # The bounds are checked when a stored file is decoded.
 Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
@@ -61,6 +62,14 @@ class ClusterSettings:
 
     def get_cycle_start(self, cycle: int) -> float:
         return self.epoch_s + cycle * self.cycle_s
+
+    def get_time(self, cycle: int, offset_s: float) -> float:
+        """Return the node clock ``offset_s`` scenario seconds after the start of ``cycle``."""
+        return self.get_cycle_start(cycle) + offset_s * self.cycle_s / self.interval_s
+
+    def get_offset(self, cycle: int, time_s: float) -> float:
+        """Return the scenario seconds since the start of ``cycle``."""
+        return (time_s - self.get_cycle_start(cycle)) * self.interval_s / self.cycle_s
 
     def is_before_epoch(self, now_s: float) -> bool:
         """Return whether cycle 0 has not started on any tolerated clock."""

@@ -18,6 +18,7 @@ from geltrun.model.classes import (
 )
 
 BYTES_PER_GIGABIT = 1e9 / 8
+MIN_READ_INTERVAL_S = 10.0  # scenario seconds between two reads of the same counters
 
 _CLASS_BITS = 2  # of a pair's key
 
@@ -145,14 +146,10 @@ class TrafficSeries(Pairs):
             traffic_class=NO_CLASSES,
         )
 
-    def get_row(self, cycle: int) -> int:
-        """The first row also holds before it, and the last row after it."""
-        return min(max(cycle, 0), self.row_count - 1)
-
 
 @dataclass(frozen=True, eq=False)
 class CounterReads(Pairs):
-    """The counters read at the start of one cycle. A lost read's pair is absent."""
+    """The counters of one read during ``cycle``. A lost read's pair is absent."""
 
     cycle: int
     source: IntArray  # [pair]

@@ -2,6 +2,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.model.codec import encode_value
 from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.traffic import TrafficSeries
@@ -11,15 +12,28 @@ SITE_COUNT = 60
 PAIR_COUNT = SITE_COUNT**2
 
 
-def build_feeds(row_gbps=(2.0,) * 40, slice_count=3, faults=(), **telemetry):
+def build_scenario(row_gbps, faults=(), rows_per_cycle=1, **telemetry):
     topology = build_topology([(site, site + 1, 400, 1) for site in range(SITE_COUNT - 1)])
     source, target = np.divmod(np.arange(PAIR_COUNT, dtype=np.int32), SITE_COUNT)
-    traffic = TrafficSeries(source, target, np.outer(row_gbps, np.ones(PAIR_COUNT)), 0.0, 300.0)
-    scenario = Scenario(
-        topology, traffic, traffic, telemetry=TelemetrySettings(**telemetry), faults=faults
+    traffic = TrafficSeries(
+        source, target, np.outer(row_gbps, np.ones(PAIR_COUNT)), 0.0, 300 / rows_per_cycle
     )
+    return Scenario(
+        topology,
+        traffic,
+        traffic,
+        telemetry=TelemetrySettings(**telemetry),
+        faults=faults,
+        rows_per_cycle=rows_per_cycle,
+    )
+
+
+def build_feeds(row_gbps=(2.0,) * 40, slice_count=3, earlier_reads=(), **options):
+    scenario = build_scenario(row_gbps, **options)
     site_slice = np.arange(SITE_COUNT) % slice_count
-    return [TelemetryFeed(scenario, site_slice, index) for index in range(slice_count)]
+    return [
+        TelemetryFeed(scenario, site_slice, index, earlier_reads) for index in range(slice_count)
+    ]
 
 
 def compute_raw_rates(reads):
@@ -86,3 +100,44 @@ def test_own_pairs_are_at_one_extreme(model, expected):
     demands = build_feeds(model=model)[0].read(0, 0)[0].demands
     own_gbps, other_gbps = (demands.rate_gbps[demands.source == site] for site in (0, 1))
     assert own_gbps / other_gbps == pytest.approx(expected)
+
+
+def test_each_read_inside_a_cycle_has_fresh_noise_and_only_past_traffic():
+    feed = build_feeds([2.0, 8.0], rows_per_cycle=10, peak_read_loss=0)[0]
+    reads = [feed.read(0, 0, offset_s)[0] for offset_s in (0, 10, 20, 30, 40)]
+    error = np.log(30 * compute_raw_rates(reads) / [[2], [2], [2], [8]])
+    assert error.mean(axis=1) == pytest.approx(0, abs=0.005)
+    assert np.diff(error, axis=0).std() == pytest.approx(0.042 * 2**0.5, rel=0.05)
+
+
+def test_a_read_within_ten_seconds_of_another_repeats_the_one_before():
+    feed = build_feeds()[0]
+    reads = [feed.read(1, 1, offset_s)[0] for offset_s in (9, 12, 21, 22, 291)]
+    assert [each.read_time_s[0] for each in reads] == [300, 312, 312, 322, 322]
+    assert encode_value(reads[1]) == encode_value(reads[2])
+
+
+def test_a_restarted_feed_continues_the_same_counters():
+    feed, earlier_reads = build_feeds()[0], [(0, 15.0), (2, 40.0), (2, 45.0), (2, 80.0)]
+    for cycle, offset_s in earlier_reads:
+        feed.read(cycle, cycle, offset_s)
+    restarted_feed = build_feeds(earlier_reads=earlier_reads)[0]
+    assert encode_value(restarted_feed.read(3, 3)) == encode_value(feed.read(3, 3))
+
+
+def test_counters_restart_from_zero_inside_a_cycle():
+    faults = (Fault(FaultKind.ROUTER_RESTART, 0, 1, offset_s=200),)
+    (sample,) = build_feeds(faults=faults, peak_read_loss=0)[0].read(2, 2)
+    assert sample.byte_count[:SITE_COUNT].mean() * 8e-9 == pytest.approx(2 * 100, rel=0.03)
+
+
+def test_a_router_reading_is_noisy_lossy_and_one_second_late():
+    scenario = build_scenario([2.0, 8.0], rows_per_cycle=10, peak_read_loss=0.2)
+    readings = RouterReadings(scenario)
+    assert [readings.get_index(time_s) for time_s in (0, 1, 40.9, 41)] == [-1, 0, 3, 4]
+    assert np.nanmean(readings.read_pairs(3)) == pytest.approx(2, rel=0.01)
+    error = np.log([readings.read_pairs(index) / 8 for index in range(4, 100)])
+    assert np.nanstd(error) == pytest.approx(0.042 * 2**0.5, rel=0.05)
+    assert np.nanmean(error[0] * error[1]) == pytest.approx(0.042**2, rel=0.15)
+    assert np.isnan(error).mean() == pytest.approx(0.2, abs=0.02)
+    np.testing.assert_equal(readings.read_site(5, 40), RouterReadings(scenario).read_site(5, 40))

@@ -1,9 +1,11 @@
 import numpy as np
 
-from geltrun.lab.emulator.replayer import build_conditions
+from geltrun.lab.emulator.conditions import ConditionSchedule
+from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import TrafficSeries
+from geltrun.protocols.rpc.forwarding_messages import decode_conditions, encode_conditions
 from tests.topologies import build_topology
 
 
@@ -20,7 +22,30 @@ def test_a_router_is_told_its_own_traffic_and_the_signal_of_its_own_links():
     )
     scenario = Scenario(topology, traffic, traffic, faults=faults)
     settings = ClusterSettings(epoch_s=100, cycle_s=10)
-    conditions = [build_conditions(scenario, settings, 0, cycle) for cycle in range(-1, 3)]
+    schedule = ConditionSchedule(scenario, settings, [0])
+    conditions = [each for cycle in range(-1, 3) for each in schedule.list_conditions(0, cycle)]
     assert [each.effective_at_s for each in conditions] == [90, 100, 110, 120]
     assert [each.offered_gbps.sum() for each in conditions] == [1, 1, 2, 2]
     assert [each.down_links for each in conditions] == [(), (), (0, 1), (2,)]
+
+
+def test_conditions_change_at_each_row_and_fault_and_carry_the_readings():
+    topology = build_topology([(0, 1, 100, 1)])
+    traffic = TrafficSeries(np.int32([0]), np.int32([1]), np.array([[1], [2.0]]), 0, 150)
+    faults = (Fault(FaultKind.LINK_DOWN, 0, 0, 1, offset_s=60),)
+    scenario = Scenario(topology, traffic, traffic, faults=faults, rows_per_cycle=2)
+    schedule = ConditionSchedule(scenario, ClusterSettings(epoch_s=100, cycle_s=10), [0])
+    conditions = [
+        decode_conditions(encode_conditions(each), topology, 0)
+        for each in schedule.list_conditions(0, 0)
+    ]
+    assert [
+        (each.effective_at_s, each.offered_gbps[1], each.down_links) for each in conditions
+    ] == [
+        (100, 1, ()),
+        (102, 1, (0,)),
+        (105, 2, (0,)),
+    ]
+    reading = conditions[1].get_reading(103)
+    assert reading.arrives_at_s == 100 + 81 / 30
+    np.testing.assert_equal(reading.rate_gbps, RouterReadings(scenario).read_site(0, 8))

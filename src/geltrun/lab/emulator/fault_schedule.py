@@ -1,5 +1,6 @@
 """When a supervisor or a simulation starts and ends each fault of a scenario."""
 
+import math
 from collections import Counter
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -8,7 +9,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 
-# A controller fault starts this fraction of a cycle early, so that it precedes the counter read.
+# A controller fault without an offset starts this fraction of a cycle early, to precede the read.
 CONTROLLER_FAULT_LEAD = 0.02
 
 
@@ -28,14 +29,13 @@ def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> li
     """Return the changes in time order. Overlapping faults of one kind and target are merged."""
     changes = []
     for fault in faults:
-        start_s, end_cycle = settings.get_cycle_start(fault.start_cycle), fault.end_cycle
-        if fault.kind.role is Role.CONTROLLER:
+        start_s = settings.get_time(fault.start_cycle, fault.offset_s)
+        if fault.kind.role is Role.CONTROLLER and not fault.offset_s:
             start_s -= CONTROLLER_FAULT_LEAD * settings.cycle_s
-        elif fault.kind.role is Role.ROUTER and end_cycle is None:
-            end_cycle = fault.start_cycle
         changes.append(FaultChange(start_s, fault, is_active=True))
-        if end_cycle is not None:
-            changes.append(FaultChange(settings.get_cycle_start(end_cycle), fault, is_active=False))
+        if math.isfinite(end_cycle := fault.end[0]):
+            end_s = settings.get_time(int(end_cycle), fault.offset_s)
+            changes.append(FaultChange(end_s, fault, is_active=False))
 
     active_count: Counter[tuple[FaultKind, int]] = Counter()
     merged_changes = []

@@ -1,80 +1,99 @@
 """One controller's noisy, lossy view of a scenario's true traffic.
 
-Every random draw is keyed by (seed, stream, slice, cycle), so a cycle's telemetry does not depend
-on which cycles were requested before it.
+Every random draw is keyed by (seed, stream, slice, time). Each increment between two reads has its
+own noise, so the counters also depend on the reads inside earlier cycles, which the feed records.
 """
 
-import math
-from collections import deque
+from collections import defaultdict, deque
+from collections.abc import Iterable
 from dataclasses import dataclass
-from enum import IntEnum
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.lab.emulator.observation import (
+    FIRST_CYCLE,
+    LOG_ERROR_DEVIATION,
+    Stream,
+    advance_bias,
+    create_generator,
+    draw_losses,
+)
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.classes import select_classes
 from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
-from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads, Demands, DemandView, Telemetry
+from geltrun.model.settings import TIME_TOLERANCE_S
+from geltrun.model.traffic import (
+    BYTES_PER_GIGABIT,
+    MIN_READ_INTERVAL_S,
+    CounterReads,
+    DemandView,
+    Telemetry,
+)
 
-# The feed begins here. Until cycle 0 the traffic is that of row 0.
-FIRST_CYCLE = -16
-
-_LOG_ERROR_DEVIATION = 0.042  # of the bias, and of the noise
-_BIAS_CORRELATION = math.exp(-1 / 12)  # between consecutive cycles
 # A 64-bit counter takes years to wrap, so this fraction of them starts just below 2**64.
 _WRAPPING_FRACTION = 0.1
-
-
-class _Stream(IntEnum):
-    INITIAL_STATE = 0
-    INCREMENT = 1
-    LOSS = 2
-    VIEW = 3
-    VIEW_EXTREMES = 4
 
 
 @dataclass(frozen=True, eq=False)
 class _CounterState:
     cycle: int
-    byte_count: IntArray  # [pair], uint64, at the start of the cycle
+    offset_s: float
+    byte_count: IntArray  # [pair], uint64
 
 
 class TelemetryFeed:
-    def __init__(self, scenario: Scenario, site_slice: IntArray, slice_index: int) -> None:
+    def __init__(
+        self,
+        scenario: Scenario,
+        site_slice: IntArray,
+        slice_index: int,
+        earlier_reads: Iterable[tuple[int, float]] = (),
+    ) -> None:
+        """``earlier_reads`` has the (cycle, offset_s) of a previous instance's reads."""
         self._scenario = scenario
         self._traffic = scenario.traffic
         self._slice_index = slice_index
         self._slice_count = int(site_slice.max()) + 1
         self._is_own_pair = site_slice[self._traffic.source] == slice_index
-        self._peak_total_gbps = float(self._traffic.rate_gbps.sum(axis=1).max())
-        self._router_outages = [
-            (fault.target, range(fault.start_cycle, fault.end_cycle or fault.start_cycle))
-            for fault in scenario.faults
-            if fault.kind in ROUTER_CRASHES
-        ]
-        self._recent_states: deque[_CounterState] = deque(maxlen=1 - FIRST_CYCLE)
-        self._bias: FloatArray = np.zeros(0)  # [pair], in the cycle of the newest state
+        self._router_crashes = [fault for fault in scenario.faults if fault.kind in ROUTER_CRASHES]
+        self._read_offsets_s: dict[int, list[float]] = defaultdict(list)  # by cycle, without 0
+        self._latest_cycle = FIRST_CYCLE
+        for cycle, offset_s in earlier_reads:
+            self._admit_read(cycle, offset_s)
+        self._initialize_counters()
 
-    def read(self, first_cycle: int, last_cycle: int) -> list[Telemetry]:
-        """Return the telemetry of an inclusive range, without the cycles before FIRST_CYCLE."""
+    def read(self, first_cycle: int, last_cycle: int, offset_s: float = 0.0) -> list[Telemetry]:
+        """Return one sample per cycle of an inclusive range, without those before FIRST_CYCLE.
+
+        The last is taken ``offset_s`` into its cycle. If that is within ``MIN_READ_INTERVAL_S`` of
+        another read, or in the past, it repeats the read before it.
+        """
+        offset_s = self._admit_read(last_cycle, offset_s)
+        has_counters = self._scenario.telemetry.model is TelemetryModel.COUNTERS
+        take_sample = self._read_counters if has_counters else self._build_view
         cycles = range(max(first_cycle, FIRST_CYCLE), last_cycle + 1)
-        if self._scenario.telemetry.model is TelemetryModel.COUNTERS:
-            return [self._read_counters(cycle) for cycle in cycles]
-        return [self._build_view(cycle) for cycle in cycles]
+        return [take_sample(cycle, offset_s * (cycle == last_cycle)) for cycle in cycles]
 
-    def _create_generator(self, stream: _Stream, cycle: int) -> np.random.Generator:
-        slice_key = 0 if stream is _Stream.VIEW_EXTREMES else self._slice_index
-        seed = self._scenario.seed % 2**64
-        return np.random.default_rng([stream, slice_key, cycle - FIRST_CYCLE, seed])
+    def _admit_read(self, cycle: int, offset_s: float) -> float:
+        """Return the offset of the read that answers a request for ``offset_s``."""
+        self._latest_cycle = max(self._latest_cycle, cycle)
+        offsets_s = self._read_offsets_s[cycle]
+        spacing_s = min(offset_s - max(offsets_s, default=0.0), self._scenario.cycle_s - offset_s)
+        if cycle == self._latest_cycle and spacing_s >= MIN_READ_INTERVAL_S - TIME_TOLERANCE_S:
+            offsets_s.append(offset_s)
+        return max((each for each in offsets_s if each <= offset_s), default=0.0)
 
-    def _get_true_rates(self, cycle: int) -> FloatArray:
-        return self._traffic.get_demands(self._traffic.get_row(cycle)).rate_gbps
+    def _create_generator(self, stream: Stream, cycle: int, offset_s: float) -> np.random.Generator:
+        slice_index = 0 if stream is Stream.VIEW_EXTREMES else self._slice_index
+        return create_generator(self._scenario.seed, stream, slice_index, cycle, offset_s)
 
-    def _build_view(self, cycle: int) -> DemandView:
-        factor = (1 + self._scenario.telemetry.max_divergence) ** self._draw_exponents(cycle)
-        rate_gbps = self._get_true_rates(cycle) * factor
-        return DemandView(cycle, Demands(self._traffic.source, self._traffic.target, rate_gbps))
+    def _build_view(self, cycle: int, offset_s: float) -> DemandView:
+        exponent = self._draw_exponents(cycle, offset_s)
+        factor = (1 + self._scenario.telemetry.max_divergence) ** exponent
+        demands = self._traffic.get_demands(self._scenario.get_row(cycle, offset_s))
+        return DemandView(cycle, demands.build_demands(demands.rate_gbps * factor))
 
-    def _draw_exponents(self, cycle: int) -> FloatArray:
+    def _draw_exponents(self, cycle: int, offset_s: float) -> FloatArray:
         """Return values in [-1/2, 1/2], of shape [pair] or [1]; 0 is the true demand."""
         model = self._scenario.telemetry.model
         if self._slice_count == 1:
@@ -82,68 +101,78 @@ class TelemetryFeed:
         if model in (TelemetryModel.OWN_HIGH, TelemetryModel.OWN_LOW):
             return np.where(self._is_own_pair == (model is TelemetryModel.OWN_HIGH), 0.5, -0.5)
         size = len(self._is_own_pair) if model is TelemetryModel.UNIFORM else 1
-        exponent = self._create_generator(_Stream.VIEW, cycle).uniform(-0.5, 0.5, size)
+        exponent = self._create_generator(Stream.VIEW, cycle, offset_s).uniform(-0.5, 0.5, size)
         # All feeds agree on one slice that errs low and another that errs high, which keeps the
         # true demand between the controllers' minimum and maximum.
-        shared = self._create_generator(_Stream.VIEW_EXTREMES, cycle)
+        shared = self._create_generator(Stream.VIEW_EXTREMES, cycle, offset_s)
         low_slice = shared.integers(self._slice_count, size=size)
         high_slice = (low_slice + shared.integers(1, self._slice_count, size)) % self._slice_count
         exponent = np.where(low_slice == self._slice_index, -np.abs(exponent), exponent)
         return np.where(high_slice == self._slice_index, np.abs(exponent), exponent)
 
-    def _read_counters(self, cycle: int) -> CounterReads:
-        states = self._recent_states
-        if not states or cycle < states[0].cycle:
-            self._initialize_counters()
-        while states[-1].cycle < cycle:
-            self._advance_counters()
-        is_read = ~self._draw_losses(cycle)
+    def _read_counters(self, cycle: int, offset_s: float) -> CounterReads:
+        traffic, scenario = self._traffic, self._scenario
+        generator = self._create_generator(Stream.LOSS, cycle, offset_s)
+        is_read = ~draw_losses(scenario, scenario.get_row(cycle, offset_s), generator)
+        for fault in self._router_crashes:
+            if fault.is_active(cycle, offset_s):
+                is_read &= traffic.source != fault.target
         return CounterReads(
             cycle,
-            self._traffic.source[is_read],
-            self._traffic.target[is_read],
-            states[cycle - states[0].cycle].byte_count[is_read],
-            np.full(np.count_nonzero(is_read), float(cycle * self._traffic.interval_s)),
+            traffic.source[is_read],
+            traffic.target[is_read],
+            self._find_state(cycle, offset_s).byte_count[is_read],
+            np.full(np.count_nonzero(is_read), float(cycle * scenario.cycle_s + offset_s)),
+            select_classes(traffic.traffic_class, is_read),
         )
 
-    def _compute_byte_counts(self, rate_gbps: FloatArray) -> IntArray:
-        byte_count = rate_gbps * (self._traffic.interval_s * BYTES_PER_GIGABIT)
-        return np.asarray(np.minimum(byte_count, 2.0**63), np.uint64)
+    def _find_state(self, cycle: int, offset_s: float) -> _CounterState:
+        for state in self._cycle_states:
+            if (state.cycle, state.offset_s) == (cycle, offset_s):
+                return state
+        if (cycle, offset_s) < (self._state.cycle, self._state.offset_s):
+            self._initialize_counters()
+        while (self._state.cycle, self._state.offset_s) < (cycle, offset_s):
+            self._advance_counters()
+        return self._state
 
     def _initialize_counters(self) -> None:
-        generator = self._create_generator(_Stream.INITIAL_STATE, FIRST_CYCLE)
-        pair_count = len(self._is_own_pair)
-        cycles_to_wrap = generator.uniform(0, self._traffic.row_count - FIRST_CYCLE, pair_count)
+        generator = self._create_generator(Stream.INITIAL_STATE, FIRST_CYCLE, 0.0)
+        scenario, pair_count = self._scenario, len(self._is_own_pair)
+        cycles_to_wrap = generator.uniform(0, scenario.cycle_count - FIRST_CYCLE, pair_count)
         byte_count = np.where(
             generator.random(pair_count) < _WRAPPING_FRACTION,
-            ~self._compute_byte_counts(self._get_true_rates(0) * cycles_to_wrap),
+            ~_count_bytes(self._traffic.rate_gbps[0] * cycles_to_wrap, scenario.cycle_s),
             generator.integers(2**64, size=pair_count, dtype=np.uint64),
         )
-        self._bias = generator.normal(0, _LOG_ERROR_DEVIATION, pair_count)
-        self._recent_states.clear()
-        self._recent_states.append(_CounterState(FIRST_CYCLE, byte_count))
+        self._state = _CounterState(FIRST_CYCLE, 0.0, byte_count)  # the newest
+        self._bias: FloatArray = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
+        self._cycle_states = deque([self._state], maxlen=1 - FIRST_CYCLE)  # at cycles' starts
 
     def _advance_counters(self) -> None:
-        state = self._recent_states[-1]
-        generator = self._create_generator(_Stream.INCREMENT, state.cycle)
-        noise, innovation = generator.normal(0, _LOG_ERROR_DEVIATION, (2, len(self._bias)))
-        measured_gbps = self._get_true_rates(state.cycle) * np.exp(self._bias + noise)
-        byte_count = state.byte_count + self._compute_byte_counts(measured_gbps)
-        for site, outage in self._router_outages:
-            if outage.stop == state.cycle + 1:
-                byte_count[self._traffic.source == site] = 0
-        self._bias *= _BIAS_CORRELATION
-        self._bias += math.sqrt(1 - _BIAS_CORRELATION**2) * innovation
-        self._recent_states.append(_CounterState(state.cycle + 1, byte_count))
+        """Add the increment up to the next read."""
+        scenario, cycle, start_s = self._scenario, self._state.cycle, self._state.offset_s
+        offset_s = next((each for each in self._read_offsets_s[cycle] if each > start_s), 0.0)
+        next_cycle, end_s = (cycle, offset_s) if offset_s else (cycle + 1, scenario.cycle_s)
+        generator = self._create_generator(Stream.INCREMENT, cycle, offset_s)
+        factor = np.exp(self._bias + generator.normal(0, LOG_ERROR_DEVIATION, len(self._bias)))
 
-    def _draw_losses(self, cycle: int) -> BoolArray:
-        """Return ``is_lost[pair]``. Half of the loss probability is for whole routers."""
-        generator = self._create_generator(_Stream.LOSS, cycle)
-        relative_load = self._get_true_rates(cycle).sum() / (self._peak_total_gbps or 1.0)
-        half_loss = self._scenario.telemetry.peak_read_loss * relative_load / 2
-        is_site_lost = generator.random(self._scenario.topology.site_count) < half_loss
-        for site, outage in self._router_outages:
-            is_site_lost[site] |= cycle in outage
-        is_pair_lost = generator.random(len(self._is_own_pair)) < half_loss / (1 - half_loss)
-        is_lost: BoolArray = is_site_lost[self._traffic.source] | is_pair_lost
-        return is_lost
+        def count_bytes_since(since_s: float) -> IntArray:
+            rate_gbps = scenario.compute_mean_rates(cycle, since_s, end_s)
+            return _count_bytes(rate_gbps * factor, end_s - since_s)
+
+        byte_count = self._state.byte_count + count_bytes_since(start_s)
+        for fault in sorted(self._router_crashes, key=lambda fault: fault.end):
+            if (cycle, start_s) < fault.end <= (next_cycle, offset_s):
+                is_reset = self._traffic.source == fault.target
+                byte_count[is_reset] = count_bytes_since(fault.offset_s or end_s)[is_reset]
+        self._state = _CounterState(next_cycle, offset_s, byte_count)
+        if next_cycle > cycle:
+            innovation = generator.normal(0, LOG_ERROR_DEVIATION, len(self._bias))
+            self._bias = advance_bias(self._bias, innovation)
+            self._cycle_states.append(self._state)
+
+
+def _count_bytes(rate_gbps: FloatArray, duration_s: float) -> IntArray:
+    byte_count = rate_gbps * (duration_s * BYTES_PER_GIGABIT)
+    return np.asarray(np.minimum(byte_count, 2.0**63), np.uint64)

@@ -1,20 +1,22 @@
 """The replayer process: one slice's true traffic, link signals and telemetry feed."""
 
 import asyncio
+import struct
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator
 from concurrent.futures import Executor, ThreadPoolExecutor
+from contextlib import suppress
 from functools import partial
-from typing import Any
+from typing import Any, BinaryIO
 
 import grpc
-import numpy as np
 
+from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import ROUTER_CRASHES, Scenario
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.scenario import Scenario
 from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.generated import telemetry_pb2, telemetry_pb2_grpc
 from geltrun.protocols.rpc.streams import ForwardingClient
@@ -22,28 +24,47 @@ from geltrun.protocols.rpc.telemetry_messages import encode_telemetry
 from geltrun.storage.deployment import read_network
 
 MAX_CYCLES_PER_READ = 64
+# Conditions are sent up to half a cycle ahead. A router holds a few more than this many.
+MAX_PENDING_CONDITIONS = 6
+# The reads inside cycles, from which a restarted replayer recomputes the same counters.
+READ_LOG_NAME = "reads"
+_READ_RECORD = struct.Struct("<dqd")  # epoch_s of the run, cycle, offset_s
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     """Run the replayer until the task is cancelled."""
-    network = read_network(context.deployment_directory)
-    feed = TelemetryFeed(scenario, network.site_slice, context.node.index)
+    network, index = read_network(context.deployment_directory), context.node.index
+    sites = network.find_slice_sites(index)
+    schedule = ConditionSchedule(scenario, context.settings, sites)
+    log_path = context.data_directory / READ_LOG_NAME
     # The feed is not thread-safe, and a cancelled call leaves its read running.
-    with ThreadPoolExecutor(max_workers=1) as executor:
-        service = TelemetryService(context, feed, executor)
+    with log_path.open("a+b", buffering=0) as read_log, ThreadPoolExecutor(1) as executor:
+        earlier_reads = _load_reads(read_log, context.settings.epoch_s)
+        feed = TelemetryFeed(scenario, network.site_slice, index, earlier_reads)
+        service = TelemetryService(context, feed, executor, read_log)
         add_service = partial(telemetry_pb2_grpc.add_TelemetryServicer_to_server, service)
         async with context.serve(add_service), asyncio.TaskGroup() as tasks:
-            for site in network.find_slice_sites(context.node.index):
-                tasks.create_task(_stream_conditions(context, scenario, site))
+            for site in sites:
+                tasks.create_task(_stream_conditions(context, schedule, site))
+
+
+def _load_reads(read_log: BinaryIO, epoch_s: float) -> list[tuple[int, float]]:
+    read_log.truncate(read_log.tell() - read_log.tell() % _READ_RECORD.size)
+    read_log.seek(0)
+    records = _READ_RECORD.iter_unpack(read_log.read())
+    return [(cycle, offset_s) for run_epoch_s, cycle, offset_s in records if run_epoch_s == epoch_s]
 
 
 class TelemetryService:
     """Service ``Telemetry`` of ``telemetry.proto``."""
 
-    def __init__(self, context: NodeContext, feed: TelemetryFeed, executor: Executor) -> None:
+    def __init__(
+        self, context: NodeContext, feed: TelemetryFeed, executor: Executor, read_log: BinaryIO
+    ) -> None:
         self._context = context
         self._feed = feed
         self._executor = executor
+        self._read_log = read_log
 
     async def Read(  # noqa: N802 (gRPC dictates the method name)
         self, request: telemetry_pb2.ReadRequest, call: grpc.aio.ServicerContext[Any, Any]
@@ -55,45 +76,38 @@ class TelemetryService:
                 f"first_cycle {request.first_cycle} and last_cycle {request.last_cycle} "
                 f"must span 1 to {MAX_CYCLES_PER_READ} cycles",
             )
-        # The last sample is prepared before its cycle starts, which keeps it off the cycle's
-        # critical path, but no earlier than the cycle before.
-        settings = self._context.settings
-        await _sleep_until(settings.get_cycle_start(request.last_cycle) - settings.cycle_s / 2)
+        settings, cycle, offset_s = self._context.settings, request.last_cycle, request.offset_s
+        if not 0 <= offset_s < settings.interval_s:
+            detail = f"offset_s is {offset_s}; expected 0 to below {settings.interval_s:g}"
+            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, detail)
+        # The last sample is prepared early, which keeps it off the cycle's critical path.
+        await _sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
+        if offset_s:
+            with suppress(OSError):  # A full disk costs one wrong increment after a restart.
+                self._read_log.write(_READ_RECORD.pack(settings.epoch_s, cycle, offset_s))
         samples = await asyncio.get_running_loop().run_in_executor(
-            self._executor, self._feed.read, request.first_cycle, request.last_cycle
+            self._executor, self._feed.read, request.first_cycle, cycle, offset_s
         )
-        await _sleep_until(settings.get_cycle_start(request.last_cycle))
+        await _sleep_until(settings.get_time(cycle, offset_s))
         for sample in samples:
             yield encode_telemetry(sample)
 
 
-def build_conditions(
-    scenario: Scenario, settings: ClusterSettings, site: int, cycle: int
-) -> SiteConditions:
-    """A link has no signal while it is down, or while the router at its other end stays down."""
-    source, target = scenario.topology.link_source, scenario.topology.link_target
-    is_down = np.zeros(len(source), np.bool_)
-    is_down[scenario.find_failed_links(cycle)] = True
-    for fault in scenario.faults:
-        is_in_outage = fault.start_cycle <= cycle < (fault.end_cycle or fault.start_cycle)
-        if is_in_outage and fault.kind in ROUTER_CRASHES and fault.target != site:
-            is_down |= (source == fault.target) | (target == fault.target)
-    own_down_links = np.flatnonzero(is_down & ((source == site) | (target == site)))
-    return SiteConditions(
-        settings.get_cycle_start(cycle),
-        scenario.get_offered_rates(site, cycle),
-        tuple(own_down_links.tolist()),
-    )
-
-
-async def _stream_conditions(context: NodeContext, scenario: Scenario, site: int) -> None:
+async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, site: int) -> None:
     settings = context.settings
 
     async def generate_conditions() -> AsyncGenerator[SiteConditions]:
-        """Yield the current cycle's conditions, then each later cycle's half a cycle ahead."""
+        """Yield the current conditions, then each later one ahead of its time."""
+        sent_times_s = deque([0.0], MAX_PENDING_CONDITIONS)
         cycle = settings.get_cycle(time.time())
         while True:
-            yield build_conditions(scenario, settings, site, cycle)
+            changes = schedule.list_conditions(site, cycle)
+            past_count = sum(each.effective_at_s <= time.time() for each in changes)
+            for conditions in changes[max(past_count - 1, 0) :]:
+                send_at_s = conditions.effective_at_s - settings.cycle_s / 2
+                await _sleep_until(max(send_at_s, sent_times_s[0]))
+                sent_times_s.append(conditions.effective_at_s)
+                yield conditions
             await _sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(time.time()))
 

@@ -14,7 +14,7 @@ from functools import partial
 from typing import TYPE_CHECKING
 
 from geltrun.controller.core import BuildController
-from geltrun.controller.estimator import WARM_UP_CYCLES
+from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.lab.simulation.environment import Machine, WriteOutcome
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
@@ -184,7 +184,7 @@ class ControllerProcess(Process):
     def __init__(self, world: World, machine: Machine) -> None:
         super().__init__(world, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
-        self._first_unread_cycle = -WARM_UP_CYCLES
+        self._read_schedule = ReadSchedule(world.settings)
 
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
         """The first step. It writes to the disk, so the process can crash in it."""
@@ -202,19 +202,35 @@ class ControllerProcess(Process):
             raise StoreError(f"simulated write failure on {self.node}")
 
     def read_telemetry(self, now_s: float) -> None:
-        world = self.world
-        cycle = world.get_cycle()
-        first_cycle = max(self._first_unread_cycle, cycle - WARM_UP_CYCLES)
-        if first_cycle <= cycle and self.node.index not in world.partitioned_slices:
+        """Pass the core the read that is due, if any."""
+        world, read = self.world, self._get_next_read()
+        due_at_s = world.settings.get_time(read.last_cycle, read.offset_s)
+        is_due = due_at_s < world.scheduler.now_s + _TIMER_RESOLUTION_S
+        if is_due and self.node.index not in world.partitioned_slices:
             started_s = time.perf_counter()
-            samples = world.feeds[self.node.index].read(first_cycle, cycle)
+            feed = world.feeds[self.node.index]
+            samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s)
             self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
-            self._first_unread_cycle = cycle + 1
+            self._read_schedule.record_read(read)
             self.core.receive_telemetry(samples, now_s)
+
+    def _get_next_read(self) -> Read:
+        requested_at_s = self.core.get_next_read_time()  # the feed waits for it on its own clock
+        # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
+        return self._read_schedule.get_next_read(requested_at_s, self.world.scheduler.now_s + 1e-9)
+
+    def _get_read_deadline(self) -> float:
+        """Return when a read inside the cycle is due. The world schedules each cycle's own."""
+        read = self._get_next_read()
+        if not read.offset_s or self.node.index in self.world.partitioned_slices:
+            return math.inf
+        return self.world.settings.get_time(read.last_cycle, read.offset_s) + self._clock_offset_s
 
     def _execute_step(self, step: Step, now_s: float) -> float:
         started_s = time.perf_counter()
         step(now_s)
+        if self._get_read_deadline() < now_s + _TIMER_RESOLUTION_S:
+            self.read_telemetry(now_s)
         for request in self.core.advance(now_s):
             router = self.world.machines[NodeId(Role.ROUTER, request.headend)]
             self.world.send_message(self.machine, router, partial(self._deliver_request, request))
@@ -222,7 +238,7 @@ class ControllerProcess(Process):
             duration_s = self.world.environment.draw_solve_duration(self.node)
             self.schedule_step(duration_s, partial(self.core.finish_planning, job.run()))
         self._wall_s += time.perf_counter() - started_s
-        return self.core.get_next_deadline()
+        return min(self.core.get_next_deadline(), self._get_read_deadline())
 
     def _deliver_request(self, request: RouterRequest) -> None:
         # Unlike on a TCP connection, a delayed request also reaches a router that has restarted.

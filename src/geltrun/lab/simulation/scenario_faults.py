@@ -19,8 +19,9 @@ class ScenarioFaults:
         """Call before ``World.start_nodes``, so that a fault precedes its cycle's counter read."""
         settings = self._world.settings
         for change in list_fault_changes(self._world.scenario.faults, settings):
-            time_s = max(change.time_s, settings.get_cycle_start(change.fault.start_cycle))
-            action = partial(self._apply_change, change.fault, change.is_active)
+            fault = change.fault
+            time_s = max(change.time_s, settings.get_time(fault.start_cycle, fault.offset_s))
+            action = partial(self._apply_change, fault, change.is_active)
             self._world.scheduler.call_at(time_s, action)
 
     def _apply_change(self, fault: Fault, is_active: bool) -> None:

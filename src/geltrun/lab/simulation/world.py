@@ -79,6 +79,7 @@ class World:
         )
         for index in self.controllers:
             self.start_controller(self.machines[NodeId(Role.CONTROLLER, index)])
+        self._schedule_row(1)
         self._schedule_cycle(1)
 
     def start_router(self, site: int) -> None:
@@ -164,14 +165,24 @@ class World:
         return router
 
     def _offer_traffic(self, router: RouterProcess, now_s: float) -> None:
-        offered_gbps = self.scenario.get_offered_rates(router.node.index, self.get_cycle())
+        cycle = self.get_cycle()
+        offset_s = self.settings.get_offset(cycle, self.scheduler.now_s)
+        offered_gbps = self.scenario.get_offered_rates(router.node.index, cycle, offset_s)
         router.core.set_offered(offered_gbps, now_s)
+
+    def _schedule_row(self, row: int) -> None:
+        def start_row() -> None:
+            self._schedule_row(row + 1)
+            for router in self.routers.values():
+                router.schedule_step(0.0, partial(self._offer_traffic, router))
+
+        cycle, index = divmod(row, self.scenario.rows_per_cycle)
+        start_s = self.settings.get_time(cycle, index * self.scenario.traffic.interval_s)
+        self.scheduler.call_at(start_s, start_row)
 
     def _schedule_cycle(self, cycle: int) -> None:
         def start_cycle() -> None:
             self._schedule_cycle(cycle + 1)
-            for router in self.routers.values():
-                router.schedule_step(0.0, partial(self._offer_traffic, router))
             for processes in self.controllers.values():
                 for process in processes:
                     delay_s = self.environment.draw_read_delay(process.node)

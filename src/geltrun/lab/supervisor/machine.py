@@ -195,9 +195,12 @@ class Supervisor:
 
     async def _inject_faults(self, child: _Child) -> None:
         node, settings = child.options.node, self._directory.read_manifest().settings
-        # After a reboot, the faults of earlier cycles are not repeated.
-        cycle = settings.get_cycle(time.time())
-        faults = [fault for fault in self._node_faults[node] if fault.start_cycle > cycle]
+        # After a reboot, the faults that started earlier are not repeated.
+        faults = [
+            fault
+            for fault in self._node_faults[node]
+            if settings.get_time(fault.start_cycle, fault.offset_s) > time.time()
+        ]
         for change in list_fault_changes(faults, settings):
             await asyncio.sleep(change.time_s - time.time())
             kind = change.fault.kind

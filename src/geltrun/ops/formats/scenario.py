@@ -1,6 +1,7 @@
 """Read, validate and write a scenario directory. See docs/scenarios.md."""
 
 import logging
+import math
 import tomllib
 from dataclasses import asdict
 from pathlib import Path
@@ -11,7 +12,7 @@ import tomli_w
 from msgspec import Meta
 
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_PATHS_PER_DEMAND, check_count
+from geltrun.model.limits import MAX_PATHS_PER_DEMAND, MAX_TIME_S, check_count
 from geltrun.model.node import Role
 from geltrun.model.scenario import (
     SCHEDULABLE_FAULTS,
@@ -35,6 +36,7 @@ MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
 # tomllib takes 1 KiB per part of a dotted key, and more with the square of one key's parts.
 MAX_DOT_COUNT = 100_000
 MAX_DOTS_PER_LINE = 64
+MAX_ROWS_PER_CYCLE = 3600
 
 _TELEMETRY_TYPES = {
     "model": TelemetryModel,
@@ -56,8 +58,8 @@ def read_scenario(directory: Path | str) -> Scenario:
     if not directory.is_dir():
         raise InputError(f"scenario {directory} is not a directory")
     topology = read_topology(directory)
-    settings = _read_settings(directory / "scenario.toml", topology)
     traffic = read_traffic(directory / "traffic.npz", topology)
+    settings = _read_settings(directory / "scenario.toml", topology, traffic.interval_s)
     history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
     return Scenario(topology, traffic, history, **settings)
 
@@ -99,7 +101,7 @@ def _read_toml(path: Path) -> dict[str, Any]:
         raise InputError(f"{path}: {error}") from error
 
 
-def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
+def _read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str, Any]:
     """Return keyword arguments for ``Scenario``."""
     document = _read_toml(path) if path.exists() else {}
     types = {
@@ -107,17 +109,20 @@ def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
         "slice_count": _build_integer_type(1),
         "paths_per_demand": _build_integer_type(1, MAX_PATHS_PER_DEMAND),
         "seed": _build_integer_type(-(2**63)),
+        "cycle_s": Annotated[float, Meta(gt=0, le=MAX_TIME_S)],
         "telemetry": dict,
         "events": list[dict[str, Any]],
     }
     settings = _convert_table(str(path), document, types)
     settings.pop("format_version", None)
+    settings["rows_per_cycle"] = _count_rows(path, settings.pop("cycle_s", interval_s), interval_s)
+    cycle_s = settings["rows_per_cycle"] * interval_s
     slice_count = settings.setdefault("slice_count", get_default_slice_count(topology))
     settings["telemetry"] = TelemetrySettings(
         **_convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
     )
     faults = [
-        _parse_fault(f"{path}, event {number}", table, topology, slice_count)
+        _parse_fault(f"{path}, event {number}", table, topology, slice_count, cycle_s)
         for number, table in enumerate(settings.pop("events", []), start=1)
     ]
     if slice_count > topology.site_count:
@@ -127,6 +132,16 @@ def _read_settings(path: Path, topology: Topology) -> dict[str, Any]:
     return settings
 
 
+def _count_rows(path: Path, cycle_s: float, interval_s: float) -> int:
+    row_count = round(cycle_s / interval_s)
+    if row_count > MAX_ROWS_PER_CYCLE or not math.isclose(row_count * interval_s, cycle_s):
+        raise InputError(
+            f"{path}: cycle_s is {cycle_s:g}; expected the traffic's interval_s, {interval_s:g}, "
+            f"times a whole number up to {MAX_ROWS_PER_CYCLE:,}"
+        )
+    return row_count
+
+
 def _has_effect(fault: Fault, slice_count: int) -> bool:
     if fault.kind.role is Role.CONTROLLER and fault.target >= slice_count:
         return False
@@ -134,7 +149,7 @@ def _has_effect(fault: Fault, slice_count: int) -> bool:
 
 
 def _parse_fault(
-    location: str, table: dict[str, Any], topology: Topology, slice_count: int
+    location: str, table: dict[str, Any], topology: Topology, slice_count: int, cycle_s: float
 ) -> Fault:
     if table.get("kind") not in SCHEDULABLE_FAULTS:
         kinds = ", ".join(SCHEDULABLE_FAULTS)
@@ -151,6 +166,7 @@ def _parse_fault(
         target_key: target_types[target_key],
         "start_cycle": _build_integer_type(0),
         "end_cycle": _build_integer_type(0),
+        "offset_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
     }
     if kind is FaultKind.CONTROLLER_ROGUE:
         types["creeping"] = bool
@@ -172,7 +188,10 @@ def _parse_fault(
         if target not in topology.site_names:
             raise InputError(f"{location}: site is {target!r}; expected a site of the topology")
         target = topology.get_site_index(target)
-    return Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False))
+    whole_cycles, offset_s = divmod(values.get("offset_s", 0.0), cycle_s)
+    start_cycle += int(whole_cycles)
+    end_cycle = None if end_cycle is None else end_cycle + int(whole_cycles)
+    return Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False), offset_s)
 
 
 def _get_target_key(kind: FaultKind) -> str:
@@ -202,19 +221,22 @@ def _format_settings(scenario: Scenario) -> str:
             "slice_count": scenario.slice_count,
             "paths_per_demand": scenario.paths_per_demand,
             "seed": scenario.seed,
+            **({"cycle_s": scenario.cycle_s} if scenario.rows_per_cycle > 1 else {}),
             "telemetry": asdict(scenario.telemetry),
         }
     )
     # tomli_w would write an inline array, to which a user cannot append an [[events]] table.
     for fault in scenario.faults:
         key = _get_target_key(fault.kind)
-        table = {
+        table: dict[str, object] = {
             "kind": fault.kind.value,
             key: scenario.topology.site_names[fault.target] if key == "site" else int(fault.target),
             "start_cycle": int(fault.start_cycle),
         }
         if fault.end_cycle is not None:
             table["end_cycle"] = int(fault.end_cycle)
+        if fault.offset_s:
+            table["offset_s"] = float(fault.offset_s)
         if fault.is_creeping:
             table["creeping"] = True
         text += "\n[[events]]\n" + tomli_w.dumps(table)

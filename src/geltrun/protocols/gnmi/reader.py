@@ -74,13 +74,15 @@ class GnmiReader:
         for channel in channels:
             channel.get_state(try_to_connect=True)
 
-    async def read(self, first_cycle: int, last_cycle: int, timeout_s: float) -> list[Telemetry]:
+    async def read(
+        self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
+    ) -> list[Telemetry]:
         """Return the inferred earlier values, then the counters once ``last_cycle`` has started.
 
         ``first_cycle`` is ignored, because routers keep no history.
         """
         timeout_s = min(timeout_s, self._max_timeout_s)
-        read_at_s = self._settings.get_cycle_start(last_cycle)
+        read_at_s = self._settings.get_time(last_cycle, offset_s)
         if not self._last_reads:
             read_at_s = max(read_at_s, time.time() + min(BASELINE_INTERVAL_S, timeout_s))
             self._last_reads = await self._read_routers(timeout_s)

@@ -77,9 +77,13 @@ class TelemetryClient:
         self._stub = telemetry_pb2_grpc.TelemetryStub(channel)
         self._site_count = site_count
 
-    async def read(self, first_cycle: int, last_cycle: int, timeout_s: float) -> list[Telemetry]:
-        """Return the inclusive range, oldest first, once ``last_cycle`` has started."""
-        request = telemetry_pb2.ReadRequest(first_cycle=first_cycle, last_cycle=last_cycle)
+    async def read(
+        self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
+    ) -> list[Telemetry]:
+        """Return the inclusive range, oldest first, ``offset_s`` into ``last_cycle``."""
+        request = telemetry_pb2.ReadRequest(
+            first_cycle=first_cycle, last_cycle=last_cycle, offset_s=offset_s
+        )
         call = self._stub.Read(request, timeout=timeout_s, wait_for_ready=True)
         try:
             return [decode_telemetry(message, self._site_count) async for message in call]

@@ -9,7 +9,14 @@ import numpy as np
 
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.errors import InputError
-from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, Flows, FlowUpdate, SiteConditions
+from geltrun.model.flows import (
+    FLOW_HEADER,
+    MAX_GENERATION,
+    Flows,
+    FlowUpdate,
+    SiteConditions,
+    TrafficReading,
+)
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
@@ -20,6 +27,7 @@ from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
     INT64,
+    MAX_RATE_GBPS,
     check_range,
     pack_array,
     unpack_array,
@@ -91,12 +99,15 @@ def decode_link_state(
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:
+    readings = conditions.readings
     return forwarding_pb2.SiteConditions(
         effective_at_s=conditions.effective_at_s,
         offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
         down_links=conditions.down_links,
         site_count=conditions.offered_gbps.shape[-1],
         has_classes=conditions.offered_gbps.ndim == 2,
+        reading_time_s=pack_array(np.array([each.arrives_at_s for each in readings]), FLOAT64),
+        reading_gbps=b"".join(pack_array(each.rate_gbps, FLOAT64) for each in readings),
     )
 
 
@@ -110,12 +121,23 @@ def decode_conditions(
     is_own = (topology.link_source[down_links] == site) | (topology.link_target[down_links] == site)
     if not is_own.all():
         raise InputError(f"link {down_links[~is_own][0]} does not end at site {site}")
-    offered_gbps = resize_with_zeros(
-        unpack_offered_rates(
-            message, message.has_classes, message.site_count or topology.site_count
-        ),
-        topology.site_count,
+    site_count = topology.site_count
+    offered_gbps = unpack_offered_rates(
+        message, message.has_classes, message.site_count or site_count
     )
     return SiteConditions(
-        message.effective_at_s, offered_gbps, tuple(np.unique(down_links).tolist())
+        message.effective_at_s,
+        resize_with_zeros(offered_gbps, site_count),
+        tuple(np.unique(down_links).tolist()),
+        _decode_readings(message, offered_gbps.shape, site_count),
     )
+
+
+def _decode_readings(
+    message: forwarding_pb2.SiteConditions, shape: tuple[int, ...], site_count: int
+) -> tuple[TrafficReading, ...]:
+    time_s = unpack_array(message, "reading_time_s", FLOAT64)
+    rate_gbps = unpack_array(message, "reading_gbps", FLOAT64, len(time_s) * math.prod(shape))
+    check_range(rate_gbps[~np.isnan(rate_gbps)], "reading_gbps", MAX_RATE_GBPS)
+    rate_gbps = resize_with_zeros(rate_gbps.reshape(len(time_s), *shape), site_count)
+    return tuple(map(TrafficReading, time_s.tolist(), rate_gbps))

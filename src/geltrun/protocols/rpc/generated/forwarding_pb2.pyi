@@ -35,18 +35,22 @@ class LinkStateUpdate(_message.Message):
     def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ...) -> None: ...
 
 class SiteConditions(_message.Message):
-    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes")
+    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps")
     EFFECTIVE_AT_S_FIELD_NUMBER: _ClassVar[int]
     OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
     SITE_COUNT_FIELD_NUMBER: _ClassVar[int]
     HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
+    READING_TIME_S_FIELD_NUMBER: _ClassVar[int]
+    READING_GBPS_FIELD_NUMBER: _ClassVar[int]
     effective_at_s: float
     offered_gbps: bytes
     down_links: _containers.RepeatedScalarFieldContainer[int]
     site_count: int
     has_classes: bool
-    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ...) -> None: ...
+    reading_time_s: bytes
+    reading_gbps: bytes
+    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ...) -> None: ...
 
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")

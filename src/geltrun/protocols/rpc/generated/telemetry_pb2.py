@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n/geltrun/protocols/rpc/generated/telemetry.proto\x12\ngeltrun.v1\"6\n\x0bReadRequest\x12\x13\n\x0b\x66irst_cycle\x18\x01 \x01(\x03\x12\x12\n\nlast_cycle\x18\x02 \x01(\x03\"\xda\x01\n\x0fTelemetrySample\x12\r\n\x05\x63ycle\x18\x01 \x01(\x03\x12\x0e\n\x06source\x18\x02 \x01(\x0c\x12\x0e\n\x06target\x18\x03 \x01(\x0c\x12\x31\n\rcounter_reads\x18\x04 \x01(\x0b\x32\x18.geltrun.v1.CounterReadsH\x00\x12-\n\x0b\x64\x65mand_view\x18\x05 \x01(\x0b\x32\x16.geltrun.v1.DemandViewH\x00\x12\x1a\n\rtraffic_class\x18\x06 \x01(\x0cH\x01\x88\x01\x01\x42\x08\n\x06valuesB\x10\n\x0e_traffic_class\"7\n\x0c\x43ounterReads\x12\x12\n\nbyte_count\x18\x01 \x01(\x0c\x12\x13\n\x0bread_time_s\x18\x02 \x01(\x0c\"\x1f\n\nDemandView\x12\x11\n\trate_gbps\x18\x01 \x01(\x0c\x32K\n\tTelemetry\x12>\n\x04Read\x12\x17.geltrun.v1.ReadRequest\x1a\x1b.geltrun.v1.TelemetrySample0\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n/geltrun/protocols/rpc/generated/telemetry.proto\x12\ngeltrun.v1\"H\n\x0bReadRequest\x12\x13\n\x0b\x66irst_cycle\x18\x01 \x01(\x03\x12\x12\n\nlast_cycle\x18\x02 \x01(\x03\x12\x10\n\x08offset_s\x18\x03 \x01(\x01\"\xda\x01\n\x0fTelemetrySample\x12\r\n\x05\x63ycle\x18\x01 \x01(\x03\x12\x0e\n\x06source\x18\x02 \x01(\x0c\x12\x0e\n\x06target\x18\x03 \x01(\x0c\x12\x31\n\rcounter_reads\x18\x04 \x01(\x0b\x32\x18.geltrun.v1.CounterReadsH\x00\x12-\n\x0b\x64\x65mand_view\x18\x05 \x01(\x0b\x32\x16.geltrun.v1.DemandViewH\x00\x12\x1a\n\rtraffic_class\x18\x06 \x01(\x0cH\x01\x88\x01\x01\x42\x08\n\x06valuesB\x10\n\x0e_traffic_class\"7\n\x0c\x43ounterReads\x12\x12\n\nbyte_count\x18\x01 \x01(\x0c\x12\x13\n\x0bread_time_s\x18\x02 \x01(\x0c\"\x1f\n\nDemandView\x12\x11\n\trate_gbps\x18\x01 \x01(\x0c\x32K\n\tTelemetry\x12>\n\x04Read\x12\x17.geltrun.v1.ReadRequest\x1a\x1b.geltrun.v1.TelemetrySample0\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,13 +32,13 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'geltrun.protocols.rpc.gener
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_READREQUEST']._serialized_start=63
-  _globals['_READREQUEST']._serialized_end=117
-  _globals['_TELEMETRYSAMPLE']._serialized_start=120
-  _globals['_TELEMETRYSAMPLE']._serialized_end=338
-  _globals['_COUNTERREADS']._serialized_start=340
-  _globals['_COUNTERREADS']._serialized_end=395
-  _globals['_DEMANDVIEW']._serialized_start=397
-  _globals['_DEMANDVIEW']._serialized_end=428
-  _globals['_TELEMETRY']._serialized_start=430
-  _globals['_TELEMETRY']._serialized_end=505
+  _globals['_READREQUEST']._serialized_end=135
+  _globals['_TELEMETRYSAMPLE']._serialized_start=138
+  _globals['_TELEMETRYSAMPLE']._serialized_end=356
+  _globals['_COUNTERREADS']._serialized_start=358
+  _globals['_COUNTERREADS']._serialized_end=413
+  _globals['_DEMANDVIEW']._serialized_start=415
+  _globals['_DEMANDVIEW']._serialized_end=446
+  _globals['_TELEMETRY']._serialized_start=448
+  _globals['_TELEMETRY']._serialized_end=523
 # @@protoc_insertion_point(module_scope)

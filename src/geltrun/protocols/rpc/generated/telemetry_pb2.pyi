@@ -5,12 +5,14 @@ from typing import ClassVar as _ClassVar, Mapping as _Mapping, Optional as _Opti
 DESCRIPTOR: _descriptor.FileDescriptor
 
 class ReadRequest(_message.Message):
-    __slots__ = ("first_cycle", "last_cycle")
+    __slots__ = ("first_cycle", "last_cycle", "offset_s")
     FIRST_CYCLE_FIELD_NUMBER: _ClassVar[int]
     LAST_CYCLE_FIELD_NUMBER: _ClassVar[int]
+    OFFSET_S_FIELD_NUMBER: _ClassVar[int]
     first_cycle: int
     last_cycle: int
-    def __init__(self, first_cycle: _Optional[int] = ..., last_cycle: _Optional[int] = ...) -> None: ...
+    offset_s: float
+    def __init__(self, first_cycle: _Optional[int] = ..., last_cycle: _Optional[int] = ..., offset_s: _Optional[float] = ...) -> None: ...
 
 class TelemetrySample(_message.Message):
     __slots__ = ("cycle", "source", "target", "counter_reads", "demand_view", "traffic_class")

@@ -45,7 +45,7 @@ class TelemetryServicer(object):
     """Missing associated documentation comment in .proto file."""
 
     def Read(self, request, context):
-        """Sends one sample per cycle, oldest first. Waits for the start of last_cycle.
+        """Sends one sample per cycle, oldest first. Waits for the time of the last.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

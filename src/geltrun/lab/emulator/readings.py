@@ -1,0 +1,75 @@
+"""The routers' noisy, lossy readings of their own offered traffic.
+
+Reading ``index`` is the mean rate over the interval that ends ``index * interval_s`` scenario
+seconds after the start of cycle 0. A router has it ``READING_DELAY_S`` later. A reading depends
+only on the scenario and its index.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.lab.emulator.observation import (
+    FIRST_CYCLE,
+    LOG_ERROR_DEVIATION,
+    Stream,
+    advance_bias,
+    create_generator,
+    draw_losses,
+)
+from geltrun.model.arrays import FloatArray
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import TIME_TOLERANCE_S
+from geltrun.model.traffic import MIN_READ_INTERVAL_S
+
+READING_DELAY_S = 1.0
+MAX_READINGS_PER_CYCLE = 90  # a cycle above 15 minutes has longer intervals
+
+
+class RouterReadings:
+    """Caches the last reading, so one reading of all sites costs one pass over the pairs."""
+
+    def __init__(self, scenario: Scenario) -> None:
+        self._scenario = scenario
+        self.interval_s = max(MIN_READ_INTERVAL_S, scenario.cycle_s / MAX_READINGS_PER_CYCLE)
+        self._bias_cycle, self._bias = FIRST_CYCLE, self._draw_innovation(FIRST_CYCLE)
+        self._cached: tuple[int, FloatArray] | None = None
+
+    def get_index(self, time_s: float) -> int:
+        """Return the latest reading that routers have at ``time_s``, in scenario seconds."""
+        return math.floor((time_s - READING_DELAY_S + TIME_TOLERANCE_S) / self.interval_s)
+
+    def get_arrival_time(self, index: int) -> float:
+        return index * self.interval_s + READING_DELAY_S
+
+    def read_site(self, site: int, index: int) -> FloatArray:
+        """Return Gbps in the shape of ``Scenario.get_offered_rates``; NaN where lost."""
+        return self._scenario.select_site_rates(site, self.read_pairs(index))
+
+    def read_pairs(self, index: int) -> FloatArray:
+        """Return the Gbps of each pair of the scenario's traffic; NaN where lost."""
+        if self._cached is None or self._cached[0] != index:
+            self._cached = index, self._draw_reading(index * self.interval_s)
+        return self._cached[1]
+
+    def _draw_reading(self, end_s: float) -> FloatArray:
+        scenario = self._scenario
+        cycle = max(math.floor((end_s - self.interval_s) / scenario.cycle_s), FIRST_CYCLE)
+        offset_s = max(end_s - cycle * scenario.cycle_s, 0.0)
+        generator = create_generator(scenario.seed, Stream.ROUTER_READING, 0, cycle, offset_s)
+        rate_gbps = scenario.compute_mean_rates(cycle, offset_s - self.interval_s, offset_s)
+        noise = generator.normal(0, LOG_ERROR_DEVIATION, len(rate_gbps))
+        is_lost = draw_losses(scenario, scenario.get_row(cycle, offset_s), generator)
+        return np.where(is_lost, np.nan, rate_gbps * np.exp(self._compute_bias(cycle) + noise))
+
+    def _compute_bias(self, cycle: int) -> FloatArray:
+        if cycle < self._bias_cycle:
+            self._bias_cycle, self._bias = FIRST_CYCLE, self._draw_innovation(FIRST_CYCLE)
+        while self._bias_cycle < cycle:
+            self._bias_cycle += 1
+            self._bias = advance_bias(self._bias, self._draw_innovation(self._bias_cycle))
+        return self._bias
+
+    def _draw_innovation(self, cycle: int) -> FloatArray:
+        generator = create_generator(self._scenario.seed, Stream.ROUTER_BIAS, 0, cycle)
+        return generator.normal(0, LOG_ERROR_DEVIATION, len(self._scenario.traffic.source))

@@ -1,0 +1,64 @@
+"""Both adapters read inside a cycle when the core asks, at most once in 10 scenario seconds."""
+
+import asyncio
+import math
+import time
+from contextlib import suppress
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from checking.contended_network import build_contended_network
+from geltrun.controller.core import Controller
+from geltrun.controller.service import ControllerRuntime
+from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.simulation.world import World
+from geltrun.model.scenario import TelemetrySettings
+from geltrun.model.settings import ClusterSettings
+
+SCENARIO, DEPLOYMENT = build_contended_network(2, False)
+SCENARIO = replace(SCENARIO, telemetry=TelemetrySettings(peak_read_loss=0))
+
+
+class ReadingController(Controller):
+    def __init__(self, *arguments):
+        super().__init__(*arguments)
+        self.read_times_s = []
+
+    def receive_telemetry(self, samples, now_s):
+        self.read_times_s.append(samples[-1].read_time_s[0])
+
+    def get_next_read_time(self):
+        requested_s = {1: 100, 2: 101, 3: 295}.get(len(self.read_times_s), math.inf)
+        return self._settings.get_time(0, requested_s)
+
+
+def test_the_simulation_reads_on_request():
+    settings = ClusterSettings()
+    world = World(
+        SCENARIO, DEPLOYMENT, settings, [0], lambda _: [].append, build_controller=ReadingController
+    )
+    world.start_nodes()
+    world.scheduler.run_until(590)
+    assert world.controllers[0][0].core.read_times_s == pytest.approx([0, 100, 110, 300])
+
+
+def test_the_process_reads_on_request():
+    settings = ClusterSettings(epoch_s=time.time() + 0.2, cycle_s=3, clock_error_s=0.1)
+    feed = TelemetryFeed(SCENARIO, DEPLOYMENT.network.site_slice, 0)
+    store = SimpleNamespace(load=lambda: None, save=lambda record: None)
+    config = DEPLOYMENT.build_controller_config(0)
+    core = ReadingController(config, settings, store, [].append, time.time(), 1)
+    core.advance, core.get_next_deadline = lambda now_s: [], lambda: math.inf
+
+    async def read_feed(first_cycle, last_cycle, timeout_s, offset_s):
+        await asyncio.sleep(settings.get_time(last_cycle, offset_s) - time.time())
+        return feed.read(first_cycle, last_cycle, offset_s)
+
+    runtime = ControllerRuntime(core, settings, {}, SimpleNamespace(read=read_feed))
+    with suppress(TimeoutError):
+        asyncio.run(asyncio.wait_for(runtime.run(), 4))
+    assert core.read_times_s == pytest.approx([0, 100, 110, 300], abs=40)
+    assert np.diff(core.read_times_s).min() > 9.999
