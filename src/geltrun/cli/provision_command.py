@@ -62,6 +62,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         stress_mix=STRESS_MIXES[arguments.train_for],
         worker_count=arguments.workers,
         show_progress=True,
+        latency_bound=scenario.latency_bound,
     )
     if arguments.previous_directory:
         previous = read_network(arguments.previous_directory)
@@ -75,7 +76,7 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _format_slices(deployment: Deployment) -> str:
-    network, forecast = deployment.network, deployment.planning_model.forecast
+    network, forecast = deployment.network, deployment.planning_model.build_estimate().demands
     rate_gbps = forecast.to_dense(network.topology.site_count)
     rows = []
     for slice_index in range(network.slice_count):

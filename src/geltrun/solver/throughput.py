@@ -3,7 +3,9 @@
 For any prices ``>= 0``, with ``distance`` the least price of a path for each demand, no routing
 carries more than
 
-    sum(price * capacity_gbps) + sum(rate_gbps * max(1 - distance, 0))
+    sum(price * capacity_gbps) + sum(rate_gbps * max(value - distance, 0))
+
+where ``value`` is 1, unless ``Tiers`` give parts of each demand different values.
 
 The optimum is rarely unique, and one that fills arcs needlessly loses traffic when the demand
 differs from the input. So a first phase spreads the load with a squared-utilization penalty, and
@@ -39,13 +41,26 @@ HOP_WEIGHT = 1e-9
 REMOVAL_MARGIN = 0.02
 
 
+class Tiers(NamedTuple):
+    rate_gbps: FloatArray  # [demand, tier]; the tiers sum to the demand
+    value: FloatArray  # [tier], descending to 1
+
+    @classmethod
+    def from_rates(cls, rate_gbps: FloatArray) -> "Tiers":
+        return cls(rate_gbps[:, None], np.ones(1))
+
+    def compute_profit(self, price: FloatArray) -> float:
+        """Return the value, net of ``price[demand]``, of the traffic that is worth its price."""
+        return float(np.sum(self.rate_gbps * np.maximum(self.value - price[:, None], 0)))
+
+
 @dataclass(frozen=True, eq=False)
 class ThroughputSolution:
     """Self pairs and unreachable pairs have no path, and count in neither total."""
 
     demands: Demands
     flows: FlowSolution
-    upper_bound_gbps: float  # over any paths within max_hops
+    upper_bound_gbps: float  # over any paths within max_hops; with tiers, on the total value
 
     @property
     def paths(self) -> PathSet:
@@ -65,7 +80,7 @@ class ThroughputSolution:
 
     @property
     def gap(self) -> float:
-        return compute_relative_gap(self.throughput_gbps, self.upper_bound_gbps)
+        return compute_relative_gap(self.flows.objective, self.upper_bound_gbps)
 
     @property
     def split(self) -> FloatArray:
@@ -83,11 +98,13 @@ def build_throughput_problem(
     paths: PathSet, capacity_gbps: FloatArray, rate_gbps: FloatArray
 ) -> FlowProblem:
     """Return the maximum-throughput linear program on the given paths."""
+    return _build_problem(paths, capacity_gbps, Tiers.from_rates(rate_gbps))
+
+
+def _build_problem(paths: PathSet, capacity_gbps: FloatArray, tiers: Tiers) -> FlowProblem:
     zeros = np.zeros(len(capacity_gbps))
     path_cost = np.zeros(paths.path_count)
-    return FlowProblem(
-        paths, path_cost, rate_gbps[:, None], np.ones(1), capacity_gbps, zeros, zeros
-    )
+    return FlowProblem(paths, path_cost, *tiers, capacity_gbps, zeros, zeros)
 
 
 def maximize_throughput(
@@ -97,23 +114,27 @@ def maximize_throughput(
     warm_start: ThroughputSolution | None = None,
     gap_tolerance: float = 1e-3,
     max_hops: int | None = None,
+    tiers: Tiers | None = None,
 ) -> ThroughputSolution:
     """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ."""
-    generator = _ColumnGenerator(topology, capacity_gbps, demands, max_hops)
+    tiers = tiers or Tiers.from_rates(demands.rate_gbps)
+    generator = _ColumnGenerator(topology, capacity_gbps, demands, tiers, max_hops)
     paths = generator.find_initial_paths(warm_start)
     flows = None if warm_start is None else warm_start.flows
-    upper_bound_gbps = total_gbps = float(demands.rate_gbps[np.diff(paths.demand_offset) > 0].sum())
+    has_paths = np.diff(paths.demand_offset) > 0
+    total_gbps = float(demands.rate_gbps[has_paths].sum())
+    upper_bound_gbps = tiers.compute_profit(np.where(has_paths, 0.0, np.inf))
     # The solves and the paths not generated may each use a part of the tolerance.
     settings = SolverSettings(gap_tolerance / 4, ROUND_ITERATIONS)
     curvature = SPREAD_PRICE / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
     for _ in range(MAX_SPREAD_ROUNDS):
-        problem = build_throughput_problem(paths, capacity_gbps, demands.rate_gbps)
+        problem = _build_problem(paths, capacity_gbps, tiers)
         flows = solve_flows(replace(problem, curvature=curvature), flows, settings)
         paths, bound_gbps, gain_gbps = generator.exchange_paths(flows, SPREAD_GAP_TOLERANCE)
         if gain_gbps <= SPREAD_GAP_TOLERANCE * bound_gbps:
             break
     for _ in range(MAX_ROUNDS):
-        problem = build_throughput_problem(paths, capacity_gbps, demands.rate_gbps)
+        problem = _build_problem(paths, capacity_gbps, tiers)
         flows = solve_flows(problem, flows, settings)
         if compute_relative_gap(flows.objective, upper_bound_gbps) > settings.gap_tolerance:
             min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
@@ -136,6 +157,7 @@ class _ColumnGenerator:
     topology: Topology
     capacity_gbps: FloatArray
     demands: Demands
+    tiers: Tiers
     max_hops: int | None
 
     def find_initial_paths(self, warm_start: ThroughputSolution | None) -> PathSet:
@@ -158,12 +180,12 @@ class _ColumnGenerator:
         added, distance = self._search_paths(flows.price, least_price - min_gain)
         is_cheap = path_price < least_price[paths.path_demand] + REMOVAL_MARGIN
         kept = paths.select_paths(is_cheap | (flows.flow_gbps > 0))
-        rate_gbps = demands.rate_gbps * (demands.source != demands.target)
-        profit_gbps = float(np.sum(rate_gbps * np.maximum(1 - distance, 0)))
+        is_self_pair = demands.source == demands.target
+        profit_gbps = self.tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
         return _Exchange(
             concatenate_paths(kept, added).paths,
             profit_gbps + float(np.sum(flows.price * self.capacity_gbps)),
-            profit_gbps - float(np.sum(rate_gbps * np.maximum(1 - least_price, 0))),
+            profit_gbps - self.tiers.compute_profit(least_price),
         )
 
     def _search_paths(
