@@ -42,7 +42,6 @@ BENCHMARKS = {
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --flows 1000"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),
-    "scavenger_class": Arguments("", "demo --workers 1"),
     "simulated_day": Arguments("", "--workload demo --workers 1"),
     "solver_peers": Arguments("", "--workload demo --repeats 1 --methods clarabel"),
     "throughput": Arguments("", "demo"),

@@ -19,7 +19,10 @@ from geltrun.te.provision.pipeline import ProvisionSettings, provision_deploymen
 
 def provision_scenario(scenario: Scenario, worker_count: int | None) -> Deployment:
     settings = ProvisionSettings(
-        scenario.slice_count, scenario.paths_per_demand, worker_count=worker_count
+        scenario.slice_count,
+        scenario.paths_per_demand,
+        worker_count=worker_count,
+        latency_bound=scenario.latency_bound,
     )
     return provision_deployment(scenario.topology, scenario.history, settings)
 
@@ -31,7 +34,6 @@ def simulate_and_evaluate(
     cycle_count: int | None = None,
     with_reference: bool = False,
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
-    has_scavenger_class: bool = False,
 ) -> Report:
     interval_s = scenario.cycle_s
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
@@ -41,9 +43,7 @@ def simulate_and_evaluate(
         simulate_scenario(
             scenario,
             deployment,
-            ClusterSettings(
-                cycle_s=interval_s, interval_s=interval_s, has_scavenger_class=has_scavenger_class
-            ),
+            ClusterSettings(cycle_s=interval_s, interval_s=interval_s),
             cycle_count or scenario.cycle_count,
             directory,
             with_reference=with_reference,

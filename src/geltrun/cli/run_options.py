@@ -66,11 +66,6 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         metavar="DIRECTORY",
         help="use this output of `geltrun provision` instead of provisioning",
     )
-    parser.add_argument(
-        "--scavenger-class",
-        action="store_true",
-        help="send traffic above the rate limits at the lowest priority; it can overload links",
-    )
     parser.set_defaults(
         gnmi_reads=False, gnmi_max_updates=ClusterSettings.gnmi_max_updates, gobgp_port=None
     )
@@ -133,7 +128,6 @@ def prepare_run(
     settings = ClusterSettings(
         Mode(arguments.mode),
         interval_s=interval_s,
-        has_scavenger_class=arguments.scavenger_class,
         has_gnmi_reads=arguments.gnmi_reads,
         gnmi_max_updates=arguments.gnmi_max_updates,
         gobgp_port=arguments.gobgp_port,
@@ -164,12 +158,20 @@ def _replace_run(
 def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> Deployment:
     if deployment_directory is None:
         settings = ProvisionSettings(
-            scenario.slice_count, scenario.paths_per_demand, show_progress=True
+            scenario.slice_count,
+            scenario.paths_per_demand,
+            show_progress=True,
+            latency_bound=scenario.latency_bound,
         )
         return provision_deployment(scenario.topology, scenario.history, settings)
     deployment = read_deployment(deployment_directory)
     if compute_digest(deployment.network.topology) != compute_digest(scenario.topology):
         raise InputError(
             f"{deployment_directory} was provisioned for another topology than the scenario's"
+        )
+    if scenario.traffic.has_classes and deployment.network.latency_bound != scenario.latency_bound:
+        raise InputError(
+            f"{deployment_directory} was provisioned without classes, or with another latency "
+            "bound than the scenario's; provision it from the scenario"
         )
     return deployment

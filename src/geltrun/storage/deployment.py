@@ -29,7 +29,8 @@ from geltrun.model.plan import Allowance, Routing
 from geltrun.storage.files import read_file, sync_path
 from geltrun.storage.run_directory import read_json, write_json
 
-FORMAT_VERSION = 1
+# Version 2 adds traffic classes. A deployment without them is written as version 1.
+FORMAT_VERSION = 2
 MANIFEST_NAME = "manifest.json"
 PART_SUFFIX = ".msgpack.zst"
 
@@ -90,9 +91,9 @@ def check_replaceable(directory: Path) -> None:
 def read_manifest(directory: Path) -> Manifest:
     path = directory / MANIFEST_NAME
     format_version = read_json(path, ManifestHeader).format_version
-    if format_version != FORMAT_VERSION:
+    if not 1 <= format_version <= FORMAT_VERSION:
         raise InputError(
-            f"{path} has format_version {format_version}, expected {FORMAT_VERSION}; "
+            f"{path} has format_version {format_version}, expected 1 to {FORMAT_VERSION}; "
             "provision into a new directory"
         )
     return read_json(path, Manifest)
@@ -192,7 +193,7 @@ def _write_files(deployment: Deployment, directory: Path) -> None:
         file_sha256[part_name + PART_SUFFIX] = hashlib.sha256(content).hexdigest()
     network = deployment.network
     manifest = Manifest(
-        FORMAT_VERSION,
+        FORMAT_VERSION if network.has_classes else 1,
         deployment.deployment_id,
         network.topology.site_count,
         network.topology.link_count,

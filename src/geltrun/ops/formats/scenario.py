@@ -3,7 +3,7 @@
 import logging
 import math
 import tomllib
-from dataclasses import asdict
+from dataclasses import asdict, replace
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -11,6 +11,7 @@ import msgspec
 import tomli_w
 from msgspec import Meta
 
+from geltrun.model.classes import LatencyBound
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PATHS_PER_DEMAND, MAX_TIME_S, check_count
 from geltrun.model.node import Role
@@ -29,7 +30,7 @@ from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
 from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import check_outside_run
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
 OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if this line remains.\n"
 MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
@@ -61,6 +62,8 @@ def read_scenario(directory: Path | str) -> Scenario:
     traffic = read_traffic(directory / "traffic.npz", topology)
     settings = _read_settings(directory / "scenario.toml", topology, traffic.interval_s)
     history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
+    if traffic.has_classes or history.has_classes:
+        traffic, history = (replace(s, traffic_class=s.pair_class) for s in (traffic, history))
     return Scenario(topology, traffic, history, **settings)
 
 
@@ -111,6 +114,7 @@ def _read_settings(path: Path, topology: Topology, interval_s: float) -> dict[st
         "seed": _build_integer_type(-(2**63)),
         "cycle_s": Annotated[float, Meta(gt=0, le=MAX_TIME_S)],
         "telemetry": dict,
+        "classes": dict,
         "events": list[dict[str, Any]],
     }
     settings = _convert_table(str(path), document, types)
@@ -121,6 +125,7 @@ def _read_settings(path: Path, topology: Topology, interval_s: float) -> dict[st
     settings["telemetry"] = TelemetrySettings(
         **_convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
     )
+    settings["latency_bound"] = _parse_latency_bound(path, settings.pop("classes", {}))
     faults = [
         _parse_fault(f"{path}, event {number}", table, topology, slice_count, cycle_s)
         for number, table in enumerate(settings.pop("events", []), start=1)
@@ -130,6 +135,15 @@ def _read_settings(path: Path, topology: Topology, interval_s: float) -> dict[st
         settings["slice_count"] = slice_count = topology.site_count
     settings["faults"] = tuple(fault for fault in faults if _has_effect(fault, slice_count))
     return settings
+
+
+def _parse_latency_bound(path: Path, table: dict[str, Any]) -> LatencyBound:
+    location = f"{path}, [classes]"
+    values = _convert_table(location, table, {"latency_factor": float, "latency_slack_ms": float})
+    try:
+        return LatencyBound(**{key.removeprefix("latency_"): values[key] for key in values})
+    except InputError as error:
+        raise InputError(f"{location}: {error}") from error
 
 
 def _count_rows(path: Path, cycle_s: float, interval_s: float) -> int:
@@ -215,14 +229,17 @@ def _convert_table(location: str, table: dict[str, Any], types: dict[str, Any]) 
 
 
 def _format_settings(scenario: Scenario) -> str:
+    has_classes = scenario.traffic.has_classes or scenario.history.has_classes
+    classes = {f"latency_{key}": value for key, value in asdict(scenario.latency_bound).items()}
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {
-            "format_version": FORMAT_VERSION,
+            "format_version": FORMAT_VERSION if has_classes else 1,
             "slice_count": scenario.slice_count,
             "paths_per_demand": scenario.paths_per_demand,
             "seed": scenario.seed,
             **({"cycle_s": scenario.cycle_s} if scenario.rows_per_cycle > 1 else {}),
             "telemetry": asdict(scenario.telemetry),
+            **({"classes": classes} if has_classes else {}),
         }
     )
     # tomli_w would write an inline array, to which a user cannot append an [[events]] table.
