@@ -20,6 +20,7 @@ from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
+from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.node import run_until_terminated
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, raise_descriptor_limit
@@ -52,10 +53,11 @@ def run_router(connector: Connector, node: NodeId, deployment: Path, offered: np
     async def serve_gnmi(directory: Path) -> None:
         store, log = SqliteStore(directory / "store"), EventLogWriter(directory / "log")
         store.save(build_initial_record(config))
-        runtime = RouterRuntime(config, settings, store, log)
-        runtime.schedule_conditions(SiteConditions(0.0, offered, ()))
         address = connector.inventory.get_entry(node).address
         context = NodeContext(node, settings, deployment, directory, log, connector, address)
+        data_plane = EmulatedDataPlane(context, config)
+        data_plane.schedule_conditions(SiteConditions(0.0, offered, ()))
+        runtime = RouterRuntime(config, settings, store, log, data_plane)
         async with context.serve(GnmiService(context, config, runtime.get_state).add_to_server):
             await runtime.run_forever()
 

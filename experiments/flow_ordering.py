@@ -30,7 +30,7 @@ class UnorderedForwarder(Forwarder):
 
 
 class GenerationOnlyForwarder(Forwarder):
-    def receive_acknowledged_generations(self, generations):
+    def merge_generations(self, site, generation):
         pass
 
 
@@ -56,7 +56,7 @@ def replay_inputs(network, scenario, inputs):
             acknowledged[event.headend] = generations[event.headend, event.version]
         elif isinstance(event, ForwardingChanged):
             forwarder = network.forwarders[site]
-            forwarder.receive_acknowledged_generations(clocks.get((site, event.version), {}))
+            network.merge_generations(site, clocks.get((site, event.version), {}))
             generations.setdefault((site, event.version), forwarder.generation + 1)
             policies[site], changed_sites = event.policies, [site]
         else:

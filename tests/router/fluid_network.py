@@ -85,6 +85,10 @@ class FluidNetwork:
         headend.set_ingress(policies, offered, expires_at_s, self.now_s)
         return headend.generation
 
+    def merge_generations(self, site, generations):
+        sites, values = np.array(list(generations.items()), np.int64).reshape(-1, 2).T
+        self.forwarders[site].merge_generations(sites, values)
+
     def run_for(self, duration_s):
         end_s = self.now_s + duration_s
         while (event_s := self._get_next_event_time()) <= end_s:

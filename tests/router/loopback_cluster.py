@@ -12,6 +12,7 @@ from contextlib import ExitStack
 
 import numpy as np
 
+from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.replayer import serve_replayer
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.messages import Fence
@@ -103,8 +104,13 @@ class LoopbackCluster:
 
     def start_node(self, name):
         context = self._build_context(name)
+        context.data_directory.mkdir(exist_ok=True)
         is_router = context.node.role is Role.ROUTER
-        service = serve_router(context) if is_router else serve_replayer(context, self._scenario)
+        service = (
+            serve_router(context, EmulatedDataPlane)
+            if is_router
+            else serve_replayer(context, self._scenario)
+        )
         self._tasks[name] = asyncio.create_task(service)
 
     async def stop_node(self, name):

@@ -47,7 +47,7 @@ def test_deliveries_and_byte_counters_include_replaced_flows_in_transit():
     network.run_for(5)
     network.delay_s[2, 4] = 60
     generation = network.send_traffic([0, 2, 4, 5], 40)
-    network.forwarders[1].receive_acknowledged_generations({0: generation})
+    network.merge_generations(1, {0: generation})
     network.send_traffic([1, 3, 4, 5], 10)
     network.run_for(30)
     forwarder = network.forwarders[4]
@@ -64,25 +64,16 @@ def test_growth_adds_to_a_delayed_shrink_only_if_it_did_not_wait(is_acknowledged
     network.delay_s[2, 4] = 60
     generation = network.send_traffic([0, 2, 4, 5], 30)
     if is_acknowledged:
-        network.forwarders[1].receive_acknowledged_generations({0: generation})
+        network.merge_generations(1, {0: generation})
     network.send_traffic([1, 3, 4, 5], 70)
     network.run_for(100)
     assert network.get_peak_load(4, 5) == expected_gbps
     assert network.get_load(4, 5) == 100
 
 
-def test_a_controller_cannot_invalidate_flows_of_another_slice():
-    network = build_bottleneck([0, 1, 0, 0, 0, 0, 0])
-    generation = network.send_traffic([0, 2, 4, 5], 50)
-    network.forwarders[1].receive_acknowledged_generations({0: generation + 1})
-    network.send_traffic([1, 3, 4, 5], 10)
-    network.run_for(5)
-    assert network.get_load(4, 5) == network.get_delivered(5) == 60
-
-
 def test_a_headend_whose_generation_is_behind_catches_up():
     network = build_bottleneck()
-    network.forwarders[0].receive_acknowledged_generations({0: 10**15})
+    network.merge_generations(0, {0: 10**15})
     network.send_traffic([0, 2, 4], 50)
     network.run_for(5)
     assert network.get_load(2, 4) == network.get_delivered(4) == 50
@@ -110,7 +101,7 @@ def test_no_delay_makes_a_correct_rollout_read_as_an_overload(seed):
         shrink_first = [0, 1] if first_gbps < rate_gbps[0] else [1, 0]
         rate_gbps = [first_gbps, 100 - first_gbps]
         for site in shrink_first:
-            network.forwarders[site].receive_acknowledged_generations(acknowledged)
+            network.merge_generations(site, acknowledged)
             path = [site, int(generator.integers(2, 4)), 4, 5, 6]
             acknowledged[site] = network.send_traffic(path, rate_gbps[site])
             network.run_for(generator.exponential(1.0))

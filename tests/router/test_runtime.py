@@ -5,6 +5,7 @@ import pytest
 
 from geltrun.model.messages import LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
+from geltrun.router.data_plane import DataPlane
 from geltrun.router.runtime import RouterRuntime
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore
@@ -21,7 +22,9 @@ def build_runtime(tmp_path):
         closing(EventLogWriter(tmp_path / "events")) as log,
     ):
         config = DEPLOYMENT.build_router_config(0)
-        yield lambda epoch_s: RouterRuntime(config, ClusterSettings(epoch_s=epoch_s), store, log)
+        yield lambda epoch_s: RouterRuntime(
+            config, ClusterSettings(epoch_s=epoch_s), store, log, DataPlane(None, config)
+        )
 
 
 @pytest.mark.parametrize("is_synchronized", [False, True])

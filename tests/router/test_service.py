@@ -6,6 +6,8 @@ import grpc
 import numpy as np
 import pytest
 
+from geltrun.lab.dataplane.emulated import CONTEXT_ENTRY
+from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
@@ -173,6 +175,19 @@ async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
         may_finish.set()
         replies = await asyncio.gather(installation, *queued)
         assert {reply.status.version for reply in replies} == {2}
+
+
+@run_in_event_loop
+async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_path, monkeypatch):
+    merged_sites, tokens = [], {3: np.array([(3, 10**17)], CONTEXT_ENTRY).tobytes()}
+    monkeypatch.setattr(
+        Forwarder, "merge_generations", lambda _, site, __: merged_sites.extend(site)
+    )
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        for site in 1, 0:
+            client = RouterClient(await cluster.connect("controller-0", f"router-{site}"), tokens)
+            await client.send_request(Fence("square", 0, site, 0), TIMEOUT_S)
+    assert merged_sites == [1]
 
 
 @run_in_event_loop

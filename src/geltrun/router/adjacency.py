@@ -8,7 +8,6 @@ from contextlib import suppress
 import grpc
 
 from geltrun.model.errors import InputError
-from geltrun.model.flows import FlowUpdate
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.protocols.rpc.streams import ForwardingClient
@@ -21,7 +20,7 @@ logger = logging.getLogger(__name__)
 
 
 class Adjacency:
-    """Holds at most one flow update and one advertisement per origin: the latest.
+    """Holds at most one advertisement per origin: the latest.
 
     No sender waits, so a slow or paused neighbour delays nobody else and takes bounded memory.
     """
@@ -44,21 +43,14 @@ class Adjacency:
         self._needs_synchronization = asyncio.Event()
         self._unsent_advertisements: dict[object, Advertisement] = {}
         self._advertisements_changed = asyncio.Event()
-        self._flow_update: FlowUpdate | None = None
-        self._flows_changed = asyncio.Event()
 
     async def run_streams(self, client: ForwardingClient) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(client.stream_link_state(self._generate_advertisements))
-            tasks.create_task(client.stream_flows(self._generate_flow_updates))
             tasks.create_task(self._run_synchronizations(client))
 
     def request_synchronization(self) -> None:
         self._needs_synchronization.set()
-
-    def send_flows(self, update: FlowUpdate) -> None:
-        self._flow_update = update
-        self._flows_changed.set()
 
     def send_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         if self.has_signal.is_set():
@@ -108,10 +100,3 @@ class Adjacency:
                         await self._advertisements_changed.wait()
         finally:
             self.liveness.count_streams(outbound_change=-1)
-
-    async def _generate_flow_updates(self) -> AsyncGenerator[FlowUpdate]:
-        while True:
-            self._flows_changed.clear()
-            if self._flow_update is not None:
-                yield self._flow_update
-            await self._flows_changed.wait()

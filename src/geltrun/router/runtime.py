@@ -1,21 +1,17 @@
-"""Runs a router's control plane and data plane on the real clock and disk."""
+"""Runs a router's control plane on the real clock and disk, and programs its data plane."""
 
 import asyncio
 import logging
 import math
 import secrets
 import time
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Collection
 from contextlib import suppress
 from dataclasses import replace
 
-import numpy as np
-
-from geltrun.lab.dataplane.forwarder import Forwarder
+from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied, NeighbourLost, TimerDelayed
-from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import (
     Advertisement,
     Drain,
@@ -30,13 +26,12 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.clock import MAX_READING_INTERVAL_S, ClockReading
 from geltrun.router.core import Router
+from geltrun.router.data_plane import DataPlane
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import Store, StoreError
-
-MAX_SCHEDULED_CONDITIONS = 8
 
 logger = logging.getLogger(__name__)
 
@@ -45,7 +40,12 @@ class RouterRuntime:
     """Every method runs on the event loop; only disk writes leave it."""
 
     def __init__(
-        self, config: RouterConfig, settings: ClusterSettings, store: Store, log: EventLogWriter
+        self,
+        config: RouterConfig,
+        settings: ClusterSettings,
+        store: Store,
+        log: EventLogWriter,
+        data_plane: DataPlane,
     ) -> None:
         reading = _read_clocks()
         now_s = reading.now_s
@@ -63,7 +63,7 @@ class RouterRuntime:
         self._sequencer = Sequencer(self._core, settings, log.append, reading)
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()
-        self.forwarder = Forwarder(forwarding_config, settings, log.append, now_s)
+        self.data_plane = data_plane
         self.adjacencies = {
             neighbour: Adjacency(topology, neighbour, self._synchronizer, self._receive_response)
             for neighbour in self._synchronizer.bundles
@@ -73,8 +73,7 @@ class RouterRuntime:
         self._unsaved_records: asyncio.Queue[bytes] = asyncio.Queue(1)
         self._is_log_synced = asyncio.Event()
         self._is_log_synced.set()
-        self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
-        self._conditions = SiteConditions(-math.inf, np.zeros(topology.site_count), ())
+        self._signalless_links: frozenset[int] = frozenset()
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
         self._throttle = AdvertisementThrottle(topology)
@@ -87,6 +86,7 @@ class RouterRuntime:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_timers())
             tasks.create_task(self._save_records())
+            tasks.create_task(self.data_plane.run(self))
 
     async def process_request(self, request: RouterRequest | Drain) -> RouterReply:
         """Raise ``QueueFullError`` past the bound. Cancelling the call interrupts no write."""
@@ -110,7 +110,7 @@ class RouterRuntime:
             self._topology_changed.set()
             return
         self._core.set_config(config, now_s)
-        self.forwarder.set_policer_share(forwarding_config.policer_share, now_s)
+        self.data_plane.set_policer_share(forwarding_config.policer_share, now_s)
         self._publish_changes(now_s)
 
     async def wait_until_replaceable(self) -> None:
@@ -132,19 +132,14 @@ class RouterRuntime:
     def get_operational_state(self) -> OperationalState:
         return self._core.get_operational_state()
 
-    def schedule_conditions(self, conditions: SiteConditions) -> None:
-        # After a reconnection the replayer repeats itself.
-        if conditions.effective_at_s <= self._conditions.effective_at_s:
-            return
-        scheduled = self._scheduled_conditions
-        scheduled[conditions.effective_at_s] = conditions
-        self._reschedule_timers()
-        if len(scheduled) > MAX_SCHEDULED_CONDITIONS:
-            last = scheduled.pop(max(scheduled))
-            raise InputError(
-                f"{MAX_SCHEDULED_CONDITIONS} conditions are scheduled before "
-                f"effective_at_s {last.effective_at_s}"
-            )
+    def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
+        now_s = self._read_clock()
+        self._core.set_offered(offered_gbps, now_s)
+        self._signalless_links = frozenset(failed_links)
+        for adjacency in self.adjacencies.values():
+            adjacency.set_signal(not adjacency.links.issubset(failed_links))
+        self._update_own_links(now_s)
+        self._publish_changes(now_s)
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
@@ -165,14 +160,6 @@ class RouterRuntime:
         self._publish_changes(now_s)
         return self._synchronizer.build_update(neighbour)
 
-    def receive_flows(self, neighbour: int, update: FlowUpdate) -> None:
-        self.forwarder.receive_update(neighbour, update, self._read_clock())
-        self._reschedule_timers()
-
-    def withdraw_flows(self, neighbour: int) -> None:
-        self.forwarder.withdraw_flows(neighbour, self._read_clock())
-        self._reschedule_timers()
-
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Yield the status at each change, with only the advertisements that are new."""
         sent: set[Advertisement] = set()
@@ -185,23 +172,8 @@ class RouterRuntime:
 
     def get_state(self) -> RouterState:
         now_s = self._read_clock()
-        forwarder = self.forwarder
-        return RouterState(
-            status=replace(self._core.get_status(), clock_s=now_s),
-            policies=self._core.policies,
-            allowance=self._core.allowance,
-            time_s=now_s,
-            offered_gbps=self._conditions.offered_gbps,
-            offered_byte_count=forwarder.offered.read_counts(now_s),
-            admitted_byte_count=forwarder.admitted.read_counts(now_s),
-            outgoing_arc=forwarder.outgoing_arc,
-            capacity_gbps=forwarder.reading.capacity_gbps,
-            slice_load_gbps=forwarder.reading.slice_load_gbps,
-            policer_drop_gbps=forwarder.reading.policer_drop_gbps,
-            sent_byte_count=forwarder.transmitted.read_counts(now_s),
-            dropped_byte_count=forwarder.dropped.read_counts(now_s),
-            delivered_gbps=forwarder.reading.delivered_gbps,
-        )
+        status = replace(self._core.get_status(), clock_s=now_s)
+        return self.data_plane.read_state(status, self._core.allowance, now_s)
 
     async def _save_records(self) -> None:
         while True:
@@ -221,15 +193,10 @@ class RouterRuntime:
     async def _run_timers(self) -> None:
         while True:
             now_s = self._read_clock()
-            for effective_at_s in sorted(self._scheduled_conditions):
-                if effective_at_s <= now_s:
-                    self._apply_conditions(self._scheduled_conditions.pop(effective_at_s), now_s)
             self._poll_neighbours(now_s)
             self._update_own_links(now_s)
             self._merge_due_advertisements(now_s)
             self._publish_changes(now_s)
-            for neighbour, update in self.forwarder.advance(now_s).items():
-                self.adjacencies[neighbour].send_flows(update)
             self._wake_at_s = min(self._get_next_deadline(), now_s + MAX_READING_INTERVAL_S)
             self._deadline_moved.clear()
             with suppress(TimeoutError):
@@ -245,22 +212,11 @@ class RouterRuntime:
         return self._sequencer.observe_clock(_read_clocks())
 
     def _get_next_deadline(self) -> float:
-        return min(
-            self._sequencer.get_next_deadline(),
-            self.forwarder.get_next_deadline(),
-            self._throttle.get_next_deadline(),
-            *self._scheduled_conditions,
-        )
+        return min(self._sequencer.get_next_deadline(), self._throttle.get_next_deadline())
 
     def _reschedule_timers(self) -> None:
         if self._get_next_deadline() < self._wake_at_s:
             self._deadline_moved.set()
-
-    def _apply_conditions(self, conditions: SiteConditions, now_s: float) -> None:
-        self._conditions = conditions
-        self._core.set_offered(conditions.offered_gbps, now_s)
-        for adjacency in self.adjacencies.values():
-            adjacency.set_signal(not adjacency.links.issubset(conditions.down_links))
 
     def _poll_neighbours(self, now_s: float) -> None:
         previous_s, self._polled_at_s = self._polled_at_s, time.monotonic()
@@ -274,7 +230,7 @@ class RouterRuntime:
 
     def _update_own_links(self, now_s: float) -> None:
         expired = (each.links for each in self.adjacencies.values() if not each.liveness.is_alive)
-        down_links = frozenset(self._conditions.down_links).union(*expired)
+        down_links = self._signalless_links.union(*expired)
         if down_links != self._own_down_links:
             self._own_down_links = down_links
             self._core.set_down_links(down_links, now_s)
@@ -305,11 +261,9 @@ class RouterRuntime:
         self._send_link_state()
         if self._synchronizer.down_links != self._unused_links:
             self._unused_links = self._synchronizer.down_links
-            self.forwarder.set_down_links(self._unused_links, now_s)
-        forwarding, offered_gbps = self._core.forwarding, self._conditions.offered_gbps
-        self.forwarder.set_ingress(
-            forwarding.policies, offered_gbps, forwarding.expires_at_s, now_s
-        )
+            self.data_plane.set_down_links(self._unused_links, now_s)
+        forwarding = self._core.forwarding
+        self.data_plane.set_policies(forwarding.policies, forwarding.expires_at_s, now_s)
         if output.status:
             self._push_status(output.status, now_s)
         self._reschedule_timers()
@@ -318,7 +272,7 @@ class RouterRuntime:
         down_links = collect_down_links(status.advertisements)
         failed_links = find_partial_failures(self._topology, down_links)
         failed_links -= collect_down_links(self._status.advertisements)
-        self.forwarder.expedite_repair(failed_links, now_s)
+        self.data_plane.expedite_repair(failed_links, now_s)
         self._status = status
         self._status_changed.set()
         self._status_changed = asyncio.Event()

@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Collection
+from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, suppress
 
 import grpc
@@ -14,6 +14,7 @@ from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
+from geltrun.protocols.rpc.clients import CONTEXT_METADATA_KEY, get_causal_context
 from geltrun.protocols.rpc.control_messages import (
     decode_request,
     encode_reply,
@@ -21,8 +22,6 @@ from geltrun.protocols.rpc.control_messages import (
     encode_status,
 )
 from geltrun.protocols.rpc.forwarding_messages import (
-    decode_conditions,
-    decode_flow_update,
     decode_link_state,
     encode_link_state,
 )
@@ -33,8 +32,13 @@ from geltrun.protocols.rpc.generated import (
     forwarding_pb2_grpc,
     operations_pb2_grpc,
 )
-from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient, consume_stream
+from geltrun.protocols.rpc.streams import (
+    ForwardingClient,
+    authorize_sender,
+    consume_stream,
+)
 from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_streams
+from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.liveness import MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.operations_service import OperationsService
@@ -49,7 +53,7 @@ from geltrun.storage.store import SqliteStore
 STATE_HOLD_S = 1.5
 
 
-async def serve_router(context: NodeContext) -> None:
+async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -> None:
     """Run the router until the task is cancelled."""
     catalog = DeploymentCatalog(context.deployment_directory)
     store = SqliteStore(context.store_path)
@@ -58,7 +62,8 @@ async def serve_router(context: NodeContext) -> None:
         selection = catalog.read_selection(context.node)
         config = catalog.read_router_config(context.node.index, selection)
         previous = runtime
-        runtime = RouterRuntime(config, context.settings, store, context.event_log)
+        data_plane = build_data_plane(context, build_forwarding_config(config))
+        runtime = RouterRuntime(config, context.settings, store, context.event_log, data_plane)
         if previous:
             runtime.inherit_link_state(previous)
         await _serve_topology(context.reload_inventory(), build_forwarding_config(config), runtime)
@@ -100,6 +105,7 @@ async def _serve_topology(
                 address = context.connector.inventory.get_entry(node).address
                 client = UnixForwardingClient(channel, context.node, address)
             running.append(tasks.create_task(adjacency.run_streams(client)))
+            running.append(tasks.create_task(runtime.data_plane.run_adjacency(neighbour, client)))
         await runtime.wait_until_replaceable()
         for task in running:
             task.cancel()
@@ -113,6 +119,7 @@ class ControlService:
         self._context = context
         self._runtime = runtime
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
+        self._slice_sites = config.network.find_slice_sites(config.slice_index)
         self._readers = (self._controller, OBSERVER, OPERATOR)
         self._hold_state_until_s = asyncio.get_running_loop().time() + STATE_HOLD_S
 
@@ -120,14 +127,16 @@ class ControlService:
         self, message: control_pb2.RouterRequest, call: Call
     ) -> control_pb2.RouterReply:
         await self._context.authorize(call, [self._controller])
-        self._runtime.forwarder.receive_acknowledged_generations(message.flow_generations)
+        data_plane, token = self._runtime.data_plane, get_causal_context(call.invocation_metadata())
+        data_plane.merge_causal_context(token, self._slice_sites)
         try:
             reply = encode_reply(await self._runtime.process_request(decode_request(message)))
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         except QueueFullError as error:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
-        reply.status.flow_generation = self._runtime.forwarder.generation
+        token = data_plane.get_causal_context([self._context.node.index])
+        call.set_trailing_metadata(((CONTEXT_METADATA_KEY, token),))
         return reply
 
     async def WatchStatus(
@@ -136,9 +145,7 @@ class ControlService:
         await self._context.authorize(call, self._readers)
         await self._runtime.wait_until_synchronized()
         async for status in self._runtime.watch_status():
-            message = encode_status(status)
-            message.flow_generation = self._runtime.forwarder.generation
-            yield message
+            yield encode_status(status)
 
     async def GetState(self, _: control_pb2.GetStateRequest, call: Call) -> control_pb2.RouterState:
         await self._context.authorize(call, self._readers)
@@ -149,33 +156,15 @@ class ControlService:
 
 
 class ForwardingService:
-    """Service ``Forwarding`` of ``forwarding.proto``."""
+    """Service ``Forwarding`` of ``forwarding.proto``. A data plane may serve two methods."""
 
     def __init__(self, context: NodeContext, config: RouterConfig, runtime: RouterRuntime) -> None:
         self._context = context
         self._runtime = runtime
         self._topology = config.network.topology
-        self._site = config.site
-        self._replayer = NodeId(Role.REPLAYER, config.slice_index)
         self._neighbours = [NodeId(Role.ROUTER, site) for site in runtime.adjacencies]
-        # A restarted neighbour can open a stream before the keepalive has ended its previous one.
-        self._latest_flow_call: dict[NodeId, Call] = {}
-
-    async def StreamFlows(
-        self, messages: AsyncIterator[forwarding_pb2.FlowUpdate], call: Call
-    ) -> forwarding_pb2.StreamSummary:
-        def handle_update(message: forwarding_pb2.FlowUpdate) -> None:
-            update = decode_flow_update(message, self._topology, self._site)
-            self._latest_flow_call[sender] = call
-            self._runtime.receive_flows(sender.index, update)
-
-        sender = await self._authorize_sender(call, self._neighbours)
-        try:
-            return await consume_stream(messages, sender, handle_update)
-        finally:
-            if self._latest_flow_call.get(sender) is call:
-                del self._latest_flow_call[sender]
-                self._runtime.withdraw_flows(sender.index)
+        self.StreamFlows = getattr(runtime.data_plane, "StreamFlows", _refuse_call)
+        self.StreamConditions = getattr(runtime.data_plane, "StreamConditions", _refuse_call)
 
     async def StreamLinkState(
         self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
@@ -186,7 +175,7 @@ class ForwardingService:
                 sender.index, decode_link_state(message, self._topology)
             )
 
-        sender = await self._authorize_sender(call, self._neighbours)
+        sender = await authorize_sender(self._context, call, self._neighbours)
         liveness = self._runtime.adjacencies[sender.index].liveness
         liveness.count_streams(inbound_change=1)
         try:
@@ -197,7 +186,7 @@ class ForwardingService:
     async def ExchangeLinkState(
         self, message: forwarding_pb2.LinkStateUpdate, call: Call
     ) -> forwarding_pb2.LinkStateUpdate:
-        sender = await self._authorize_sender(call, self._neighbours)
+        sender = await authorize_sender(self._context, call, self._neighbours)
         try:
             update = decode_link_state(message, self._topology)
         except InputError as error:
@@ -205,21 +194,6 @@ class ForwardingService:
         await self._runtime.adjacencies[sender.index].has_signal.wait()
         return encode_link_state(self._runtime.respond_to_synchronization(sender.index, update))
 
-    async def StreamConditions(
-        self, messages: AsyncIterator[forwarding_pb2.SiteConditions], call: Call
-    ) -> forwarding_pb2.StreamSummary:
-        def handle_conditions(message: forwarding_pb2.SiteConditions) -> None:
-            conditions = decode_conditions(message, self._topology, self._site)
-            self._runtime.schedule_conditions(conditions)
 
-        sender = await self._authorize_sender(call, [self._replayer])
-        return await consume_stream(messages, sender, handle_conditions)
-
-    async def _authorize_sender(self, call: Call, allowed: Collection[NodeId]) -> NodeId:
-        """Return the sender named in the metadata, if it is allowed and matches the certificate."""
-        name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
-        if name not in map(str, allowed):
-            detail = f"sender {name[:40]!r} may not make this call on {self._context.node}"
-            await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
-        await self._context.authorize(call, [name])
-        return NodeId.from_name(name)
+async def _refuse_call(_: object, call: Call) -> None:
+    await call.abort(grpc.StatusCode.UNIMPLEMENTED, "this router's data plane is not emulated")

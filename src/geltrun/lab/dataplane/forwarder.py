@@ -21,7 +21,7 @@ are integrated over time, where delays cancel, so they apply rule 3 only. See jo
 
 import itertools
 import math
-from collections.abc import Collection, Iterator, Mapping
+from collections.abc import Collection, Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -127,12 +127,17 @@ class Forwarder:
         self._max_urgent_until_s = self._urgent_until_s.max(initial=-math.inf)
         self._pacer.request_step(now_s, any(self._is_urgent(sent, now_s) for sent in self._sent))
 
-    def receive_acknowledged_generations(self, generations: Mapping[int, int]) -> None:
-        """Merge a plan's vector clock. Entries for other slices' sites are ignored."""
+    def get_vector_clock(self) -> IntArray:
+        """Return ``min_generation[site]``, with the current generation of this headend."""
+        vector_clock = self._min_generation.copy()
+        vector_clock[self._config.site] = self.generation
+        return vector_clock
+
+    def merge_generations(self, site: IntArray, generation: IntArray) -> None:
+        """Merge entries of another router's vector clock. Those out of range are ignored."""
+        is_valid = (site < len(self._min_generation)) & (generation < MAX_GENERATION)
         self._min_generation = self._min_generation.copy()
-        for site in self._config.network.find_slice_sites(self._config.slice_index):
-            if self._min_generation[site] < generations.get(site, 0) < MAX_GENERATION:
-                self._min_generation[site] = generations[site]
+        np.maximum.at(self._min_generation, site[is_valid], generation[is_valid])
 
     def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
         self._min_generation = np.maximum(self._min_generation, update.min_generation)

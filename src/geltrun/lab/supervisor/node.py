@@ -192,12 +192,13 @@ def _load_role(options: NodeOptions) -> Serve:
     deployment_directory = catalog.get_directory(catalog.read_selection(options.node).active_id)
     match options.node.role:
         case Role.ROUTER:
+            from geltrun.lab.dataplane.emulated import EmulatedDataPlane
             from geltrun.router import core as router_core
             from geltrun.router.service import serve_router
 
             router_config = read_router_config(deployment_directory, index)
             _initialize_store(options, router_core.build_initial_record(router_config))
-            return serve_router
+            return partial(serve_router, build_data_plane=EmulatedDataPlane)
         case Role.CONTROLLER:
             from geltrun.controller.core import build_initial_record
             from geltrun.controller.service import load_kernels, serve_controller

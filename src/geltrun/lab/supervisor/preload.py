@@ -4,6 +4,7 @@
 import gc
 
 import geltrun.cli.main
+import geltrun.lab.dataplane.emulated
 import geltrun.lab.supervisor.processes
 import geltrun.router.service
 

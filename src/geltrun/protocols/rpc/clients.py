@@ -4,7 +4,8 @@ Every call raises ``grpc.aio.AioRpcError`` if it fails or times out, and ``Input
 response is malformed.
 """
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Iterable
+from typing import Any
 
 import grpc
 
@@ -32,25 +33,34 @@ from geltrun.protocols.rpc.generated import (
 )
 from geltrun.protocols.rpc.telemetry_messages import decode_telemetry
 
+CONTEXT_METADATA_KEY = "geltrun-causal-context-bin"
+# gRPC refuses metadata above 8 KiB, so only the most recent tokens are sent.
+MAX_TOKEN_COUNT = 256
+
 
 class RouterClient:
-    """All clients of one controller must share one ``flow_generations``, initially empty.
+    """All clients of one controller share ``tokens``, initially empty.
 
-    It is a vector clock that tells the emulated data plane which acknowledgments preceded a plan.
+    It holds each router's latest causal context (see ``router.data_plane``), which travels in the
+    calls' metadata as a tracing context does.
     """
 
-    def __init__(
-        self, channel: grpc.aio.Channel, flow_generations: dict[int, int] | None = None
-    ) -> None:
+    def __init__(self, channel: grpc.aio.Channel, tokens: dict[int, bytes] | None = None) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
-        self._flow_generations = {} if flow_generations is None else flow_generations
+        self._tokens = {} if tokens is None else tokens
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Wait up to ``timeout_s`` for a connection and the reply."""
-        message = encode_request(request)
-        message.flow_generations.update(self._flow_generations)
-        reply = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
-        self._record_generation(reply.status)
+        token = b"".join(list(self._tokens.values())[-MAX_TOKEN_COUNT:])
+        call = self._stub.SendRequest(
+            encode_request(request),
+            metadata=((CONTEXT_METADATA_KEY, token),),
+            timeout=timeout_s,
+            wait_for_ready=True,
+        )
+        reply, token = await call, get_causal_context(await call.trailing_metadata())
+        self._tokens.pop(request.headend, None)
+        self._tokens[request.headend] = token
         return decode_reply(reply)
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
@@ -58,7 +68,6 @@ class RouterClient:
         call = self._stub.WatchStatus(control_pb2.WatchStatusRequest(), wait_for_ready=True)
         try:
             async for message in call:
-                self._record_generation(message)
                 yield decode_status(message)
         finally:
             call.cancel()
@@ -66,10 +75,6 @@ class RouterClient:
     async def get_state(self, timeout_s: float = 5.0) -> RouterState:
         request = control_pb2.GetStateRequest()
         return decode_state(await self._stub.GetState(request, timeout=timeout_s))
-
-    def _record_generation(self, status: control_pb2.RouterStatus) -> None:
-        known_generation = self._flow_generations.get(status.site, 0)
-        self._flow_generations[status.site] = max(known_generation, status.flow_generation)
 
 
 class TelemetryClient:
@@ -105,3 +110,7 @@ async def fetch_controller_state(
     request = operations_pb2.GetFreezeRequest()
     response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
     return ControllerState(response.is_frozen, response.software_version)
+
+
+def get_causal_context(metadata: Iterable[Any] | None) -> bytes:
+    return b"".join(value for key, value in metadata or () if key == CONTEXT_METADATA_KEY)

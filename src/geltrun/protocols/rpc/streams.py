@@ -2,7 +2,7 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection
 from contextlib import aclosing, suppress
 from typing import Any, TypeVar
 
@@ -14,6 +14,7 @@ from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId
 from geltrun.model.topology import Topology
+from geltrun.node.context import Call, NodeContext
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
     encode_conditions,
@@ -94,6 +95,16 @@ class ForwardingClient:
                 writer.cancel()
         finally:
             call.cancel()
+
+
+async def authorize_sender(context: NodeContext, call: Call, allowed: Collection[NodeId]) -> NodeId:
+    """Return the sender named in the metadata, if it is allowed and matches the caller."""
+    name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
+    if name not in map(str, allowed):
+        detail = f"sender {name[:40]!r} may not make this call on {context.node}"
+        await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
+    await context.authorize(call, [name])
+    return NodeId.from_name(name)
 
 
 async def consume_stream(

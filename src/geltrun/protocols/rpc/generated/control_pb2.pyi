@@ -43,21 +43,12 @@ FORWARDING_KIND_SAFE: ForwardingKind
 FORWARDING_KIND_EMPTY: ForwardingKind
 
 class RouterRequest(_message.Message):
-    __slots__ = ("plan", "fence", "flow_generations")
-    class FlowGenerationsEntry(_message.Message):
-        __slots__ = ("key", "value")
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: int
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
+    __slots__ = ("plan", "fence")
     PLAN_FIELD_NUMBER: _ClassVar[int]
     FENCE_FIELD_NUMBER: _ClassVar[int]
-    FLOW_GENERATIONS_FIELD_NUMBER: _ClassVar[int]
     plan: Plan
     fence: Fence
-    flow_generations: _containers.ScalarMap[int, int]
-    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ..., flow_generations: _Optional[_Mapping[int, int]] = ...) -> None: ...
+    def __init__(self, plan: _Optional[_Union[Plan, _Mapping]] = ..., fence: _Optional[_Union[Fence, _Mapping]] = ...) -> None: ...
 
 class PolicyTable(_message.Message):
     __slots__ = ("endpoint", "rate_limit_gbps", "policy_offset", "path_offset", "arc", "weight", "traffic_class")
@@ -200,7 +191,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "flow_generation", "intent", "software_version")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -211,7 +202,6 @@ class RouterStatus(_message.Message):
     SAFE_AT_S_FIELD_NUMBER: _ClassVar[int]
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
     CLOCK_S_FIELD_NUMBER: _ClassVar[int]
-    FLOW_GENERATION_FIELD_NUMBER: _ClassVar[int]
     INTENT_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     site: int
@@ -224,10 +214,9 @@ class RouterStatus(_message.Message):
     safe_at_s: float
     advertisements: _containers.RepeatedCompositeFieldContainer[LinkAdvertisement]
     clock_s: float
-    flow_generation: int
     intent: _containers.RepeatedCompositeFieldContainer[IntentRecord]
     software_version: str
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., flow_generation: _Optional[int] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ...) -> None: ...
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()

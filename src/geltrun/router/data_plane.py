@@ -1,0 +1,86 @@
+"""The interface between a router's control plane and whatever forwards its traffic."""
+
+from collections.abc import Callable, Collection, Sequence
+from typing import Protocol
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.messages import RouterState, RouterStatus
+from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
+from geltrun.node.context import NodeContext
+from geltrun.protocols.rpc.streams import ForwardingClient
+
+
+class DataPlaneListener(Protocol):
+    def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
+        """Take the rate offered to each endpoint, and the router's links that have no signal."""
+
+
+class DataPlane:
+    """A data plane without traffic. A driver overrides the methods that its device supports.
+
+    Every method runs on the router's event loop, and a setting is in force when it returns.
+    """
+
+    def __init__(self, context: NodeContext, config: RouterConfig) -> None:
+        self.context = context
+        self.config = config
+        self.policies = NO_POLICIES
+        self.down_links: Collection[int] = ()
+
+    async def run(self, listener: DataPlaneListener) -> None:
+        """Report to ``listener`` until cancelled."""
+
+    async def run_adjacency(self, neighbour: int, client: ForwardingClient) -> None:
+        """Use the router's connection to ``neighbour`` until cancelled."""
+
+    def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
+        """Replace all policies. From ``expires_at_s`` they admit nothing, with no further call."""
+        self.policies = policies
+
+    def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
+        """Hold each slice to ``policer_share[slice, outgoing arc]`` of the live capacity."""
+
+    def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
+        """Neither send nor accept traffic on these links."""
+        self.down_links = own_down_links
+
+    def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
+        """Take links that have just failed anywhere in the network, in bundles that remain up."""
+
+    def get_causal_context(self, sites: Sequence[int] | None = None) -> bytes:
+        """Return a token to send with a message that lets other traffic replace that of ``sites``.
+
+        Only a data plane whose traffic can be slower than control messages needs tokens. They are
+        joined by concatenation. ``sites`` defaults to all.
+        """
+        return b""
+
+    def merge_causal_context(self, token: bytes, sites: Sequence[int] | None = None) -> None:
+        """Take what ``token`` says of ``sites``, before the message that carried it is acted on."""
+
+    def read_state(self, status: RouterStatus, allowance: Allowance, now_s: float) -> RouterState:
+        """Return the control plane's state together with the policies and the counters."""
+        topology = self.config.network.topology
+        outgoing_arc = topology.find_outgoing_arcs(self.config.site)
+        return RouterState(
+            status=status,
+            policies=self.policies,
+            allowance=allowance,
+            time_s=now_s,
+            offered_gbps=np.zeros(topology.site_count),
+            offered_byte_count=np.zeros(topology.site_count, np.uint64),
+            admitted_byte_count=np.zeros(topology.site_count, np.uint64),
+            outgoing_arc=outgoing_arc,
+            capacity_gbps=topology.compute_arc_capacity(self.down_links)[outgoing_arc],
+            slice_load_gbps=np.zeros_like(self.config.policer_share),
+            policer_drop_gbps=np.zeros_like(self.config.policer_share),
+            sent_byte_count=np.zeros(len(outgoing_arc), np.uint64),
+            dropped_byte_count=np.zeros(len(outgoing_arc), np.uint64),
+            delivered_gbps=0.0,
+        )
+
+
+BuildDataPlane = Callable[[NodeContext, RouterConfig], DataPlane]
