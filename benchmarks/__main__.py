@@ -37,6 +37,9 @@ BENCHMARKS = {
     "offline_commands": Arguments("", "demo --repeats 1"),
     "operations": Arguments("", "--cycle-seconds 2"),
     "overload": Arguments("", "--workload demo --seeds 101 --cycles 4 --workers 1"),
+    "prediction": Arguments(
+        "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"
+    ),
     "provisioning": Arguments("", "--tables deployments --workloads demo --workers 1"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),

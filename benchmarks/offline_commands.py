@@ -23,6 +23,7 @@ COMMANDS = {
     "import, synthetic traffic": "import links.csv output",
     "plan": "plan .",
     "plan, +30% and a failure": "plan . --load 1.3 --fail-link 0",
+    "plan --lowest-peak": "plan . --lowest-peak",
 }
 
 

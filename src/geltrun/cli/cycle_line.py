@@ -2,6 +2,7 @@
 
 from geltrun.model.deployment import Network
 from geltrun.model.events import LinkLoadChanged, RolloutFinished
+from geltrun.model.formatting import format_number
 from geltrun.model.node import Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import compute_utilization
@@ -33,7 +34,7 @@ def print_cycle_line(
     utilization = max(map(_compute_max_utilization, loads.values()), default=0.0)
     print(
         f"cycle {cycle:3}",
-        f"delivered {delivered_gbps:,.0f} of {offered_gbps:,.0f} Gbps",
+        f"delivered {format_number(delivered_gbps, 0)} of {format_number(offered_gbps, 0)} Gbps",
         f"worst link {utilization:6.1%}",
         f"{len(latency_s)}/{network.slice_count} slices planned"
         f" in {max(latency_s.values(), default=0.0):.2f} s",

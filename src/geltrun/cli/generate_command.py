@@ -8,6 +8,7 @@ from geltrun.cli.exit_status import ExitStatus
 from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
 from geltrun.lab.generator.presets import PRESETS, generate_scenario
 from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
+from geltrun.model.formatting import format_number
 from geltrun.model.scenario import Scenario
 from geltrun.ops.formats.scenario import write_scenario
 
@@ -66,5 +67,5 @@ def print_summary(scenario: Scenario, directory: Path) -> None:
         f"Wrote {directory}: {topology.site_count:,} sites, {topology.link_count:,} links in "
         f"{topology.arc_count // 2:,} bundles, {scenario.slice_count} slices, "
         f"{len(traffic.source):,} demands, {scenario.cycle_count:,} cycles, "
-        f"peak {traffic.rate_gbps.sum(axis=1).max():,.1f} Gbps"
+        f"peak {format_number(float(traffic.rate_gbps.sum(axis=1).max()), 1)} Gbps"
     )

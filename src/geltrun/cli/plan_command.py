@@ -6,6 +6,7 @@ from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 from joblib import cpu_count
 
 from geltrun import api
@@ -18,6 +19,7 @@ from geltrun.cli.import_options import (
     find_traffic_file,
     read_traffic_file,
 )
+from geltrun.ops.formats.scenario import read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
 
@@ -37,7 +39,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--shares",
         type=api.ShareMode,
-        choices=list(api.ShareMode),
+        choices=[api.ShareMode.STATIC, api.ShareMode.DYNAMIC],
         default=api.ShareMode.DYNAMIC,
         help="of --deployment (default: %(default)s)",
     )
@@ -138,7 +140,13 @@ def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Deman
     if traffic_path is None:
         raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
     traffic = read_traffic_file(arguments, traffic_path, topology)
-    cycle = traffic.rate_gbps.sum(axis=1).argmax() if arguments.cycle is None else arguments.cycle
-    if cycle >= traffic.row_count:
-        raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {traffic.row_count - 1}")
-    return topology, traffic.get_demands(int(cycle))
+    settings = {}
+    if arguments.network.is_dir() and not arguments.traffic:
+        settings = read_settings(arguments.network / "scenario.toml", topology, traffic.interval_s)
+    total_gbps = traffic.rate_gbps.sum(axis=1)
+    if (cycle := arguments.cycle) is not None:
+        row_cycle = np.arange(traffic.row_count) // settings.get("rows_per_cycle", 1)
+        if cycle > int(row_cycle[-1]):
+            raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {row_cycle[-1]}")
+        total_gbps[row_cycle != cycle] = -1
+    return topology, traffic.get_demands(int(total_gbps.argmax()))

@@ -193,7 +193,7 @@ def _write_files(deployment: Deployment, directory: Path) -> None:
         file_sha256[part_name + PART_SUFFIX] = hashlib.sha256(content).hexdigest()
     network = deployment.network
     manifest = Manifest(
-        FORMAT_VERSION if network.has_classes else 1,
+        FORMAT_VERSION if network.has_classes or network.topology.reverse_capacity_gbps else 1,
         deployment.deployment_id,
         network.topology.site_count,
         network.topology.link_count,

@@ -10,6 +10,7 @@ import pytest
 
 from geltrun import api
 from geltrun.cli.main import main
+from geltrun.storage.deployment import read_manifest
 from tests.topologies import build_topology
 
 CIRCUITS = """Circuit ID,Status,Side A,Side Z,Commit Rate,Provider
@@ -130,6 +131,9 @@ def test_the_control_plane_respects_unequal_and_one_way_links(write_file, tmp_pa
     assert main(["simulate", scenario, "--output", str(tmp_path / "run")]) == 0
     report = json.loads((tmp_path / "run" / "report.json").read_text())
     assert report["max_utilization"] <= 1
+    # A reader of version 1 would ignore the reverse capacities, so it must refuse both formats.
+    assert read_manifest(tmp_path / "run" / "deployment").format_version == 2
+    assert "format_version = 2" in (tmp_path / "scenario" / "scenario.toml").read_text()
     assert report["throughput_vs_offered"] == pytest.approx((100 + 80 + 10) / 300, abs=0.005)
 
 

@@ -110,6 +110,14 @@ def test_a_deployment_of_another_topology_is_refused(deployment):
         api.plan_traffic(topology, DEMANDS, deployment=deployment)
 
 
+def test_a_cycle_of_several_rows_is_planned_at_its_peak(tmp_path, capsys):
+    traffic = replace(SERIES, rate_gbps=np.outer([1, 5, 2, 3], [1, 0]))
+    write_scenario(replace(SCENARIO, traffic=traffic, rows_per_cycle=2), tmp_path)
+    assert main(["plan", str(tmp_path), "--cycle=1", "--json"]) == 0
+    assert json.loads(capsys.readouterr().out)["summary"]["offered_gbps"] == 3
+    assert main(["plan", str(tmp_path), "--cycle=2"]) == 2
+
+
 def test_the_command_prints_each_analysis(deployment, tmp_path, capsys):
     write_scenario(SCENARIO, tmp_path / "scenario")
     write_deployment(deployment, tmp_path / "deployment")

@@ -60,7 +60,7 @@ def read_scenario(directory: Path | str) -> Scenario:
         raise InputError(f"scenario {directory} is not a directory")
     topology = read_topology(directory)
     traffic = read_traffic(directory / "traffic.npz", topology)
-    settings = _read_settings(directory / "scenario.toml", topology, traffic.interval_s)
+    settings = read_settings(directory / "scenario.toml", topology, traffic.interval_s)
     history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
     if traffic.has_classes or history.has_classes:
         traffic, history = (replace(s, traffic_class=s.pair_class) for s in (traffic, history))
@@ -104,7 +104,7 @@ def _read_toml(path: Path) -> dict[str, Any]:
         raise InputError(f"{path}: {error}") from error
 
 
-def _read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str, Any]:
+def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str, Any]:
     """Return keyword arguments for ``Scenario``."""
     document = _read_toml(path) if path.exists() else {}
     types = {
@@ -230,10 +230,11 @@ def _convert_table(location: str, table: dict[str, Any], types: dict[str, Any]) 
 
 def _format_settings(scenario: Scenario) -> str:
     has_classes = scenario.traffic.has_classes or scenario.history.has_classes
+    has_unequal_directions = bool(scenario.topology.reverse_capacity_gbps)
     classes = {f"latency_{key}": value for key, value in asdict(scenario.latency_bound).items()}
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {
-            "format_version": FORMAT_VERSION if has_classes else 1,
+            "format_version": FORMAT_VERSION if has_classes or has_unequal_directions else 1,
             "slice_count": scenario.slice_count,
             "paths_per_demand": scenario.paths_per_demand,
             "seed": scenario.seed,

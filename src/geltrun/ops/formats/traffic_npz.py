@@ -70,14 +70,17 @@ def normalize_traffic(origin: object, series: TrafficSeries, topology: Topology)
         return f"pair {pair} ({ends}{suffix})"
 
     limits.check_traffic_size(origin, series.row_count, len(series.source))
-    is_valid = (series.rate_gbps >= 0) & (series.rate_gbps <= limits.MAX_RATE_GBPS)
-    if not is_valid.all():
+    rate_gbps = series.rate_gbps
+    if not 0 <= rate_gbps.min(initial=0) <= rate_gbps.max(initial=0) <= limits.MAX_RATE_GBPS:
+        is_valid = (rate_gbps >= 0) & (rate_gbps <= limits.MAX_RATE_GBPS)
         row, pair = divmod(int(is_valid.argmin()), len(series.source))
         raise InputError(
             f"{origin}, row {row}, {describe_pair(pair)}: rate_gbps is "
             f"{series.rate_gbps[row, pair]}; expected a number from 0 to {limits.MAX_RATE_GBPS:g}"
         )
     keys = series.pair_keys
+    if np.all(np.diff(keys) > 0) and rate_gbps.flags.c_contiguous:
+        return series  # a copy would double the memory
     order = np.argsort(keys, kind="stable")
     repeated = order[1:][np.diff(keys[order]) == 0]
     if len(repeated):

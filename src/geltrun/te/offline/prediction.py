@@ -101,7 +101,7 @@ class Predictor:
         """Return ``share[slice, arc]``, and the routers' prices if the shares are dynamic."""
         if self.deployment is None:
             return np.ones((1, len(capacity_gbps))), None
-        if self.share_mode is ShareMode.STATIC:
+        if self.share_mode is not ShareMode.DYNAMIC:
             return self.deployment.share, None
         predictor = SharePredictor(self.deployment.network, self.deployment.share)
         round_count = COLD_ROUND_COUNT

@@ -18,7 +18,7 @@ function formatRate(gbps) {
   if (gbps == null) return "–";
   if (gbps >= 1e6) return `${(gbps / 1e6).toPrecision(4)} Pbps`;
   if (gbps >= 1e3) return `${(gbps / 1e3).toPrecision(4)} Tbps`;
-  return gbps >= 1 ? `${gbps.toFixed(1)} Gbps` : `${Math.round(gbps * 1e4) / 10} Mbps`;
+  return gbps >= 1 ? `${gbps.toFixed(1)} Gbps` : `${Number((Math.round(gbps * 1e9) / 1e6).toPrecision(3))} Mbps`;
 }
 
 function formatSeconds(seconds) {
