@@ -11,6 +11,7 @@ from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.run_directory import RunDirectory
@@ -34,6 +35,7 @@ def simulate_and_evaluate(
     cycle_count: int | None = None,
     with_reference: bool = False,
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
+    share_mode: ShareMode = ShareMode.DYNAMIC,
 ) -> Report:
     interval_s = scenario.cycle_s
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
@@ -43,7 +45,7 @@ def simulate_and_evaluate(
         simulate_scenario(
             scenario,
             deployment,
-            ClusterSettings(cycle_s=interval_s, interval_s=interval_s),
+            ClusterSettings(share_mode=share_mode, cycle_s=interval_s, interval_s=interval_s),
             cycle_count or scenario.cycle_count,
             directory,
             with_reference=with_reference,

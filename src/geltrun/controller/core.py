@@ -3,7 +3,7 @@
 After each input, and at ``get_next_deadline()``, the adapter calls ``advance`` and sends the
 requests, then calls ``start_planning`` and runs the job. A lost message needs no handling.
 
-The parts, each with its invariants: ``planning_job`` (when to solve), ``rollout`` (what to send),
+The parts, each with its invariants: ``scheduler`` (when to solve), ``rollout`` (what to send),
 ``ledger`` (how much is safe), ``election`` (who may send) and ``session`` (retries and timeouts).
 """
 
@@ -20,11 +20,11 @@ from geltrun.controller.planning_job import (
     PlanningInputs,
     PlanningJob,
     PlanningResult,
-    PlanningScheduler,
     RoutingPlanner,
 )
 from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.rollout import Rollout
+from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.controller.session import RouterSession
 from geltrun.model import events
 from geltrun.model.codec import compute_digest, decode_value, encode_value
@@ -33,7 +33,7 @@ from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.plan import ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.model.traffic import Telemetry
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate, Telemetry
 from geltrun.storage.store import Store
 from geltrun.te.planner import Planner
 
@@ -76,7 +76,8 @@ class Controller:
         self._log = log
         self._now_s = now_s
         self._estimator = Estimator(config, settings.interval_s)
-        self._estimated_cycle = -1
+        self._estimated_cycle, self._read_at_s = -1, now_s
+        self._logged_estimate: DemandEstimate | None = None
         self._database = LinkStateDatabase(config.network.topology)
         self._planner = planner or Planner(config, settings.mode)
         self._scheduler = PlanningScheduler(config, settings, self._planner)
@@ -123,10 +124,11 @@ class Controller:
         for sample in samples:
             self._estimator.update(sample)
             cycle = max(cycle, sample.cycle)
-        if cycle > self._estimated_cycle:
-            self._estimated_cycle = cycle
+        if cycle >= 0:
             estimate = self._estimator.compute_estimate(cycle)
-            self._log(events.DemandEstimated.from_demands(now_s, cycle, estimate.demands))
+            if cycle > self._estimated_cycle:
+                self._log_estimate(estimate, now_s)
+            self._estimated_cycle, self._read_at_s = cycle, now_s
             self._scheduler.set_estimate(estimate, now_s)
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
@@ -152,6 +154,7 @@ class Controller:
         if session is None:
             return
         self._merge_status(status, now_s)
+        self._scheduler.set_granted_units(status.granted_units, now_s)
         has_restarted = session.status is None or session.status.boot_nonce != status.boot_nonce
         is_deposed = status.election_id > self._election.election_id
         is_clock_ahead = status.clock_s > now_s and session.has_clock_fault(status, now_s)
@@ -164,11 +167,15 @@ class Controller:
 
     def start_planning(self, now_s: float) -> PlanningJob | None:
         self._now_s = now_s
-        return self._scheduler.start_job(self._reservation_table.compute_available_share, now_s)
+        job = self._scheduler.start_job(self._reservation_table.compute_available_share, now_s)
+        if job:
+            self._log_estimate(job.estimate, now_s)
+        return job
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
-        self._scheduler.finish_job(result)
+        if not self._scheduler.finish_job(result):
+            return
         rollout = Rollout(
             self._config, self._settings, self._reservation_table, self._election, result, now_s
         )
@@ -208,7 +215,9 @@ class Controller:
 
     def get_next_read_time(self) -> float:
         """Return when the adapter is to read the feed. It also reads at each cycle's start."""
-        return self._settings.get_cycle_start(self._estimated_cycle + 1)
+        interval_s = MIN_READ_INTERVAL_S * self._settings.reaction_scale
+        start_s = self._settings.get_cycle_start(self._estimated_cycle)
+        return start_s + (round((self._read_at_s - start_s) / interval_s) + 1) * interval_s
 
     def _merge_status(self, status: RouterStatus, now_s: float) -> None:
         self._migrated_sites.pop(status.site, None)
@@ -282,6 +291,11 @@ class Controller:
                     self._last_routings[site] = build_interim_routing(self._config, site)
         routings = dict(self._last_routings) if self.is_frozen else None
         self._scheduler.set_frozen_routings(routings, now_s)
+
+    def _log_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
+        if estimate is not self._logged_estimate:
+            self._logged_estimate = estimate
+            self._log(events.DemandEstimated.from_demands(now_s, estimate.cycle, estimate.demands))
 
     def _log_rollout(self, now_s: float) -> None:
         if self._rollout and not self._is_rollout_logged:

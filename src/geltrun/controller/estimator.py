@@ -45,7 +45,7 @@ _MAX_REVERSION = 0.25
 _REVERSION_MEMORY = 0.9  # per cycle, of the sums of the least-squares fit
 _IDLE_GBPS = 1e-9  # added to rates before taking a logarithm
 
-_MIN_ELAPSED_CYCLES = 0.05  # a read sooner than this after the last one is a duplicate
+_MIN_ELAPSED_CYCLES = 0.01  # a read sooner than this after the last one is a duplicate
 _MAX_WRAP_GROWTH = 4.0  # a decrease is a wrap only if its rate is below this multiple of the level
 _MAX_OVERSUBSCRIPTION = 1000.0  # a rate above this multiple of the site's capacity is corrupt
 _MAX_OMISSION_COUNT = 6  # a pair is idle once its router has omitted it this often in a row

@@ -12,6 +12,9 @@ from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
 
+# Why a controller planned, in order of precedence. "telemetry" is the read at a cycle's start.
+Trigger = Literal["telemetry", "link_state", "router_state", "shares", "demand"]
+
 
 class Event(msgspec.Struct, frozen=True, tag=True):
     time_s: float  # node clock
@@ -135,7 +138,7 @@ class RolloutFinished(Event, frozen=True):
     """Logged once per planning result, at its last acknowledgment or when it is abandoned."""
 
     cycle: int
-    trigger: Literal["telemetry", "link_state", "router_state"]
+    trigger: Trigger
     triggered_at_s: float  # when the controller held the reads or the link state
     planned_at_s: float
     unacknowledged_sites: tuple[int, ...]

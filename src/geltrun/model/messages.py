@@ -80,6 +80,7 @@ class RouterStatus:
     advertisements: tuple[Advertisement, ...]
     clock_s: float = 0.0  # the router's clock at its latest input
     software_version: str = SOFTWARE_VERSION
+    granted_units: bytes = b""  # see RouterShares
 
 
 @dataclass(frozen=True, eq=False)

@@ -20,6 +20,8 @@ LEASE_CYCLES = 4
 # Of a cycle. Routers leave a plan about two clock errors before it expires.
 MAX_CLOCK_ERROR_FRACTION = 0.05
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
+# However much a run compresses its cycles, messages and solves take real time.
+MIN_REACTION_SCALE = 0.05
 
 # The bounds are checked when a stored file is decoded.
 Seconds = Annotated[float, Meta(ge=0, le=MAX_TIME_S)]
@@ -56,6 +58,11 @@ class ClusterSettings:
         """Return these settings with ``cycle_s``, and a clock error that is small beside it."""
         clock_error_s = min(ClusterSettings.clock_error_s, MAX_CLOCK_ERROR_FRACTION * cycle_s)
         return replace(self, cycle_s=cycle_s, clock_error_s=clock_error_s)
+
+    @property
+    def reaction_scale(self) -> float:
+        """Node seconds per scenario second, for the timers of reactions inside a cycle."""
+        return max(self.cycle_s / self.interval_s, MIN_REACTION_SCALE)
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor((time_s - self.epoch_s) / self.cycle_s)

@@ -4,11 +4,13 @@ Every message carries state and not a delta, so it may be lost, repeated, reorde
 During a migration, the sender's topology may have more or fewer sites and arcs than the receiver's.
 """
 
+from dataclasses import dataclass
 from enum import StrEnum
 
 import msgspec
+import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 
 # A granted share is rounded down to a multiple of its inverse.
 SHARE_UNIT_COUNT = 2**16 - 1
@@ -20,6 +22,19 @@ class ShareMode(StrEnum):
     STATIC = "static"  # headends use the provisioned shares, and ignore grants
     TRANSITION = "transition"  # headends use grants, and owners grant the provisioned shares
     DYNAMIC = "dynamic"  # headends use grants, and owners grant by the claims
+
+
+@dataclass(frozen=True, eq=False)
+class RouterShares:
+    """The shares in force at one router."""
+
+    # Its slice's share of each arc as uint16 units, 0 without a grant. Empty in mode STATIC.
+    granted_units: bytes
+    policer_share: FloatArray  # [slice, outgoing arc]
+
+
+def decode_granted_share(granted_units: bytes, arc_count: int) -> FloatArray:
+    return resize_with_zeros(np.frombuffer(granted_units, "<u2") / SHARE_UNIT_COUNT, arc_count)
 
 
 class Grants(msgspec.Struct, frozen=True):

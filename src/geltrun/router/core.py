@@ -11,6 +11,8 @@ import logging
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
@@ -33,9 +35,11 @@ from geltrun.model.plan import (
     PolicyTable,
 )
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import RouterShares
 from geltrun.router import migration
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
+from geltrun.router.shares.agent import ShareConditions
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_drain, validate_plan
 
@@ -77,6 +81,8 @@ class Router:
         self._boot_nonce = boot_nonce
         self._now_s = now_s
         self._topology = migration.build_forwarding_config(config).network.topology
+        self.shares = RouterShares(b"", migration.build_forwarding_config(config).policer_share)
+        self._logged_policer_share: FloatArray = np.zeros(0)
         self._logged_down_links: frozenset[int] = frozenset()
         self._is_store_lost = self._has_begun_write = self._must_erase = False
         self._record = self._recover_record(record)
@@ -152,6 +158,21 @@ class Router:
         self.config = config
         self.forwarding.set_config(config)
 
+    def set_shares(self, shares: RouterShares, now_s: float) -> None:
+        if shares is not self.shares:
+            self.advance(now_s)
+            if not np.array_equal(shares.policer_share, self._logged_policer_share):
+                self._log(events.SharesChanged(now_s, shares.policer_share))
+            self.shares, self._logged_policer_share = shares, shares.policer_share
+            self.forwarding.set_granted_units(shares.granted_units)
+
+    def get_share_conditions(self) -> ShareConditions:
+        database, intent = self._database, self._database.intent
+        mode = intent.share_mode or self._settings.share_mode
+        return ShareConditions(
+            self.config, database.link_state, mode, self.is_trusted, intent.frozen_slices
+        )
+
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the pooling delay."""
         self.advance(now_s)
@@ -217,6 +238,7 @@ class Router:
             safe_at_s=plan.safe_at_s if plan else record.empty_until_s or 0.0,
             advertisements=tuple(self._database.advertisements.values()),
             clock_s=self._now_s,
+            granted_units=self.shares.granted_units,
         )
 
     def get_operational_state(self) -> OperationalState:

@@ -3,7 +3,8 @@
 Invariants:
 
 1. In mode budgeted the policies' rate limits fit the allowance times the known live capacity.
-2. The policies are a pure function of the record, the lease state, the link state and the offered
+   The allowance in force is the plan's, times the slice's current share over its provisioned one.
+2. The policies are a pure function of the record, lease state, link state, shares and offered
    rates. They are never fitted from earlier policies, so the order of inputs does not matter.
 3. A router that is not trusted (see ``router.recovery``) keeps its paths and admits no traffic.
 """
@@ -18,9 +19,11 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import decode_granted_share
 from geltrun.router import migration
 from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
+from geltrun.te.shares.settings import FLOOR_FRACTION
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 POOLING_DELAY_SCENARIO_S = 1.0
@@ -48,6 +51,7 @@ class Forwarding:
         site_count = migration.build_forwarding_config(config).network.topology.site_count
         self._offered_gbps: FloatArray = np.zeros(site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
+        self._granted_units = b""
         self._pool_at_s = math.inf
         self.policies = NO_POLICIES
         self.allowance = NO_ALLOWANCE
@@ -79,6 +83,11 @@ class Forwarding:
         self._now_s = now_s
         if (link_state, is_trusted) != (self._link_state, self._is_trusted):
             self._link_state, self._is_trusted = link_state, is_trusted
+            self._refit_policies(ForwardingKind.REPAIR)
+
+    def set_granted_units(self, granted_units: bytes) -> None:
+        if granted_units != self._granted_units:
+            self._granted_units = granted_units
             self._refit_policies(ForwardingKind.REPAIR)
 
     def set_offered(self, offered_gbps: FloatArray) -> None:
@@ -135,6 +144,9 @@ class Forwarding:
     def _refit_policies(self, kind: ForwardingKind) -> None:
         routing = self._select_routing()
         share = migration.compute_usable_share(self._config)
+        if self._granted_units:
+            granted_share = decode_granted_share(self._granted_units, len(share))
+            share = np.maximum(granted_share, FLOOR_FRACTION * share)
         self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
         if not self._is_trusted:
             self.allowance = NO_ALLOWANCE

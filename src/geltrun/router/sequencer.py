@@ -9,24 +9,31 @@ the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``O
 """
 
 import logging
+import math
 import operator
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 
 from geltrun.model import events
+from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import RunError
 from geltrun.model.messages import Drain, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockMonitor, ClockReading
 from geltrun.router.core import PendingWrite, Router
+from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.relay import Envelope
 from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
 
 SendReply = Callable[[RouterReply], None]
 
-_get_watched_fields = operator.attrgetter("kind", "advertisements", "deployment_id")
+_get_watched_fields = operator.attrgetter(
+    "kind", "advertisements", "deployment_id", "granted_units"
+)
 logger = logging.getLogger(__name__)
 
 
@@ -38,6 +45,7 @@ class QueueFullError(RunError):
 class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # to push to the watchers
+    envelopes: list[Envelope]  # to send once the data plane has the router's state
 
 
 @dataclass(frozen=True)
@@ -54,7 +62,11 @@ class Sequencer:
         settings: ClusterSettings,
         log: events.EventSink,
         reading: ClockReading,
+        share_agent: ShareAgent | None = None,
     ) -> None:
+        """Without ``share_agent``, the adapter sets the router's shares."""
+        self.share_agent = share_agent
+        self._envelopes: list[Envelope] = []
         self._router = router
         self._settings = settings
         self._log = log
@@ -69,8 +81,12 @@ class Sequencer:
         if step_s := self._clock_monitor.detect_step(reading):
             logger.error("the clock stepped by %+.3f s", step_s)
             self._router.record_clock_step(step_s)
+            if self.share_agent:
+                conditions = self._router.get_share_conditions()
+                self.share_agent = ShareAgent(conditions, self._settings, reading.now_s, False)
         if self._clock_monitor.detect_pause(reading) and reading.now_s > self._settings.epoch_s:
             self._router.record_pause(reading.now_s)
+        self._advance_shares(reading.now_s)
         return reading.now_s
 
     def submit_request(self, request: RouterRequest | Drain, send_reply: SendReply) -> None:
@@ -86,6 +102,14 @@ class Sequencer:
     def request_status(self) -> None:
         """Push the status even if it has not changed, because a watcher has connected."""
         self._pushed_status = None
+
+    def receive_share_message(self, message: ShareMessage, now_s: float) -> None:
+        if self.share_agent:
+            self.share_agent.receive_message(message, now_s)
+
+    def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
+        if self.share_agent:
+            self.share_agent.record_reading(reading_gbps, now_s)
 
     def finish_write(self, is_durable: bool, now_s: float) -> None:
         assert self._write, "advance has returned a record"
@@ -103,11 +127,23 @@ class Sequencer:
             self._write = self._begin_write(now_s)
             record = self._write[0].record if self._write else None
         self._release_replies(now_s)
-        return Output(record, self._take_status())
+        self._advance_shares(now_s)
+        envelopes, self._envelopes = self._envelopes, []
+        return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
         deadlines_s = [each.timeout_at_s for each in self._held_replies]
+        if self.share_agent:
+            deadlines_s.append(
+                -math.inf if self._envelopes else self.share_agent.get_next_deadline()
+            )
         return min([self._router.get_next_deadline(), *deadlines_s])
+
+    def _advance_shares(self, now_s: float) -> None:
+        """This also precedes every input, so that none makes the router use an expired grant."""
+        if agent := self.share_agent:
+            self._envelopes += agent.advance(self._router.get_share_conditions(), now_s)
+            self._router.set_shares(agent.shares, now_s)
 
     def _begin_write(self, now_s: float) -> tuple[PendingWrite, SendReply | None] | None:
         """Process the queue up to the first request that needs a write."""

@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
+from geltrun.model.shares import ShareMessage
 
 WRITE_DURATION_S = 0.002
 SOLVE_DURATION_S = 0.5
@@ -32,6 +33,10 @@ class Environment:
 
     def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
         """Return the delay, beyond propagation, of each copy of a message that arrives."""
+        return (0.0,)
+
+    def draw_share_delays(self, receiver: int, message: ShareMessage) -> tuple[float, ...]:
+        """Likewise, for a message between two routers' share agents."""
         return (0.0,)
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:

@@ -53,6 +53,7 @@ class LinkLayer:
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
+        self.adjacency_change_count = 0
 
     def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
         """Start routers, by site. A starting router reads its interfaces without delay."""
@@ -89,6 +90,7 @@ class LinkLayer:
             self._update_adjacency(site, neighbour)
 
     def _update_adjacency(self, site: int, neighbour: int) -> None:
+        self.adjacency_change_count += 1
         is_up = len(self._list_down_links(site, neighbour)) < len(self._links[site][neighbour])
         for sender, receiver in (site, neighbour), (neighbour, site):
             self._scheduler.call_later(DETECTION_DELAY_S, partial(self._report_down_links, sender))

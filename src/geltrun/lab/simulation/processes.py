@@ -16,6 +16,7 @@ from typing import TYPE_CHECKING
 from geltrun.controller.core import BuildController
 from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.lab.simulation.environment import Machine, WriteOutcome
+from geltrun.model.arrays import FloatArray
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
     Advertisement,
@@ -25,9 +26,11 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.node import NodeId, Role
+from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
+from geltrun.router.shares.agent import ShareAgent
 from geltrun.storage.store import StoreError
 
 if TYPE_CHECKING:
@@ -122,7 +125,12 @@ class RouterProcess(Process):
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
-        self.sequencer = Sequencer(self.core, world.settings, machine.log, self._read_clocks())
+        agent = None
+        if world.share_network:
+            conditions = self.core.get_share_conditions()
+            agent = ShareAgent(conditions, world.settings, now_s, is_first_start)
+        reading = self._read_clocks()
+        self.sequencer = Sequencer(self.core, world.settings, machine.log, reading, agent)
 
     @property
     def status(self) -> RouterStatus:
@@ -144,6 +152,12 @@ class RouterProcess(Process):
     def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
         self.run_step(partial(self.core.receive_response, neighbour, response))
 
+    def receive_share_message(self, message: ShareMessage) -> None:
+        self.run_step(partial(self.sequencer.receive_share_message, message))
+
+    def receive_reading(self, reading_gbps: FloatArray) -> None:
+        self.run_step(partial(self.sequencer.receive_reading, reading_gbps))
+
     def push_status(self, now_s: float) -> None:
         self.sequencer.request_status()
 
@@ -160,6 +174,8 @@ class RouterProcess(Process):
         if output.status:
             for controller in self.world.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
+        if self.world.share_network:
+            self.world.share_network.send_messages(output.envelopes)
         self.world.link_layer.send_updates(self.node.index, self)
         return self.sequencer.get_next_deadline()
 

@@ -12,12 +12,14 @@ from tqdm import tqdm
 
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
+from geltrun.lab.simulation.share_timeline import ShareTimeline
 from geltrun.lab.simulation.world import World
 from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink
 from geltrun.model.node import Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.te.provision.workers import create_parallel
@@ -64,18 +66,42 @@ def simulate_scenario(
             jobs.append(
                 _SliceJob(run_scenario, deployment, manifest, directory, index, environment)
             )
-    _run_jobs(jobs, min(worker_count or joblib.cpu_count(), len(jobs)), show_progress)
+    _run_jobs(jobs, min(worker_count or joblib.cpu_count(), len(jobs) + 1), show_progress)
 
 
 def _run_jobs(jobs: Sequence[_SliceJob], worker_count: int, show_progress: bool) -> None:
     step_count = sum(job.manifest.cycle_count for job in jobs)
-    with _track_progress(step_count, show_progress) as progress_path:
-        create_parallel(worker_count, batch_size=1)(
-            joblib.delayed(_simulate_slice)(job, progress_path) for job in jobs
-        )
+    with (
+        _track_progress(step_count, show_progress) as progress_path,
+        tempfile.TemporaryDirectory(prefix="geltrun-shares-") as directory,
+    ):
+        timeline = ShareTimeline(Path(directory))
+        # The timeline is first, so it has a worker whenever a slice waits for it.
+        tasks = [joblib.delayed(_simulate_shares)(jobs[0], timeline)]
+        tasks += [joblib.delayed(_simulate_slice)(job, timeline, progress_path) for job in jobs]
+        create_parallel(worker_count, batch_size=1)(tasks)
 
 
-def _simulate_slice(job: _SliceJob, progress_path: Path) -> None:
+def _simulate_shares(job: _SliceJob, timeline: ShareTimeline) -> None:
+    settings = job.manifest.settings
+    world = World(
+        job.scenario,
+        job.deployment,
+        settings,
+        slices=[],
+        open_log=lambda writer: lambda event: None,
+        has_share_agents=settings.share_mode is not ShareMode.STATIC,
+    )
+    ScenarioFaults(world).schedule_faults()
+    world.start_nodes()
+    changes = world.share_network.changes if world.share_network else []
+    for cycle in range(job.manifest.cycle_count):
+        world.scheduler.run_until(settings.get_cycle_start(cycle + 1))
+        timeline.write_cycle(cycle, changes)
+        changes.clear()
+
+
+def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path) -> None:
     settings = job.manifest.settings
     with ExitStack() as stack, progress_path.open("ab", buffering=0) as progress_file:
 
@@ -89,6 +115,7 @@ def _simulate_slice(job: _SliceJob, progress_path: Path) -> None:
         ScenarioFaults(world).schedule_faults()
         world.start_nodes()
         for cycle in range(job.manifest.cycle_count):
+            world.replay_shares(timeline.wait_for_cycle(cycle))
             world.scheduler.run_until(settings.get_cycle_start(cycle + 1))
             progress_file.write(b".")
 

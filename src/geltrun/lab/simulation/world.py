@@ -1,11 +1,12 @@
 """The controllers and routers of some slices, and the network between them.
 
-No message passes between slices, except link state, which depends on no plan. So a world of one
-slice, in which the other sites only relay advertisements, behaves like its part of the whole.
+Only link state and shares pass between slices, and neither depends on a plan. So a world of one
+slice, in which the other sites only speak those two protocols, behaves like its part of the whole.
+It can also replay its shares from a ``share_timeline``.
 """
 
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Iterable
 from functools import partial
 
 import numpy as np
@@ -19,11 +20,14 @@ from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.simulation.flooding import LinkLayer, LinkStateSpeaker, TransitSpeaker
 from geltrun.lab.simulation.processes import ControllerProcess, Process, RouterProcess
 from geltrun.lab.simulation.scheduler import Action, Scheduler
+from geltrun.lab.simulation.share_network import ShareNetwork, TransitShareSpeaker
+from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink, FaultChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import RouterShares
 from geltrun.model.topology import Topology
 from geltrun.router import core as router_core
 from geltrun.router.synchronization import Synchronizer
@@ -43,6 +47,7 @@ class World:
         open_log: Callable[[str], EventSink],
         environment: Environment | None = None,
         build_controller: BuildController = Controller,
+        has_share_agents: bool = False,
     ) -> None:
         """``open_log`` is called once per writer name. No node runs before ``start_nodes``."""
         self.scenario = scenario
@@ -52,12 +57,18 @@ class World:
         self.scheduler = Scheduler(settings.epoch_s)
         network = deployment.network
         self.link_layer = LinkLayer(network.topology, self.scheduler)
+        self.share_network = None
+        if has_share_agents:
+            self.share_network = ShareNetwork(
+                scenario, settings, self.environment, self.link_layer, self.scheduler
+            )
+        self._replayed_shares: dict[int, RouterShares] = {}  # by site
         self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
         self.feeds = {index: TelemetryFeed(scenario, network.site_slice, index) for index in slices}
         self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
         self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
         self.partitioned_slices: set[int] = set()
-        self.supervisor_log = open_log(f"supervisor-{min(slices)}")
+        self.supervisor_log = open_log(f"supervisor-{min(slices, default=0)}")
         self.machines: dict[NodeId, Machine] = {}
         self._build_controller = build_controller
         self._control_delay_s: dict[int, float] = {}  # one way, by site
@@ -87,8 +98,20 @@ class World:
 
     def stop_router(self, site: int) -> None:
         self.link_layer.detach_speaker(site)
+        if self.share_network:
+            del self.share_network.speakers[site]
         if site in self.routers:
             self.routers.pop(site).is_alive = False
+
+    def replay_shares(self, changes: Iterable[ShareChange]) -> None:
+        def apply_change(site: int, shares: RouterShares) -> None:
+            self._replayed_shares[site] = shares
+            if router := self.routers.get(site):
+                router.run_step(partial(router.core.set_shares, shares))
+
+        for time_s, site, shares in changes:
+            if NodeId(Role.ROUTER, site) in self.machines:
+                self.scheduler.call_at(time_s, partial(apply_change, site, shares))
 
     def start_controller(
         self, machine: Machine, build_controller: BuildController | None = None
@@ -158,8 +181,15 @@ class World:
         machine = self.machines.get(NodeId(Role.ROUTER, site))
         if machine is None:
             synchronizer = Synchronizer(self.deployment.network.topology, site, {}, is_first_start)
+            if self.share_network:
+                config = self.deployment.build_router_config(site)
+                return TransitShareSpeaker(config, synchronizer, self.share_network, is_first_start)
             return TransitSpeaker(site, synchronizer, self.link_layer, self.scheduler)
         router = self.routers[site] = RouterProcess(self, machine, is_first_start)
+        if self.share_network:
+            self.share_network.speakers[site] = router
+        elif site in self._replayed_shares:
+            router.core.set_shares(self._replayed_shares[site], router.read_clock())
         router.schedule_step(0.0, partial(self._offer_traffic, router))
         router.schedule_step(0.0, router.push_status)
         return router

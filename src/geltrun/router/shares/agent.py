@@ -1,57 +1,67 @@
 """One router's part of the share protocol: readings, messages and time in; shares and messages out.
 
 After each input, and at ``get_next_deadline()``, the caller calls ``advance`` and sends the result.
-It applies ``granted_share`` and ``policer_share`` first, because the messages acknowledge them.
-Both are replaced, never mutated, and only when they change.
+It applies ``shares`` first, because the messages acknowledge them. After a step of the clock it
+creates a new agent.
 """
 
 import math
-from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
-from geltrun.model.shares import Grants, MemberReport, RelayUpdate, ShareMessage, ShareMode
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import (
+    Grants,
+    MemberReport,
+    RelayUpdate,
+    RouterShares,
+    ShareMessage,
+    ShareMode,
+)
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.shares.grants import GrantTable, quantize_shares
-from geltrun.router.shares.meter import has_traffic_changed, smooth_rates
 from geltrun.router.shares.owner import Grant, ShareOwner
 from geltrun.router.shares.relay import Envelope, Relay
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, build_view
 from geltrun.te.shares.division import divide_arcs, raise_shares
 from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
 
 # Of an epoch. A reading this much before or after a renewal is due goes out with it.
 _EPOCH_TOLERANCE = 0.1
 _SHARE_TOLERANCE = 1e-9
 
 
-@dataclass(frozen=True)
-class ShareConditions:
+class ShareConditions(NamedTuple):
+    config: RouterConfig
     link_state: LinkState
     mode: ShareMode
+    is_trusted: bool  # whether the router relies on its clock and link state; else it sends nothing
     frozen_slices: frozenset[int] = frozenset()
 
 
 class ShareAgent:
     _view: NetworkView
     _provisioned_share: FloatArray  # [slice, outgoing arc], as are all shares of an owner
+    _static_policer_share: FloatArray
     _floor: FloatArray
 
     def __init__(
         self,
-        config: RouterConfig,
         conditions: ShareConditions,
-        timing: ShareTiming,
-        start_at_s: float,
+        settings: ClusterSettings,
+        now_s: float,
         is_first_start: bool,
     ) -> None:
-        """At a first start, ``start_at_s`` is the cluster's epoch, when every owner implicitly
-        grants the provisioned shares. Otherwise no earlier agent of this router ran after it.
-        """
+        """At the start of cycle 0, every owner implicitly grants the provisioned shares."""
+        timing = ShareTiming.from_settings(settings)
+        start_at_s = settings.epoch_s if is_first_start else timing.compute_restart_bound(now_s)
+        config = conditions.config
         self._site, self._slice_index = config.site, config.slice_index
         self._conditions = conditions
         self._timing = timing
@@ -65,19 +75,22 @@ class ShareAgent:
         if is_first_start:
             self._held = GrantTable(topology, 1, timing)
             self._held.merge_grants(_build_initial_grants(config, start_at_s), start_at_s)
-            self.policer_share = earlier_share = self._provisioned_share
+            self._policer_share = self._provisioned_share
+            earlier_grant = Grant(start_at_s, start_at_s, self._provisioned_share)
         else:
-            start_at_s += timing.clock_margin_s
             self._held = GrantTable(topology, 1, timing, required_at_s=start_at_s)
-            self.policer_share, earlier_share = self._floor, np.full_like(self._floor, math.inf)
+            self._policer_share = self._floor
+            earlier_grant = Grant.build_unknown(self._floor.shape, start_at_s)
         if conditions.mode is not ShareMode.DYNAMIC:
-            self.policer_share = self._provisioned_share
-        self._owner = ShareOwner(Grant(start_at_s, start_at_s, earlier_share), timing)
+            self._policer_share = self._provisioned_share
+        self._owner = ShareOwner(earlier_grant, timing)
         self._target = self._provisioned_share
-        self.granted_share, self._expires_at_s = self._held.compute_leased_share(start_at_s)
+        self._granted_units, self._expires_at_s = self._held.compute_leased_units(start_at_s)
+        self.shares = RouterShares(b"", self._policer_share)  # replaced only when they change
+        self._publish_shares()
         self._issue_at_s = math.inf
         self._renew_at_s = start_at_s
-        self._is_report_due = not is_first_start
+        self._is_report_due = self._has_input = not is_first_start
         self._relay_timeout_at_s = start_at_s + timing.peer_timeout_s
 
     @property
@@ -87,30 +100,6 @@ class ShareAgent:
         assumed = self._floor if mode is ShareMode.DYNAMIC else self._provisioned_share
         is_granted = np.isfinite(share) & (share >= assumed * (1 - _SHARE_TOLERANCE))
         return mode is ShareMode.STATIC or bool(is_granted.all())
-
-    def set_config(self, config: RouterConfig, conditions: ShareConditions, now_s: float) -> None:
-        network, self._conditions = self._view.network, conditions
-        self._load_config(config)
-        if self._view.network is not network:
-            grants, self._relay = self._held.build_grants(), None
-            topology = self._view.network.topology
-            self._held = GrantTable(topology, 1, self._timing, self._held.required_at_s)
-            self._held.merge_grants(grants, math.inf)
-            self._owner.resize_arcs(len(self._arcs))
-            self._target = resize_with_zeros(self._target, len(self._arcs))
-            self.policer_share = resize_with_zeros(self.policer_share, len(self._arcs))
-            self._expires_at_s, self._is_report_due = now_s, True
-        self._update_target(now_s)
-
-    def set_conditions(self, conditions: ShareConditions, now_s: float) -> None:
-        previous, self._conditions = self._conditions, conditions
-        if conditions.link_state != previous.link_state:
-            self._view = build_view(self._view.network, conditions.link_state)
-            self._select_relay(now_s)
-            if self._relay:
-                self._relay.set_view(self._view, now_s)
-        if (conditions.mode, conditions.frozen_slices) != (previous.mode, previous.frozen_slices):
-            self._update_target(now_s)
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         """Take the noisy rates offered to each site, by class if there are any; NaN if lost."""
@@ -122,12 +111,12 @@ class ShareAgent:
         self._rate_gbps = smooth_rates(self._rate_gbps, reading_gbps)
         if (
             self._renew_at_s - now_s < 2 * _EPOCH_TOLERANCE * self._timing.epoch_s
-            or self._reported_gbps is None
             or has_traffic_changed(self._reported_gbps, self._rate_gbps)
         ):
             self._renew_at_s = min(self._renew_at_s, now_s)
 
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
+        self._has_input = True
         if isinstance(message, RelayUpdate):
             self._receive_update(message, now_s)
             return
@@ -136,8 +125,12 @@ class ShareAgent:
         if self._relay:
             self._relay.receive_message(message, now_s)
 
-    def advance(self, now_s: float) -> list[Envelope]:
+    def advance(self, conditions: ShareConditions, now_s: float) -> list[Envelope]:
         """Return the messages for other routers. Those between its own roles take no time."""
+        if conditions != self._conditions:
+            self._set_conditions(conditions, now_s)
+        elif now_s < self.get_next_deadline():
+            return []
         remote: list[Envelope] = []
         while envelopes := self._run_timers(now_s):
             for receiver, message in envelopes:
@@ -145,17 +138,58 @@ class ShareAgent:
                     self.receive_message(message, now_s)
                 else:
                     remote.append((receiver, message))
-        return remote
+        self._has_input = False
+        self._publish_shares()
+        return remote if conditions.is_trusted else []
 
     def get_next_deadline(self) -> float:
+        if self._has_input:
+            return -math.inf
         relay_at_s = self._relay.get_next_deadline() if self._relay else math.inf
         return min(self._get_issue_time(), self._expires_at_s, self._relay_timeout_at_s, relay_at_s)
+
+    def _set_conditions(self, conditions: ShareConditions, now_s: float) -> None:
+        previous, self._conditions = self._conditions, conditions
+        self._is_report_due |= conditions.is_trusted and not previous.is_trusted
+        if conditions.config is not previous.config:
+            network = self._view.network
+            self._load_config(conditions.config)
+            if self._view.network is not network:
+                self._follow_topology(now_s)
+        if (conditions.link_state, conditions.is_trusted) != (
+            previous.link_state,
+            previous.is_trusted,
+        ):
+            self._view = build_view(self._view.network, conditions.link_state)
+            self._select_relay(now_s)
+            if self._relay:
+                self._relay.set_view(self._view, now_s)
+        if conditions._replace(link_state=previous.link_state) != previous:
+            self._update_target(now_s)
+
+    def _follow_topology(self, now_s: float) -> None:
+        grants, self._relay = self._held.build_grants(), None
+        topology = self._view.network.topology
+        self._held = GrantTable(topology, 1, self._timing, self._held.required_at_s)
+        self._held.merge_grants(grants, math.inf)
+        self._owner.resize_arcs(len(self._arcs))
+        self._target = resize_with_zeros(self._target, len(self._arcs))
+        self._policer_share = resize_with_zeros(self._policer_share, len(self._arcs))
+        self._expires_at_s, self._is_report_due = now_s, True
+
+    def _publish_shares(self) -> None:
+        units, policer_share = self._granted_units, self._policer_share
+        if self._conditions.mode is ShareMode.STATIC:
+            units, policer_share = b"", self._static_policer_share
+        if (units, id(policer_share)) != (self.shares.granted_units, id(self.shares.policer_share)):
+            self.shares = RouterShares(units, policer_share)
 
     def _load_config(self, config: RouterConfig) -> None:
         forwarding_config = build_forwarding_config(config)
         self._view = build_view(forwarding_config.network, self._conditions.link_state)
         self._arcs = self._view.network.topology.find_outgoing_arcs(self._site).astype(np.int32)
         self._provisioned_share = resize_with_zeros(config.policer_share, len(self._arcs))
+        self._static_policer_share = forwarding_config.policer_share
         self._floor = FLOOR_FRACTION * forwarding_config.policer_share
         self._relay_site = self._find_relay()
 
@@ -165,9 +199,7 @@ class ShareAgent:
 
     def _run_timers(self, now_s: float) -> list[Envelope]:
         if now_s >= self._expires_at_s:
-            share, self._expires_at_s = self._held.compute_leased_share(now_s)
-            if not np.array_equal(share, self.granted_share):
-                self.granted_share = share
+            self._granted_units, self._expires_at_s = self._held.compute_leased_units(now_s)
         if now_s >= self._relay_timeout_at_s:
             self._check_relay(now_s)
         if now_s >= self._get_issue_time():
@@ -239,8 +271,8 @@ class ShareAgent:
         self._issue_at_s = self._owner.get_next_release_time()
         is_dynamic = self._conditions.mode is ShareMode.DYNAMIC
         share = raise_shares(reserved, self._floor if is_dynamic else self._provisioned_share)
-        if not np.array_equal(share, self.policer_share):
-            self.policer_share = share
+        if not np.array_equal(share, self._policer_share):
+            self._policer_share = share
         self._is_report_due |= not np.array_equal(self._owner.grant.share, previous.share)
         if now_s >= self._renew_at_s:
             self._renew_at_s = now_s + (1 + _EPOCH_TOLERANCE) * self._timing.epoch_s

@@ -69,9 +69,9 @@ class GrantTable:
         units = self._share_units[slice_index].take(arc)[None]
         return Grants(owner, self.issued_at_s[owner], self.revised_at_s[owner], arc, units)
 
-    def compute_leased_share(self, now_s: float) -> tuple[FloatArray, float]:
-        """Return the first slice's ``share[arc]``, 0 without a lease, and the next lease's end."""
+    def compute_leased_units(self, now_s: float) -> tuple[bytes, float]:
+        """Return the first slice's units by arc, 0 without a lease, and the next lease's end."""
         expires_at_s = self.issued_at_s + self._timing.lease_s
         is_leased = expires_at_s > now_s
-        share = self._share_units[0] * is_leased.take(self._arc_owner) / SHARE_UNIT_COUNT
-        return share, float(expires_at_s[is_leased].min(initial=math.inf))
+        units = self._share_units[0] * is_leased.take(self._arc_owner)
+        return units.astype("<u2").tobytes(), float(expires_at_s[is_leased].min(initial=math.inf))

@@ -29,6 +29,10 @@ class Grant:
     issued_at_s: float
     share: FloatArray  # [slice, outgoing arc]
 
+    @classmethod
+    def build_unknown(cls, shape: tuple[int, ...], time_s: float) -> "Grant":
+        return cls(time_s, time_s, np.full(shape, math.inf))
+
 
 class ShareOwner:
     def __init__(self, earlier_grant: Grant, timing: ShareTiming) -> None:

@@ -15,11 +15,11 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.shares import SliceClaims
 from geltrun.model.topology import compute_utilization
-from geltrun.router.shares.meter import has_traffic_changed
 from geltrun.router.shares.timing import ROUND_TIMEOUT_S
 from geltrun.router.shares.view import NetworkView
 from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.prices import Prices
+from geltrun.te.traffic_change import has_traffic_changed
 
 # Publications fall on multiples of this, so that relays with the same cause choose the same round.
 PUBLICATION_PERIOD = 6
@@ -56,12 +56,7 @@ class PricingRounds:
 
     def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
         self._rate_gbps, self._member_count = rate_gbps, member_count
-        claimed_gbps = self._claimed_rate_gbps
-        if not self._publication_rounds and (
-            claimed_gbps is None
-            or claimed_gbps.shape != rate_gbps.shape
-            or has_traffic_changed(claimed_gbps, rate_gbps)
-        ):
+        if not self._publication_rounds and has_traffic_changed(self._claimed_rate_gbps, rate_gbps):
             self._schedule_publications(TRAFFIC_ROUNDS)
 
     def start_epoch(self) -> None:

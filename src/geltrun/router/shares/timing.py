@@ -6,8 +6,7 @@ from geltrun.model.settings import ClusterSettings
 
 EPOCH_SCENARIO_S = 10.0
 LEASE_EPOCHS = 4
-# Lower bounds for a run whose cycles are compressed. The lease outlasts a neighbour's hold time.
-MIN_EPOCH_S = 0.5
+# Also in a run whose cycles are compressed, the lease outlasts a neighbour's hold time.
 MIN_LEASE_S = 8.0
 ROUND_TIMEOUT_S = 1.0
 # Of the clock error: two clocks' offsets, and the lateness of a timer.
@@ -22,9 +21,13 @@ class ShareTiming:
 
     @classmethod
     def from_settings(cls, settings: ClusterSettings) -> "ShareTiming":
-        epoch_s = max(EPOCH_SCENARIO_S * settings.cycle_s / settings.interval_s, MIN_EPOCH_S)
+        epoch_s = EPOCH_SCENARIO_S * settings.reaction_scale
         lease_s = max(LEASE_EPOCHS * epoch_s, MIN_LEASE_S)
         return cls(epoch_s, lease_s, _CLOCK_MARGIN * settings.clock_error_s)
+
+    def compute_restart_bound(self, now_s: float) -> float:
+        """Return a time that no router's clock has passed yet."""
+        return now_s + self.clock_margin_s
 
     @property
     def peer_timeout_s(self) -> float:

@@ -1,4 +1,4 @@
-"""Smooth a router's noisy readings, and tell a change of traffic from their noise."""
+"""Smooth noisy readings, and tell a change of traffic from their noise."""
 
 import numpy as np
 
@@ -20,7 +20,9 @@ def smooth_rates(level_gbps: FloatArray, reading_gbps: FloatArray) -> FloatArray
     return next_gbps
 
 
-def has_traffic_changed(earlier_gbps: FloatArray, rate_gbps: FloatArray) -> bool:
+def has_traffic_changed(earlier_gbps: FloatArray | None, rate_gbps: FloatArray) -> bool:
+    if earlier_gbps is None or earlier_gbps.shape != rate_gbps.shape:
+        return True
     change_gbps, total_gbps = rate_gbps - earlier_gbps, earlier_gbps.sum()
     excess_gbps = np.maximum(np.abs(change_gbps) - _NOISE_CHANGE * earlier_gbps, 0.0).sum()
     return bool(

@@ -1,0 +1,135 @@
+"""Carries share messages between routers, and gives each router its readings.
+
+A message follows the lowest-latency route of the adjacencies that are up when it is sent.
+"""
+
+from functools import partial
+from typing import Protocol
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.lab.simulation.environment import Environment
+from geltrun.lab.simulation.flooding import HOP_PROCESSING_S, LinkLayer, TransitSpeaker
+from geltrun.lab.simulation.scheduler import Scheduler
+from geltrun.lab.simulation.share_timeline import ShareChange
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import RouterConfig
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import RouterShares, ShareMessage
+from geltrun.router.shares.agent import ShareAgent, ShareConditions
+from geltrun.router.shares.relay import Envelope
+from geltrun.router.synchronization import Synchronizer
+
+
+class ShareSpeaker(Protocol):
+    def receive_share_message(self, message: ShareMessage) -> None: ...
+
+    def receive_reading(self, reading_gbps: FloatArray) -> None: ...
+
+
+class ShareNetwork:
+    def __init__(
+        self,
+        scenario: Scenario,
+        settings: ClusterSettings,
+        environment: Environment,
+        link_layer: LinkLayer,
+        scheduler: Scheduler,
+    ) -> None:
+        self._topology = scenario.topology
+        self.settings = settings
+        self._environment = environment
+        self.link_layer = link_layer
+        self.scheduler = scheduler
+        self._readings = RouterReadings(scenario)
+        self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
+        self._adjacency_change_count = -1
+        self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
+        self.changes: list[ShareChange] = []  # of the transit speakers
+        self._schedule_reading(0)
+
+    def send_messages(self, envelopes: list[Envelope]) -> None:
+        for receiver, message in envelopes:
+            delay_s = float(self._compute_delays(message.sender)[receiver])
+            if delay_s < np.inf:
+                deliver_message = partial(self._deliver_message, receiver, message)
+                for extra_s in self._environment.draw_share_delays(receiver, message):
+                    self.scheduler.call_later(delay_s + extra_s, deliver_message)
+
+    def _deliver_message(self, receiver: int, message: ShareMessage) -> None:
+        if speaker := self.speakers.get(receiver):
+            speaker.receive_share_message(message)
+
+    def _compute_delays(self, sender: int) -> FloatArray:
+        if self._adjacency_change_count != self.link_layer.adjacency_change_count:
+            self._adjacency_change_count = self.link_layer.adjacency_change_count
+            topology, is_up = self._topology, np.array(self.link_layer.find_adjacent_arcs(), bool)
+            delay_s = topology.arc_latency_ms[is_up] / 1000 + HOP_PROCESSING_S
+            ends = topology.arc_tail[is_up], topology.arc_head[is_up]
+            self._graph = csr_array((delay_s, ends), shape=(topology.site_count,) * 2)
+            self._delay_s = {}
+        if sender not in self._delay_s:
+            self._delay_s[sender] = dijkstra(self._graph, indices=sender)
+        return self._delay_s[sender]
+
+    def _schedule_reading(self, index: int) -> None:
+        def deliver_readings() -> None:
+            self._schedule_reading(index + 1)
+            for site, speaker in list(self.speakers.items()):
+                speaker.receive_reading(self._readings.read_site(site, index))
+
+        arrival_s = self.settings.get_time(0, self._readings.get_arrival_time(index))
+        self.scheduler.call_at(arrival_s, deliver_readings)
+
+
+class TransitShareSpeaker(TransitSpeaker):
+    """A router without plans that runs the share protocol, on a true clock."""
+
+    def __init__(
+        self,
+        config: RouterConfig,
+        synchronizer: Synchronizer,
+        network: ShareNetwork,
+        is_first_start: bool,
+    ) -> None:
+        super().__init__(config.site, synchronizer, network.link_layer, network.scheduler)
+        self._config = config
+        self._network = network
+        now_s = self._scheduler.now_s
+        self.agent = ShareAgent(self._get_conditions(), network.settings, now_s, is_first_start)
+        self._recorded_shares: RouterShares | None = None
+        self._timer_at_s = np.inf
+        network.speakers[config.site] = self
+
+    def receive_share_message(self, message: ShareMessage) -> None:
+        self.agent.receive_message(message, self._scheduler.now_s)
+        self._advance_agent()
+
+    def receive_reading(self, reading_gbps: FloatArray) -> None:
+        self.agent.record_reading(reading_gbps, self._scheduler.now_s)
+        self._advance_agent()
+
+    def _send_updates(self) -> None:
+        super()._send_updates()
+        self._advance_agent()
+
+    def _get_conditions(self) -> ShareConditions:
+        link_state, mode = self.synchronizer.database.link_state, self._network.settings.share_mode
+        return ShareConditions(self._config, link_state, mode, self.synchronizer.is_synchronized)
+
+    def _advance_agent(self) -> None:
+        network, now_s = self._network, self._scheduler.now_s
+        if network.speakers.get(self._config.site) is not self:
+            return
+        network.send_messages(self.agent.advance(self._get_conditions(), now_s))
+        if self.agent.shares is not self._recorded_shares:
+            self._recorded_shares = self.agent.shares
+            network.changes.append(ShareChange(now_s, self._config.site, self.agent.shares))
+        deadline_s = self.agent.get_next_deadline()
+        if not now_s < self._timer_at_s <= deadline_s:
+            self._timer_at_s = deadline_s
+            self._scheduler.call_at(deadline_s, self._advance_agent)

@@ -1,0 +1,42 @@
+"""Every router's shares over a run, computed once and replayed in the world of each slice.
+
+No controller affects a share, so one world of all sites without controllers determines them. It
+writes a file per cycle, and the other worlds, in other processes, follow it cycle by cycle.
+"""
+
+import pickle
+import time
+from pathlib import Path
+from typing import NamedTuple
+
+from geltrun.model.shares import RouterShares
+
+POLL_INTERVAL_S = 0.02
+
+
+class ShareChange(NamedTuple):
+    time_s: float
+    site: int
+    shares: RouterShares
+
+
+class ShareTimeline(NamedTuple):
+    directory: Path  # private to one simulation
+
+    def write_cycle(self, cycle: int, changes: list[ShareChange]) -> None:
+        # A slice's routers hold equal grants, which pickle stores once if they are one object.
+        units = {change.shares.granted_units: change.shares.granted_units for change in changes}
+        rows = [
+            (time_s, site, units[shares.granted_units], shares.policer_share)
+            for time_s, site, shares in changes
+        ]
+        path = self.directory / "incomplete"
+        path.write_bytes(pickle.dumps(rows))
+        path.replace(self.directory / str(cycle))
+
+    def wait_for_cycle(self, cycle: int) -> list[ShareChange]:
+        path = self.directory / str(cycle)
+        while not path.exists():
+            time.sleep(POLL_INTERVAL_S)
+        rows = pickle.loads(path.read_bytes())
+        return [ShareChange(time_s, site, RouterShares(*shares)) for time_s, site, *shares in rows]

@@ -1,0 +1,84 @@
+"""Decodes and checks the messages of ``shares.proto``."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.codec import decode_value
+from geltrun.model.deployment import Network
+from geltrun.model.errors import InputError
+from geltrun.model.shares import (
+    Grants,
+    MemberReport,
+    RelayUpdate,
+    ShareMessage,
+    SliceClaims,
+)
+
+MAX_PENDING_ROUNDS = 100
+
+Shape = tuple[int | None, ...]  # None for any length
+
+
+def decode_share_message(content: bytes, network: Network, sender: int, site: int) -> ShareMessage:
+    """Raise ``InputError`` unless it is a valid message from ``sender`` to ``site``."""
+    try:
+        message: ShareMessage = decode_value(content, ShareMessage)  # type: ignore[arg-type]
+    except (msgspec.DecodeError, TypeError, ValueError) as error:
+        raise InputError(f"the share message is malformed: {error}") from error
+    if message.sender != sender:
+        raise InputError(f"sender is {message.sender}; expected {sender}")
+    is_same_slice = network.site_slice[sender] == network.site_slice[site]
+    if isinstance(message, MemberReport | RelayUpdate) and not is_same_slice:
+        raise InputError(f"a {type(message).__name__} comes from router-{sender} of another slice")
+    if isinstance(message, SliceClaims):
+        _check_claims(message)
+        return message
+    _check_grants(message.grants, network.slice_count if isinstance(message, MemberReport) else 1)
+    length = network.slice_count if isinstance(message, RelayUpdate) else None
+    _check_array("acknowledged_at_s", message.acknowledged_at_s, "f", (length,), -np.inf)
+    if isinstance(message, MemberReport) and message.rate_gbps is not None:
+        _check_class_array("rate_gbps", message.rate_gbps, (None,))
+    if isinstance(message, RelayUpdate) and message.claim is not None:
+        _check_class_array("claim", message.claim, (network.slice_count, None))
+    return message
+
+
+def _check_claims(claims: SliceClaims) -> None:
+    _check_class_array("claim_gbps", claims.claim_gbps, (None,))
+    _check_array("price", claims.price, "f", (None,))
+    last_round = max(claims.publication_rounds, default=0)
+    if last_round > claims.round_index + MAX_PENDING_ROUNDS:
+        raise InputError(
+            f"a publication round is {last_round}; "
+            f"expected at most {MAX_PENDING_ROUNDS} after round {claims.round_index}"
+        )
+
+
+def _check_grants(grants: Grants, slice_count: int) -> None:
+    _check_array("owner", grants.owner, "i", (None,))
+    _check_array("arc", grants.arc, "i", (None,))
+    _check_array("issued_at_s", grants.issued_at_s, "f", grants.owner.shape, -np.inf)
+    _check_array("revised_at_s", grants.revised_at_s, "f", grants.owner.shape, -np.inf)
+    _check_array("share_units", grants.share_units, "u", (slice_count, len(grants.arc)))
+
+
+def _check_class_array(name: str, array: np.ndarray[Any, Any], shape: Shape) -> None:
+    class_count = CLASS_COUNT if array.shape[:1] == (CLASS_COUNT,) else 1
+    _check_array(name, array, "f", (class_count, *shape))
+
+
+def _check_array(
+    name: str, array: np.ndarray[Any, Any], kind: str, shape: Shape, minimum: float = 0.0
+) -> None:
+    is_shaped = array.ndim == len(shape) and all(
+        expected in (None, length) for expected, length in zip(shape, array.shape, strict=True)
+    )
+    if array.dtype.kind != kind or not is_shaped:
+        raise InputError(
+            f"{name} is {array.dtype}{array.shape}; expected kind {kind!r} and {shape}"
+        )
+    if not ((array >= minimum) & (array < np.inf)).all():
+        raise InputError(f"{name} holds a value that is not a number of at least {minimum}")
