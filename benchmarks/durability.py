@@ -19,7 +19,6 @@ from tabulate import tabulate
 from tqdm import trange
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.lab.supervisor.node import NodeOptions
 from geltrun.lab.supervisor.processes import ProcessGroup
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, RouterConfig
@@ -30,6 +29,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.node.context import STORE_FILE_NAME
+from geltrun.node.entry import NodeOptions
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.core import build_initial_record

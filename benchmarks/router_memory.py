@@ -23,7 +23,6 @@ from tabulate import tabulate
 
 from benchmarks.durability import TIMEOUT_S, PlanSender
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.lab.supervisor.node import NodeOptions
 from geltrun.model.arrays import select_rows
 from geltrun.model.deployment import Deployment
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
@@ -32,6 +31,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import get_node_slice
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient

@@ -1,12 +1,15 @@
 """``geltrun node``: one controller, router or replayer in the foreground."""
 
 import argparse
+import pkgutil
+from functools import partial
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.lab.supervisor.node import NodeOptions, run_node
-from geltrun.model.node import NodeId
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.node.entry import NodeOptions, Serve, run_node
 from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB
 from geltrun.storage.run_directory import RunDirectory
@@ -15,12 +18,38 @@ from geltrun.storage.run_directory import RunDirectory
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
     parser.add_argument("node", help="controller-N, router-N or replayer-N")
+    parser.add_argument(
+        "--data-plane",
+        default="geltrun.lab.dataplane.emulated:EmulatedDataPlane",
+        metavar="MODULE:CLASS",
+        help="the driver that forwards a router's traffic (default: the emulated one)",
+    )
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
-    run_node(build_node_options(arguments, inventory, NodeId.from_name(arguments.node)))
+    options = build_node_options(arguments, inventory, NodeId.from_name(arguments.node))
+    run_node(options, partial(_load_role, data_plane_name=arguments.data_plane))
     return ExitStatus.SUCCESS
+
+
+def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
+    """Import one role only. The lab is needed just for a replayer and the default data plane."""
+    if options.node.role is Role.CONTROLLER:
+        from geltrun.controller.role import load_controller
+
+        return load_controller(options)
+    if options.node.role is Role.REPLAYER:
+        from geltrun.lab.supervisor.roles import load_emulated_role
+
+        return load_emulated_role(options)
+    from geltrun.router.role import load_router
+
+    try:
+        build_data_plane = pkgutil.resolve_name(data_plane_name)
+    except (ImportError, AttributeError, ValueError) as error:
+        raise InputError(f"cannot load --data-plane {data_plane_name!r}: {error}") from error
+    return load_router(options, build_data_plane)
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:

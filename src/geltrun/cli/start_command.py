@@ -8,8 +8,8 @@ from contextlib import ExitStack
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.lab.supervisor.machine import supervise_nodes
-from geltrun.lab.supervisor.node import run_until_terminated
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
+from geltrun.node.entry import run_until_terminated
 from geltrun.node.inventory import read_inventory
 from geltrun.storage.run_directory import RunDirectory
 

@@ -11,9 +11,9 @@ from dataclasses import dataclass, replace
 import psutil
 
 from geltrun.lab.supervisor.machine import supervise_nodes
-from geltrun.lab.supervisor.node import NodeOptions
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.node import NodeId, Role
+from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import Inventory, InventoryEntry, list_nodes
 from geltrun.node.monitoring.targets import write_targets
 from geltrun.storage.deployment import read_network

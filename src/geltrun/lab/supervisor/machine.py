@@ -14,7 +14,6 @@ from multiprocessing.process import BaseProcess
 import psutil
 
 from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_changes
-from geltrun.lab.supervisor.node import NodeOptions
 from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
 from geltrun.model.errors import RunError
@@ -22,6 +21,7 @@ from geltrun.model.events import FaultChanged, NodesStopped
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.context import STORE_FILE_NAME
+from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
@@ -47,6 +47,7 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Child:
     options: NodeOptions
+    rogue_faults: tuple[Fault, ...]
     proxy: PartitionProxy
     process: BaseProcess | None = None
     active_faults: set[FaultKind] = field(default_factory=set)
@@ -99,7 +100,9 @@ class Supervisor:
             child = await self._add_child(options)
             barrier, child_barrier = multiprocessing.Pipe()
             with child_barrier:
-                child.process = self._group.start_node(child.options, child_barrier)
+                child.process = self._group.start_node(
+                    child.options, child_barrier, child.rogue_faults
+                )
             barriers.append(barrier)
             if on_loaded is None:
                 barrier.send(None)
@@ -146,7 +149,7 @@ class Supervisor:
     async def _add_child(self, options: NodeOptions) -> _Child:
         faults = self._node_faults.get(options.node, [])
         rogue_faults = tuple(f for f in faults if f.kind is FaultKind.CONTROLLER_ROGUE)
-        child = _Child(replace(options, rogue_faults=rogue_faults), PartitionProxy())
+        child = _Child(options, rogue_faults, PartitionProxy())
         self._children.append(child)
         if any(fault.kind is FaultKind.CONTROLLER_PARTITION for fault in faults):
             sites = self._network.find_slice_sites(options.node.index)
@@ -179,7 +182,7 @@ class Supervisor:
             while child.active_faults & KILLING_FAULTS:
                 child.is_restartable.clear()
                 await child.is_restartable.wait()
-            child.process = self._group.start_node(child.options)
+            child.process = self._group.start_node(child.options, None, child.rogue_faults)
             if FaultKind.CONTROLLER_PAUSE in child.active_faults:
                 _set_paused(child, is_paused=True)
             self._write_process_list()

@@ -12,12 +12,16 @@ import os
 import resource
 import signal
 import sys
+from collections.abc import Sequence
+from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
-from geltrun.lab.supervisor.node import NodeOptions, run_node
+from geltrun.lab.supervisor.roles import load_emulated_role
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
+from geltrun.model.scenario import Fault
+from geltrun.node.entry import NodeOptions, run_node
 
 NODE_LOG_NAME = "node.log"
 # At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
@@ -35,10 +39,17 @@ class ProcessGroup:
         child_pipe.close()
         self._group_id: int = self._watchdog_pipe.recv()
 
-    def start_node(self, options: NodeOptions, barrier: Connection | None = None) -> BaseProcess:
+    def start_node(
+        self,
+        options: NodeOptions,
+        barrier: Connection | None = None,
+        rogue_faults: Sequence[Fault] = (),
+    ) -> BaseProcess:
         """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
         process = self._context.Process(
-            target=_run_child, args=(options, self._group_id, barrier), name=str(options.node)
+            target=_run_child,
+            args=(options, self._group_id, barrier, rogue_faults),
+            name=str(options.node),
         )
         process.start()
         return process
@@ -74,7 +85,9 @@ def _run_watchdog(supervisor_pipe: Connection) -> None:
         os.killpg(0, signal.SIGKILL)
 
 
-def _run_child(options: NodeOptions, group_id: int, barrier: Connection | None) -> None:
+def _run_child(
+    options: NodeOptions, group_id: int, barrier: Connection | None, rogue_faults: Sequence[Fault]
+) -> None:
     os.setpgid(0, group_id)
     if options.node.role is Role.ROUTER:
         os.nice(ROUTER_NICENESS)
@@ -87,7 +100,8 @@ def _run_child(options: NodeOptions, group_id: int, barrier: Connection | None) 
                 barrier.recv()
 
     try:
-        run_node(options, wait_for_start, options.data_directory / NODE_LOG_NAME)
+        load_role = partial(load_emulated_role, rogue_faults=rogue_faults)
+        run_node(options, load_role, wait_for_start, options.data_directory / NODE_LOG_NAME)
     except (InputError, RunError) as error:
         logger.error("%s", error)
         sys.exit(1)

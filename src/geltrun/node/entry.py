@@ -1,4 +1,4 @@
-"""The main function of a node process. A role's modules are imported only for that role."""
+"""The entry point of a node process. Its caller supplies the function that loads the role."""
 
 import asyncio
 import ctypes
@@ -16,7 +16,6 @@ from pathlib import Path
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import Fault
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
@@ -27,12 +26,12 @@ from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_sam
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging
 from geltrun.node.transport import Connector, read_credentials
-from geltrun.storage.deployment import read_controller_config, read_router_config
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
+from geltrun.storage.write_marker import MarkedStore
 
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
 
@@ -48,7 +47,6 @@ class NodeOptions:
     node: NodeId
     listen_host: str | None = None  # default: the host in the inventory
     is_insecure: bool = False
-    rogue_faults: tuple[Fault, ...] = ()
     has_unix_streams: bool = False  # only if every router is on this machine and has it set
     retained_log_mib: int = DEFAULT_RETAINED_MIB
 
@@ -91,17 +89,19 @@ class NodeOptions:
 
 def run_node(
     options: NodeOptions,
+    load_role: Callable[[NodeOptions], Serve],
     wait_for_start: Callable[[], None] = lambda: None,
     log_path: Path | None = None,
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
     listen_address = options.get_listen_address()
     with options.lock_node(NODE_LOCK_NAME):
-        _run_locked_node(options, listen_address, wait_for_start, log_path)
+        _run_locked_node(options, load_role, listen_address, wait_for_start, log_path)
 
 
 def _run_locked_node(
     options: NodeOptions,
+    load_role: Callable[[NodeOptions], Serve],
     listen_address: str,
     wait_for_start: Callable[[], None],
     log_path: Path | None,
@@ -118,7 +118,7 @@ def _run_locked_node(
         with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
             store.bind_owner(f"{options.node} of cluster {authenticator.cluster_id}")
     directory.log_directory.mkdir(exist_ok=True)
-    serve = _load_role(options)
+    serve = load_role(options)
     gc.freeze()
     wait_for_start()
 
@@ -172,48 +172,21 @@ async def run_until_terminated(service: Coroutine[None, None, None]) -> None:
         await task
 
 
-def _is_before_first_cycle(directory: RunDirectory) -> bool:
+def is_before_first_cycle(directory: RunDirectory) -> bool:
     """``geltrun run`` leaves ``epoch_s`` at 0 until every node has loaded."""
     settings = directory.read_manifest().settings
     return settings.epoch_s == 0 or settings.is_before_epoch(time.time())
 
 
-def _initialize_store(options: NodeOptions, initial_record: bytes) -> None:
+def initialize_store(options: NodeOptions, initial_record: bytes) -> None:
     """No plan exists before cycle 0. Later a missing store cannot be told from a lost disk."""
-    if _is_before_first_cycle(options.directory):
+    if is_before_first_cycle(options.directory):
         store_path = options.data_directory / STORE_FILE_NAME
         with closing(SqliteStore(store_path)) as store:
             if store.load() is None:
-                store.save(initial_record)
+                MarkedStore(store, store_path).save(initial_record)
 
 
-def _load_role(options: NodeOptions) -> Serve:
-    catalog, index = DeploymentCatalog(options.directory.deployment_directory), options.node.index
-    deployment_directory = catalog.get_directory(catalog.read_selection(options.node).active_id)
-    match options.node.role:
-        case Role.ROUTER:
-            from geltrun.lab.dataplane.emulated import EmulatedDataPlane
-            from geltrun.router import core as router_core
-            from geltrun.router.service import serve_router
-
-            router_config = read_router_config(deployment_directory, index)
-            _initialize_store(options, router_core.build_initial_record(router_config))
-            return partial(serve_router, build_data_plane=EmulatedDataPlane)
-        case Role.CONTROLLER:
-            from geltrun.controller.core import build_initial_record
-            from geltrun.controller.service import load_kernels, serve_controller
-            from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
-
-            config = read_controller_config(deployment_directory, index)
-            _initialize_store(options, build_initial_record(config))
-            if _is_before_first_cycle(options.directory):
-                load_kernels(config, options.directory.read_manifest().settings)
-            if options.rogue_faults:
-                return partial(serve_rogue_periods, faults=options.rogue_faults)
-            return serve_controller
-        case Role.REPLAYER:
-            from geltrun.lab.emulator.replayer import serve_replayer
-            from geltrun.ops.formats.scenario import read_scenario
-
-            scenario = read_scenario(options.directory.scenario_directory)
-            return partial(serve_replayer, scenario=scenario)
+def find_deployment(options: NodeOptions) -> Path:
+    catalog = DeploymentCatalog(options.directory.deployment_directory)
+    return catalog.get_directory(catalog.read_selection(options.node).active_id)

@@ -1,0 +1,32 @@
+"""The roles of an emulated cluster. A role's modules are imported only for that role."""
+
+from collections.abc import Sequence
+from functools import partial
+
+from geltrun.model.node import Role
+from geltrun.model.scenario import Fault
+from geltrun.node.entry import NodeOptions, Serve
+from geltrun.router.role import load_router
+
+
+def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ()) -> Serve:
+    match options.node.role:
+        case Role.ROUTER:
+            from geltrun.lab.dataplane.emulated import EmulatedDataPlane
+
+            return load_router(options, EmulatedDataPlane)
+        case Role.CONTROLLER:
+            from geltrun.controller.role import load_controller
+
+            serve_controller = load_controller(options)
+            if not rogue_faults:
+                return serve_controller
+            from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
+
+            return partial(serve_rogue_periods, faults=rogue_faults)
+        case Role.REPLAYER:
+            from geltrun.lab.emulator.replayer import serve_replayer
+            from geltrun.ops.formats.scenario import read_scenario
+
+            scenario = read_scenario(options.directory.scenario_directory)
+            return partial(serve_replayer, scenario=scenario)
