@@ -31,6 +31,7 @@ CLASS_COUNT = len(TrafficClass)
 CLASS_NAMES = tuple(traffic_class.name.lower() for traffic_class in TrafficClass)
 
 ClassArray: TypeAlias = IntArray | msgspec.UnsetType  # int8 values of TrafficClass
+ClassName: TypeAlias = str | msgspec.UnsetType
 NO_CLASSES: Final = msgspec.UNSET
 
 

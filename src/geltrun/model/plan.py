@@ -10,7 +10,14 @@ from typing import TypeVar
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import NO_CLASSES, ClassArray, TrafficClass, fill_classes
+from geltrun.model.classes import (
+    CLASS_NAMES,
+    NO_CLASSES,
+    ClassArray,
+    ClassName,
+    TrafficClass,
+    fill_classes,
+)
 from geltrun.model.paths import PathSet
 
 # The weights of a computed policy sum to at most this value.
@@ -54,6 +61,9 @@ class PolicyTable:
     def policy_class(self) -> IntArray:
         """[policy]; ``DEFAULT`` without classes."""
         return fill_classes(self.traffic_class, len(self.endpoint))
+
+    def get_class_name(self, policy: int | np.intp) -> ClassName:
+        return CLASS_NAMES[self.policy_class[policy]] if self.has_classes else NO_CLASSES
 
     def select_rates(self, rate: _Rates) -> _Rates:
         """Return each policy's part of ``rate[site]`` or ``rate[class, site]``."""

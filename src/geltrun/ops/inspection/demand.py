@@ -11,10 +11,11 @@ from enum import StrEnum
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
+from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.settings import Mode
 from geltrun.ops.inspection.equipment import get_router
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
-from geltrun.ops.inspection.status import ROUNDING_LOSS
+from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
 
 FULL_USE = 0.95  # of a link's capacity or a slice's budget
 
@@ -42,6 +43,7 @@ EXPLANATIONS = {
 
 @dataclass(frozen=True)
 class PathRow:
+    traffic_class: ClassName
     sites: tuple[str, ...]
     split: float
     flow_gbps: float
@@ -64,33 +66,42 @@ class DemandDetail:
     limited_by: Cause
     limiting_link: tuple[str, ...] | None
     explanation: str
+    classes: list[ClassRow] | None
     paths: list[PathRow]
 
 
 def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetail:
     network, router = snapshot.cluster.network, get_router(snapshot, source)
     paths = _list_paths(snapshot, source, target)
-    cause, limiting_path = _find_cause(router, target, paths)
+    offered_gbps = np.atleast_1d(router.offered_gbps[..., target])
+    admitted_gbps = np.atleast_1d(router.admitted_gbps[..., target])
+    # With classes, the cause is that of the highest class that is limited.
+    for name, *rates_gbps in zip(CLASS_NAMES, offered_gbps, admitted_gbps, strict=False):
+        own_paths = [path for path in paths if path.traffic_class in (name, NO_CLASSES)]
+        cause, limiting_path = _find_cause(router, own_paths, *rates_gbps)
+        if cause is not Cause.NONE:
+            break
     return DemandDetail(
         network.topology.site_names[source],
         network.topology.site_names[target],
         int(network.site_slice[source]),
-        float(router.offered_gbps[target]),
-        float(router.admitted_gbps[target]),
+        float(offered_gbps.sum()),
+        float(admitted_gbps.sum()),
         float(router.policies.rate_limit_gbps[router.policies.endpoint == target].sum()),
         cause,
         limiting_path.bottleneck if limiting_path else None,
         EXPLANATIONS[cause],
+        describe_classes([router], target),
         paths,
     )
 
 
 def _find_cause(
-    router: RouterSnapshot, target: int, paths: list[PathRow]
+    router: RouterSnapshot, paths: list[PathRow], offered_gbps: float, admitted_gbps: float
 ) -> tuple[Cause, PathRow | None]:
     """Return the cause, and the path that loses traffic in transit or else carries the most."""
-    tolerance_gbps = ROUNDING_LOSS * router.offered_gbps[target]
-    limited_gbps = router.offered_gbps[target] - router.admitted_gbps[target]
+    tolerance_gbps = ROUNDING_LOSS * offered_gbps
+    limited_gbps = offered_gbps - admitted_gbps
     lossy_paths = [
         path for path in paths if path.flow_gbps and path.headroom_gbps < -tolerance_gbps
     ]
@@ -111,15 +122,17 @@ def _find_cause(
 
 
 def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
-    """Return the paths in descending order of their splits."""
+    """Return the paths by class, and then in descending order of their splits."""
     network, router = snapshot.cluster.network, snapshot.routers[source]
     topology, paths = network.topology, router.policies.paths
     budget_gbps = _compute_budget(snapshot, source)
     slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
     share_use = slice_load_gbps / np.where(budget_gbps > 0, budget_gbps, np.nan)
     headroom_gbps, split = _compute_headroom(snapshot, source), router.policies.compute_splits()
+    flow_gbps = router.policies.compute_path_flow(router.offered_gbps)
+    order = np.lexsort((-split, paths.path_demand))
     rows = []
-    for path in np.flatnonzero(router.policies.endpoint[paths.path_demand] == target):
+    for path in order[router.policies.endpoint[paths.path_demand] == target]:
         arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]]
         sites = tuple(topology.site_names[site] for site in (source, *topology.arc_head[arcs]))
         # Of the arcs with the same headroom to 10 Mbps, the busiest is the bottleneck.
@@ -127,15 +140,16 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
         arc_values = headroom_gbps, snapshot.utilization, share_use, snapshot.capacity_gbps
         rows.append(
             PathRow(
+                router.policies.get_class_name(paths.path_demand[path]),
                 sites,
                 float(split[path]),
-                float(split[path] * router.admitted_gbps[target]),
+                float(flow_gbps[path]),
                 float(topology.arc_latency_ms[arcs].sum()),
                 sites[hop : hop + 2],
                 *(float(values[arcs[hop]]) for values in arc_values),
             )
         )
-    return sorted(rows, key=lambda row: -row.split)
+    return rows
 
 
 def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
@@ -165,7 +179,9 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
 def _bound_allowance(snapshot: Snapshot, source: int) -> FloatArray:
     """Return the slice's budget less the rate limits of its other routers, in Gbps per arc."""
     network, budget_gbps = snapshot.cluster.network, _compute_budget(snapshot, source)
-    saturating_gbps = np.full(network.topology.site_count, snapshot.capacity_gbps.sum())
+    saturating_gbps = np.full(
+        (CLASS_COUNT, network.topology.site_count), snapshot.capacity_gbps.sum()
+    )
     for site in network.find_slice_sites(network.site_slice[source]):
         if site != source and site in snapshot.routers:
             policies = snapshot.routers[site].policies

@@ -4,11 +4,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from geltrun.model.classes import ClassName
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
-from geltrun.ops.inspection.status import ArcRow, DemandRow, describe_arc, list_limited_demands
+from geltrun.ops.inspection.status import (
+    ArcRow,
+    ClassRow,
+    DemandRow,
+    describe_arc,
+    describe_classes,
+    list_limited_demands,
+)
 
 
 @dataclass(frozen=True)
@@ -23,6 +31,7 @@ class RouterDetail:
     policy_count: int
     offered_gbps: float
     admitted_gbps: float
+    classes: list[ClassRow] | None
     outgoing_links: list[ArcRow]
     most_limited_demands: list[DemandRow]
 
@@ -49,6 +58,7 @@ class FlowRow:
     source: str
     target: str
     flow_gbps: float
+    traffic_class: ClassName
 
 
 @dataclass(frozen=True)
@@ -82,6 +92,7 @@ def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDeta
         len(router.policies.endpoint),
         float(router.offered_gbps.sum()),
         float(router.admitted_gbps.sum()),
+        describe_classes([router]),
         [describe_arc(snapshot, arc) for arc in network.topology.find_outgoing_arcs(site)],
         list_limited_demands(snapshot, [site], row_count),
     )
@@ -125,7 +136,12 @@ def _list_flows(snapshot: Snapshot, arc: int) -> list[FlowRow]:
             path_flow_gbps = policies.compute_path_flow(router.offered_gbps)
             flow_gbps = paths.sum_by_demand(path_flow_gbps * paths.sum_along_paths(is_selected))
             rows += [
-                FlowRow(names[site], names[policies.endpoint[policy]], float(flow_gbps[policy]))
+                FlowRow(
+                    names[site],
+                    names[policies.endpoint[policy]],
+                    float(flow_gbps[policy]),
+                    policies.get_class_name(policy),
+                )
                 for policy in np.flatnonzero(flow_gbps)
             ]
     return sorted(rows, key=lambda row: -row.flow_gbps)

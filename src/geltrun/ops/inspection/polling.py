@@ -10,6 +10,7 @@ from functools import cache, partial
 import grpc
 import numpy as np
 
+from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkStateDatabase
@@ -132,7 +133,7 @@ def _fits_network(state: RouterState, network: Network) -> bool:
     """A migration only appends sites and arcs, so indexes in range mean the same."""
     arc_arrays = state.outgoing_arc, state.policies.paths.arc, state.allowance.arc
     return (
-        len(state.offered_gbps) <= network.topology.site_count
+        state.offered_gbps.shape[-1] <= network.topology.site_count
         and len(state.slice_load_gbps) == network.slice_count
         and all(arcs.max(initial=-1) < network.topology.arc_count for arcs in arc_arrays)
     )
@@ -158,7 +159,7 @@ def _build_snapshot(
             state.status.safe_at_s,
             state.policies,
             state.allowance,
-            np.pad(state.offered_gbps, (0, topology.site_count - len(state.offered_gbps))),
+            resize_with_zeros(state.offered_gbps, topology.site_count),
         )
     return Snapshot(
         cluster,

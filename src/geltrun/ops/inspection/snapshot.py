@@ -56,7 +56,7 @@ class RouterSnapshot:
     safe_at_s: float
     policies: PolicyTable
     allowance: Allowance | None  # the logs do not record it
-    offered_gbps: FloatArray  # [site]
+    offered_gbps: FloatArray  # [site] or [class, site]
 
     @property
     def has_lease(self) -> bool:
@@ -64,11 +64,12 @@ class RouterSnapshot:
 
     @cached_property
     def admitted_gbps(self) -> FloatArray:
-        """[site], after the rate limits."""
-        limit_gbps = np.zeros_like(self.offered_gbps)
-        has_paths = np.diff(self.policies.paths.demand_offset) > 0
-        limit_gbps[self.policies.endpoint[has_paths]] = self.policies.rate_limit_gbps[has_paths]
-        return np.minimum(self.offered_gbps, limit_gbps, out=limit_gbps)
+        """The part of ``offered_gbps`` that passes the rate limits."""
+        policies = self.policies
+        has_paths = np.diff(policies.paths.demand_offset) > 0
+        limit_gbps = np.where(has_paths, policies.rate_limit_gbps, 0.0)
+        admitted_gbps = np.minimum(policies.select_rates(self.offered_gbps), limit_gbps)
+        return policies.scatter_rates(admitted_gbps, self.offered_gbps.shape)
 
     def compute_arc_load(self, arc_count: int) -> FloatArray:
         """Return the Gbps that this headend sends towards each arc."""

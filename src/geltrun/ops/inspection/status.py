@@ -7,9 +7,10 @@ from typing import Literal
 
 import numpy as np
 
+from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
-from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 
 # Weights are rounded down to 1/65,536, so a demand that fits can lose this fraction.
 ROUNDING_LOSS = 1e-3
@@ -43,6 +44,15 @@ class DemandRow:
     offered_gbps: float
     admitted_gbps: float
     limited_gbps: float
+    traffic_class: ClassName
+
+
+@dataclass(frozen=True)
+class ClassRow:
+    traffic_class: str
+    offered_gbps: float
+    admitted_gbps: float
+    limited_gbps: float
 
 
 @dataclass(frozen=True)
@@ -65,6 +75,7 @@ class ClusterStatus:
     down_links: list[int]
     drained_links: list[int]
     drained_sites: list[str]
+    classes: list[ClassRow] | None
     slices: list[SliceRow]
     busiest_links: list[ArcRow]
     most_limited_demands: list[DemandRow]
@@ -91,6 +102,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         down_links=sorted(snapshot.link_state.down_links),
         drained_links=sorted(snapshot.link_state.drained_links),
         drained_sites=[names[site] for site in sorted(snapshot.link_state.drained_sites)],
+        classes=describe_classes(snapshot.routers.values()),
         slices=slices,
         busiest_links=[describe_arc(snapshot, arc) for arc in arcs],
         most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
@@ -99,6 +111,24 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
             for node, error in sorted(snapshot.node_errors.items())
         ],
     )
+
+
+def describe_classes(
+    routers: Iterable[RouterSnapshot], target: int | None = None
+) -> list[ClassRow] | None:
+    """Return each class's traffic to ``target`` or to all sites; None if it has no classes."""
+    targets = slice(None) if target is None else slice(target, target + 1)
+    rates_gbps = [
+        [rate_gbps[:, targets].sum(axis=1) for rate_gbps in (each.offered_gbps, each.admitted_gbps)]
+        for each in routers
+        if each.offered_gbps.ndim == 2
+    ]
+    if not rates_gbps:
+        return None
+    totals = zip(CLASS_NAMES, *np.sum(rates_gbps, axis=0).tolist(), strict=True)
+    return [
+        ClassRow(name, offered, admitted, offered - admitted) for name, offered, admitted in totals
+    ]
 
 
 def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
@@ -119,12 +149,22 @@ def list_limited_demands(
     names, rows = snapshot.cluster.network.topology.site_names, []
     for source in sources:
         router = snapshot.routers[source]
-        limited_gbps = router.offered_gbps - router.admitted_gbps
-        limited_gbps[source] = 0.0
-        targets = np.flatnonzero(limited_gbps > ROUNDING_LOSS * router.offered_gbps)
-        rates_gbps = np.stack([router.offered_gbps, router.admitted_gbps, limited_gbps])
-        for target in targets[np.argsort(-limited_gbps[targets])[:row_count]]:
-            rows.append(DemandRow(names[source], names[target], *rates_gbps[:, target].tolist()))
+        offered_gbps, admitted_gbps = np.atleast_2d(router.offered_gbps, router.admitted_gbps)
+        limited_gbps = offered_gbps - admitted_gbps
+        limited_gbps[:, source] = 0.0
+        is_limited = limited_gbps > ROUNDING_LOSS * offered_gbps
+        largest = np.argwhere(is_limited)[np.argsort(-limited_gbps[is_limited])[:row_count]]
+        rows += [
+            DemandRow(
+                names[source],
+                names[target],
+                float(offered_gbps[index, target]),
+                float(admitted_gbps[index, target]),
+                float(limited_gbps[index, target]),
+                CLASS_NAMES[index] if len(offered_gbps) > 1 else NO_CLASSES,
+            )
+            for index, target in largest
+        ]
     return sorted(rows, key=lambda row: -row.limited_gbps)[:row_count]
 
 

@@ -22,14 +22,14 @@ def format_view(view: object) -> str:
 
 
 def _format_rows(rows: list[Any]) -> str:
-    first_row = vars(rows[0])
+    names = [name for name, value in vars(rows[0]).items() if value or name != "traffic_class"]
     return tabulate(
-        [[_format_value(*field) for field in vars(row).items()] for row in rows],
-        [_format_name(name) for name in first_row],
+        [[_format_value(name, getattr(row, name)) for name in names] for row in rows],
+        [_format_name(name) for name in names],
         disable_numparse=True,
         colalign=[
             "right" if any(isinstance(getattr(row, name), int | float) for row in rows) else "left"
-            for name in first_row
+            for name in names
         ],
     )
 
