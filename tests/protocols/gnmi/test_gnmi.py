@@ -229,22 +229,21 @@ async def read_counters(cluster):
     async with AsyncExitStack() as stack:
         channels = [connector.open_channel(NodeId(Role.ROUTER, site)) for site in range(4)]
         reader = GnmiReader([await stack.enter_async_context(each) for each in channels], settings)
-        _, reads = await reader.read(0, 0, 60)
-        return reads
+        return await reader.read(0, 0, 60)
 
 
 def test_the_reader_scales_counters_and_omits_a_silent_router(cluster):
-    first = asyncio.run(read_counters(cluster))
+    _, first = asyncio.run(read_counters(cluster))
     assert (first.source.tolist(), first.target.tolist()) == ([0, 3], [2, 1])
     process_id = read_process_ids(cluster.root)["router-3"]
     os.kill(process_id, signal.SIGSTOP)
     try:
-        second = asyncio.run(read_counters(cluster))
+        earlier, second = asyncio.run(read_counters(cluster))
     finally:
         os.kill(process_id, signal.SIGCONT)
     assert second.source.tolist() == [0]
-    gigabits = 8e-9 * (second.byte_count[0] - first.byte_count[0])
-    assert gigabits / (second.read_time_s[0] - first.read_time_s[0]) == pytest.approx(250, 1e-3)
+    gigabits = 8e-9 * (second.byte_count[0] - earlier.byte_count[0])
+    assert gigabits / (second.read_time_s[0] - earlier.read_time_s[0]) == pytest.approx(250, 1e-3)
 
 
 def test_controllers_plan_without_the_replayers(cluster, client):

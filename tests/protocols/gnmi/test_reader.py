@@ -1,84 +1,195 @@
-import json
-from contextlib import asynccontextmanager
+"""The reader and the estimator against fake routers, on a virtual clock."""
 
-import grpc
+import asyncio
+import json
+from types import SimpleNamespace
+
+import numpy as np
 import pytest
 from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.controller.estimator import Estimator
 from geltrun.model.settings import ClusterSettings
-from geltrun.protocols.gnmi.reader import GnmiReader
-from tests.router.loopback_cluster import DEPLOYMENT, run_in_event_loop
+from geltrun.protocols.gnmi import reader
+from geltrun.protocols.gnmi.counter_samples import decode_sample
+from tests.router.loopback_cluster import DEPLOYMENT, OFFERED_GBPS
 
 GIGABIT = 125_000_000
+EPOCH_S = 1.8e9
+UPTIME_S = 1e5
+RATES_GBPS = {2: 5, 3: 20}  # by target
+EXPECTED_GBPS = list(RATES_GBPS.values())
 
 
-def encode_demands(*demands, time_s=0):
-    entries = [{"site": site, "offered-octets": byte_count} for site, byte_count in demands]
-    update = {"val": {"json_val": json.dumps({"demand": entries}).encode()}}
-    notification = {"timestamp": time_s * 10**9, "update": [update]}
-    return gnmi_pb2.GetResponse(notification=[notification]).SerializeToString()
+def count_bytes(time_s):
+    return {site: int(gbps * GIGABIT * (UPTIME_S + time_s)) for site, gbps in RATES_GBPS.items()}
 
 
-@asynccontextmanager
-async def connect_reader(responses):
-    """All four sites answer each round of Get calls with the next of ``responses``."""
-    replies = (response for response in responses for _ in range(4))
-
-    async def get_response(request, call):
-        return next(replies)
-
-    methods = {"Get": grpc.unary_unary_rpc_method_handler(get_response)}
-    server = grpc.aio.server(handlers=[grpc.method_handlers_generic_handler("gnmi.gNMI", methods)])
-    port = server.add_insecure_port("127.0.0.1:0")
-    await server.start()
-    async with grpc.aio.insecure_channel(f"127.0.0.1:{port}") as channel:
-        yield GnmiReader([channel] * 4, ClusterSettings(), max_timeout_s=30)
-    await server.stop(None)
+def build_update(counters):
+    entries = [{"site": site, "offered-octets": byte_count} for site, byte_count in counters]
+    return {"val": {"json_val": json.dumps({"demand": entries}).encode()}}
 
 
-@run_in_event_loop
-async def test_the_first_read_and_a_new_demand_give_rates_at_once():
-    responses = [
-        encode_demands((3, 50 * GIGABIT), time_s=1),
-        encode_demands((3, 57 * GIGABIT), time_s=2),
-        encode_demands((2, 1500 * GIGABIT), (3, 2157 * GIGABIT), time_s=302),
-    ]
-    estimator = Estimator(DEPLOYMENT.build_controller_config(0), 300.0)
-    async with connect_reader(responses) as reader:
-        for cycle, expected_gbps in enumerate([[7], [5, 7]]):
-            for sample in await reader.read(cycle, cycle, 60):
+def build_response(time_s, counters=None, updates=None, units_per_s=1e9):
+    """``updates`` has one list per notification."""
+    updates = updates or [[build_update((counters or count_bytes(time_s)).items())]]
+    timestamp = int((EPOCH_S + time_s) * units_per_s)
+    notifications = [{"timestamp": timestamp, "update": each} for each in updates]
+    return gnmi_pb2.GetResponse(notification=notifications)
+
+
+@pytest.fixture(params=[10, 300], ids="every {} s".format)
+def estimate_rates(request, monkeypatch):
+    """Return a function that gives router 0's estimates, ``[read, target]``, over 1,800 s."""
+    clock, generator = SimpleNamespace(now_s=0.0), np.random.default_rng(1)
+    clock.time, clock.monotonic = lambda: EPOCH_S + clock.now_s, lambda: clock.now_s
+
+    async def advance_clock(duration_s):
+        clock.now_s += duration_s
+
+    monkeypatch.setattr(reader, "time", clock)
+    monkeypatch.setattr(asyncio, "sleep", advance_clock)
+
+    async def read_router(get_response):
+        async def call_get(_, timeout):
+            await advance_clock(generator.uniform(0.001, 0.003))
+            response = get_response(clock.now_s)
+            await advance_clock(generator.uniform(0.001, 0.003))
+            return response
+
+        channel = SimpleNamespace(get_state=lambda try_to_connect: None)
+        channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
+        gnmi_reader = reader.GnmiReader([channel] * 4, ClusterSettings(epoch_s=EPOCH_S))
+        estimator, rows = Estimator(DEPLOYMENT.build_controller_config(0), 300.0), []
+        for time_s in range(0, 1801, request.param):
+            clock.now_s, cycle = float(time_s), time_s // 300
+            for sample in await gnmi_reader.read(cycle, cycle, 60):
                 estimator.update(sample)
-            demands = estimator.compute_estimate(cycle).demands
-            assert demands.rate_gbps[demands.source == 0] == pytest.approx(expected_gbps)
+            rows.append(estimator.compute_estimate(cycle).demands.to_dense(4)[0, 2:])
+        return np.array(rows)
+
+    return lambda get_response: asyncio.run(read_router(get_response))
 
 
-@run_in_event_loop
-async def test_a_baseline_still_gives_a_rate_after_a_lost_read():
-    first = encode_demands((3, 50 * GIGABIT), time_s=1)
-    last = encode_demands((3, 2157 * GIGABIT), time_s=302)
-    estimator = Estimator(DEPLOYMENT.build_controller_config(0), 300.0)
-    async with connect_reader([first, b"", last]) as reader:
-        for sample in await reader.read(0, 0, 60) + await reader.read(1, 1, 60):
-            estimator.update(sample)
-    demands = estimator.compute_estimate(1).demands
-    assert demands.rate_gbps[demands.source == 0] == pytest.approx([7])
+def build_entry_update(site, byte_count):
+    names = [{"name": "geltrun"}, {"name": "demands"}]
+    path = {"elem": [*names, {"name": "demand", "key": {"site": str(site)}}]}
+    content = json.dumps({"geltrun:offered-octets": str(byte_count)}).encode()
+    return {"path": path, "val": {"json_ietf_val": content}}
+
+
+def build_leaf_update(site, byte_count):
+    path = {"elem": [*build_entry_update(site, 0)["path"]["elem"], {"name": "offered-octets"}]}
+    return {"path": path, "val": {"uint_val": byte_count}}
+
+
+SPLITS = {
+    "one update": lambda items: [[build_update(items)]],
+    "descending": lambda items: [[build_update(reversed(items))]],
+    "two updates": lambda items: [[build_update([item]) for item in items]],
+    "two notifications": lambda items: [[build_update([item])] for item in items],
+    "list entries": lambda items: [[build_entry_update(*item) for item in items]],
+    "leaves": lambda items: [[build_leaf_update(*item) for item in items]],
+}
+
+
+@pytest.mark.parametrize("split", SPLITS)
+def test_any_split_of_a_response_gives_the_rates_from_the_first_read(estimate_rates, split, caplog):
+    def get_response(time_s):
+        return build_response(time_s, updates=SPLITS[split](count_bytes(time_s).items()))
+
+    assert np.allclose(estimate_rates(get_response), EXPECTED_GBPS, 1e-4)
+    assert not caplog.records
+
+
+@pytest.mark.parametrize(
+    ("units_per_s", "step_s"),
+    [(0, 0), (1, 0), (1e3, 0), (1e6, 0), (1e9, 5), (1e9, -5), (1e9, 3600), (1e9, -3600)],
+)
+def test_a_wrong_router_clock_changes_no_rate(estimate_rates, units_per_s, step_s, caplog):
+    def get_response(time_s):
+        router_time_s = time_s + step_s * (time_s > 500)
+        return build_response(router_time_s, count_bytes(time_s), units_per_s=units_per_s)
+
+    assert np.allclose(estimate_rates(get_response), EXPECTED_GBPS, 0.01)
+    assert "disagrees with the local clock" in caplog.text
+
+
+@pytest.mark.parametrize("factor", [0, 0.5, 1.1, 1000])
+@pytest.mark.parametrize("start_s", [0, 600])
+@pytest.mark.parametrize("duration_s", [0.003, 0.3], ids=["one sample", "a whole burst"])
+def test_a_stray_value_gives_no_wrong_rate(estimate_rates, factor, start_s, duration_s, caplog):
+    def get_response(time_s):
+        counters = count_bytes(time_s)
+        if start_s <= time_s < start_s + duration_s:
+            counters[3] = int(counters[3] * factor)
+        return build_response(time_s, counters)
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    is_forecast = (rate_gbps == OFFERED_GBPS) & (start_s == 0)
+    assert np.allclose(rate_gbps[~is_forecast], 20, 0.01)
+    assert not is_forecast[1:].any()
+    assert "gNMI reads" in caplog.text or not (start_s and duration_s == 0.3)
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+def test_cached_counters_give_no_wrong_rate(estimate_rates, cache_s, has_cache_timestamp, caplog):
+    def get_response(time_s):
+        cached_at_s = time_s - (time_s - 0.3) % cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    is_forecast = rate_gbps == OFFERED_GBPS
+    assert np.allclose(rate_gbps[~is_forecast], 20, 0.05)
+    assert not is_forecast[len(rate_gbps) // 3 :].any()
+    assert "is cached" in caplog.text
+
+
+@pytest.mark.parametrize(("old_gbps", "new_gbps"), [(0, 7), (2, 50), (50, 2), (7, 0)])
+def test_a_real_change_of_rate_is_followed(estimate_rates, old_gbps, new_gbps):
+    def get_response(time_s):
+        gigabits = old_gbps * (UPTIME_S + min(time_s, 600.5)) + new_gbps * max(time_s - 600.5, 0)
+        return build_response(time_s, count_bytes(time_s) | {2: int(gigabits * GIGABIT)})
+
+    rate_gbps = estimate_rates(get_response)[:, 0]
+    settled_index = len(rate_gbps) // 2 if new_gbps else -1
+    # The estimator forecasts that a part of a step reverts.
+    assert new_gbps / 1.5 <= rate_gbps[settled_index] <= new_gbps * 1.5
 
 
 @pytest.mark.parametrize(
     "response",
     [
-        encode_demands((4, 7)),
-        encode_demands((0, 7), (0, 8)),
-        encode_demands((2**31 - 2, 7), (-5, 7)),
-        encode_demands((0, -1)),
-        encode_demands((0, "7")),
-        b"",
-        b"\xff",
+        *(
+            build_response(0, updates=[[build_update(counters)]])
+            for counters in (
+                [(4, 7)],
+                [(0, 7), (0, 8)],
+                [(2**31 - 2, 7), (-5, 7)],
+                [(0, -1)],
+                [(0, 2**64)],
+                [(0, "seven")],
+            )
+        ),
+        build_response(0, updates=[[build_leaf_update(0, 1) | {"val": {}}]]),
+        gnmi_pb2.GetResponse(),
+        None,  # what gRPC returns for bytes that are not protobuf
     ],
 )
-@run_in_event_loop
-async def test_a_malformed_response_is_a_lost_read(response, caplog):
-    async with connect_reader([response] * 2) as reader:
-        assert [len(sample.source) for sample in await reader.read(0, 0, 60)] == [0, 0]
+def test_a_malformed_response_is_a_lost_read(estimate_rates, response, caplog):
+    assert np.allclose(estimate_rates(lambda _: response), [0, OFFERED_GBPS])
     assert "lost 4 gNMI reads" in caplog.text
+
+
+def test_the_counters_of_classes_replace_the_total_of_their_site():
+    update = build_leaf_update(2, 7)
+    update["path"]["elem"].insert(-1, {"name": "class", "key": {"name": "bulk"}})
+    sample = decode_sample(build_response(0, updates=[[build_leaf_update(2, 9), update]]), 4)
+    assert (sample.key.tolist(), sample.byte_count.tolist()) == ([2 * 3 + 2], [7])
+
+
+def test_a_baseline_still_gives_a_rate_after_a_lost_read(estimate_rates):
+    rate_gbps = estimate_rates(lambda time_s: None if 0.4 < time_s < 5 else build_response(time_s))
+    assert np.allclose(rate_gbps[1:], EXPECTED_GBPS)

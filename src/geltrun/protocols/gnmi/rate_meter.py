@@ -1,0 +1,147 @@
+"""The rates of one router's counters, from samples that may be cached or wrong.
+
+A *burst* is three samples taken back to back. Its median discards one stray value. A counter that
+changes twice within it is *live*; any other is cached or idle, and needs a long window. A rate is
+accepted only if the previous rate or the rate within the burst supports it. Otherwise the value is
+*suspect*, and the next one is differenced against both it and the last trusted value.
+See journal/gnmi-reader.md.
+"""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.protocols.gnmi.counter_samples import CounterSample
+
+BURST_SAMPLE_COUNT = 3
+# A router can start to cache at any time, so at least every tenth read is a burst.
+MAX_READS_PER_BURST = 10
+MAX_RATE_GROWTH = 2.0
+# Over this window, values that are up to 10 s old give an error of at most 5%.
+CACHED_WINDOW_S = 200.0
+# A counter that is unchanged for this long is idle, not cached.
+IDLE_TIME_S = 30.0
+
+_POINT = np.dtype([("byte_count", np.float64), ("time_s", np.float64)])
+_COUNTER = np.dtype(
+    [
+        ("trusted", _POINT),
+        ("suspect", _POINT),
+        ("last_change", _POINT),
+        ("bytes_per_s", np.float64),  # the last accepted rate
+        ("suspect_bytes_per_s", np.float64),
+        ("is_live", np.bool_),
+    ]
+)
+_NO_POINT = np.array((np.nan, np.nan), _POINT)
+_Points = np.ndarray[tuple[int, ...], np.dtype[np.void]]
+
+
+class RateMeter:
+    """The public attributes describe the last call of ``update``."""
+
+    def __init__(self) -> None:
+        self.key: IntArray = np.zeros(0, np.int32)  # [counter], ascending; every one ever listed
+        self.bytes_per_s: FloatArray = np.zeros(0)  # [counter]; NaN if no rate was accepted
+        self.is_listed = np.zeros(0, bool)  # [counter]
+        self.anomalies: list[str] = []
+        self._counters = np.zeros(0, _COUNTER)
+        self._last_time_s = np.nan
+        self._reads_since_burst = 0
+
+    def needs_burst(self, sample: CounterSample) -> bool:
+        """Return False if ``sample`` continues what the last burst established."""
+        if self._reads_since_burst >= MAX_READS_PER_BURST - 1:
+            return True
+        if not np.array_equal(sample.key, self.key[self.is_listed]):
+            return True
+        counters = self._counters[self.is_listed]
+        rate = _compute_rates(counters["trusted"], self._align_sample(sample)[self.is_listed], 0.0)
+        last_rate = counters["bytes_per_s"]
+        is_steady = (rate <= MAX_RATE_GROWTH * last_rate) & (MAX_RATE_GROWTH * rate >= last_rate)
+        is_unchanged = sample.byte_count == counters["last_change"]["byte_count"]
+        return not np.where(counters["is_live"], is_steady, is_unchanged).all()
+
+    def update(self, samples: Sequence[CounterSample]) -> None:
+        """Measure the rates up to ``samples``, which is one sample or a burst."""
+        for sample in samples:
+            self._register_counters(sample.key)
+        points = np.stack([self._align_sample(sample) for sample in samples])
+        burst_rate: FloatArray = np.zeros(len(self.key))
+        self._reads_since_burst += 1
+        if len(samples) == BURST_SAMPLE_COUNT:
+            self._reads_since_burst = 0
+            self._counters["is_live"] = _is_live(points["byte_count"], self._counters["is_live"])
+            burst_rate = np.fmax(_compute_rates(points[:-1], points[1:], 0.0).min(axis=0), 0.0)
+        median_index = np.argsort(points["byte_count"], axis=0, kind="stable")[len(samples) // 2]
+        self._measure_rates(points[median_index, np.arange(len(self.key))], burst_rate)
+        if (np.diff(points["byte_count"], axis=0) < 0).any():
+            self.anomalies.append("a stray value was discarded")
+        self._last_time_s = samples[-1].time_s
+
+    def _register_counters(self, key: IntArray) -> None:
+        """A counter that was never listed was 0 at the previous read."""
+        if np.array_equal(key, self.key):
+            return
+        new_key = np.setdiff1d(key, self.key, assume_unique=True)
+        position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
+        new_counter = np.array((zero, (np.nan, np.nan), zero, 0.0, 0.0, False), _COUNTER)
+        self.key = np.insert(self.key, position, new_key)
+        self._counters = np.insert(self._counters, position, new_counter)
+
+    def _align_sample(self, sample: CounterSample) -> _Points:
+        points = np.zeros(len(self.key), _POINT)
+        points["byte_count"][np.searchsorted(self.key, sample.key)] = sample.byte_count
+        points["time_s"] = sample.time_s
+        return points
+
+    def _measure_rates(self, point: _Points, burst_rate: FloatArray) -> None:
+        counters, is_listed = self._counters, point["byte_count"] > 0
+        is_live, last_change = counters["is_live"], counters["last_change"]
+        has_changed = is_listed & (point["byte_count"] != last_change["byte_count"])
+        is_cached = has_changed & ~is_live & (last_change["byte_count"] > 0)
+        np.copyto(last_change, point, where=has_changed)
+
+        window_s = np.where(is_live, 0.0, CACHED_WINDOW_S)
+        earlier = np.stack([counters["trusted"], counters["suspect"]])
+        candidates = _compute_rates(earlier, point, window_s)
+        expected_rate = np.maximum(counters["bytes_per_s"], burst_rate)
+        max_rate = MAX_RATE_GROWTH * np.fmax(expected_rate, counters["suspect_bytes_per_s"])
+        error = np.where(candidates <= max_rate, np.abs(candidates - expected_rate), np.inf)
+        is_due = is_listed & ~(point["time_s"] - earlier["time_s"] <= window_s).any(axis=0)
+        rate = np.where(error[0] <= error[1], candidates[0], candidates[1])
+        rate[~is_due | np.isinf(error).all(axis=0)] = np.nan
+        rate[is_listed & (point["time_s"] - last_change["time_s"] > IDLE_TIME_S)] = 0.0
+
+        is_trusted = ~np.isnan(rate) | (is_listed & np.isnan(earlier["time_s"][0]))
+        is_suspect = is_due & ~is_trusted
+        np.copyto(counters["trusted"], point, where=is_trusted)
+        np.copyto(counters["suspect"], _NO_POINT, where=is_trusted)
+        np.copyto(counters["suspect"], point, where=is_suspect)
+        np.copyto(counters["suspect_bytes_per_s"], 0.0, where=is_trusted)
+        np.copyto(counters["suspect_bytes_per_s"], np.fmin(*candidates), where=is_suspect)
+        np.copyto(counters["bytes_per_s"], rate, where=~np.isnan(rate))
+        was_listed_count = np.count_nonzero(self.is_listed)
+        self.bytes_per_s, self.is_listed = rate, is_listed
+        anomalies = {
+            "a counter is 0 or missing": np.count_nonzero(is_listed) < was_listed_count,
+            "a counter decreased or jumped, so its rate waits for the next read": is_suspect.any(),
+            "a counter is cached or has stopped, so its rate needs a long window": is_cached.any(),
+        }
+        self.anomalies = [text for text, has_occurred in anomalies.items() if has_occurred]
+
+
+def _is_live(byte_count: FloatArray, was_live: BoolArray) -> BoolArray:
+    """``byte_count`` is ``[sample, counter]``. A burst with a stray value gives no information."""
+    change = np.diff(byte_count, axis=0)
+    return np.where((change < 0).any(axis=0), was_live, (change > 0).all(axis=0))
+
+
+def _compute_rates(earlier: _Points, later: _Points, window_s: FloatArray | float) -> FloatArray:
+    """Return bytes per second; NaN for a decrease, or unless more than ``window_s`` has elapsed."""
+    byte_count = later["byte_count"] - earlier["byte_count"]
+    elapsed_s = later["time_s"] - earlier["time_s"]
+    is_valid = (byte_count >= 0) & (elapsed_s > window_s)
+    rate: FloatArray = byte_count / np.where(is_valid, elapsed_s, np.nan)
+    return rate
