@@ -121,6 +121,13 @@ class DemandEstimated(Event, frozen=True):
         return cls(time_s, cycle, Demands(demands.source, demands.target, rate_gbps))
 
 
+class TelemetryMissed(Event, frozen=True):
+    """In the second half of ``cycle`` a controller had not received its reads."""
+
+    cycle: int
+    has_routers: bool  # it was connected to at least one of its routers
+
+
 class PlanSent(Event, frozen=True):
     headend: int
     election_id: int

@@ -78,6 +78,11 @@ class ClusterSettings:
         """Return the scenario seconds since the start of ``cycle``."""
         return (time_s - self.get_cycle_start(cycle)) * self.interval_s / self.cycle_s
 
+    def compute_settled_time(self, cycle: int) -> float:
+        """Return a time at the end of ``cycle``, but before routers bridge to their safe plans."""
+        margin_s = min(3 * self.clock_error_s + 1e-3, self.cycle_s / 3)
+        return self.get_cycle_start(cycle + 1) - margin_s
+
     def is_before_epoch(self, now_s: float) -> bool:
         """Return whether cycle 0 has not started on any tolerated clock."""
         return now_s < self.epoch_s - 2 * self.clock_error_s
