@@ -58,7 +58,9 @@ def run_router(connector: Connector, node: NodeId, deployment: Path, offered: np
         data_plane = EmulatedDataPlane(context, config)
         data_plane.schedule_conditions(SiteConditions(0.0, offered, ()))
         runtime = RouterRuntime(config, settings, store, log, data_plane)
-        async with context.serve(GnmiService(context, config, runtime.get_state).add_to_server):
+        async with context.serve(
+            GnmiService(context, lambda: config, runtime.get_state).add_to_server
+        ):
             await runtime.run_forever()
 
     with tempfile.TemporaryDirectory() as directory:

@@ -1,151 +1,291 @@
-"""A fault schedule during which an operator drains, freezes and migrates at random.
+"""A fault schedule during which operators drain, freeze, migrate and switch shares concurrently.
 
-The operator attempts any step towards either of two deployments whose shares are opposite, and
-each command reaches only some routers. Two more invariants replace the one on a slice's share:
+They run the shipped commands. Migrations are between two deployments whose shares are opposite.
+The first two invariants replace the one on a slice's share:
 
-capacity  On each arc, the allowances of all routers sum to at most 1.
-policer   A slice's allowances on an arc never exceed what the arc's policer passes.
+capacity   On each arc, the allowances of all routers sum to at most 1.
+policer    A slice's allowances on an arc never exceed what the arc's policer passes.
+mode       No router has static shares while another has dynamic ones.
+confirmed  In the end every node follows the last confirmed command on each subject, or a command
+           that did not end before that one started.
+
+Any number of disks can be lost or restored, but not the last of three or more copies of a record.
 """
 
-import random
-from contextlib import suppress
+from collections import defaultdict
+from collections.abc import Collection
 from dataclasses import dataclass, field, replace
-from functools import partial
+from math import inf
 
 import numpy as np
 
-from checking.contended_network import (
-    build_adversarial_controller,
-    build_contended_network,
-)
+from checking.command_runner import CommandRunner
+from checking.contended_network import build_adversarial_controller, build_contended_network
 from checking.fuzzing import SETTINGS, FaultSchedule
 from checking.invariants import TOLERANCE, CheckedWorld
-from geltrun.lab.simulation.processes import ControllerProcess, RouterProcess
+from geltrun.lab.simulation.processes import Process, RouterProcess
+from geltrun.model.codec import decode_value
 from geltrun.model.deployment import ControllerConfig, Deployment, RouterConfig
-from geltrun.model.errors import InputError
-from geltrun.model.messages import Drain
-from geltrun.model.migration import Selection, Step, check_step
+from geltrun.model.intent import (
+    SHARE_MODE_KEY,
+    IntentKey,
+    IntentKind,
+    IntentRecord,
+    Version,
+    select_latest,
+)
+from geltrun.model.migration import Selection, Step
+from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Routing
-from geltrun.router.migration import build_forwarding_config
-from geltrun.router.sequencer import QueueFullError
-from geltrun.storage.store import StoreError
+from geltrun.model.shares import ShareMode
+from geltrun.ops.operations import ballot, commands
+from geltrun.ops.operations.commands import Command
+from geltrun.router.lease import RouterRecord
 
 FOLLOW_INTERVAL_S = 3.0
+PROMISED_COPY_COUNT = 3
+DRAINED_LINK_COUNT = 3
 
 
 @dataclass(frozen=True, eq=False)
-class _MigratingDeployment(Deployment):
-    """Gives each node the configuration of its selection."""
+class MigratingDeployment(Deployment):
+    """Starts a router on the first deployment, and a controller on the one that it followed."""
 
     deployments: dict[str, Deployment] = field(default_factory=dict)
-    router_selections: dict[int, Selection] = field(default_factory=dict)
     controller_ids: dict[int, str] = field(default_factory=dict)
+
+    @classmethod
+    def from_deployment(cls, first: Deployment) -> "MigratingDeployment":
+        both = first, _reverse_shares(first)
+        return cls(**vars(first), deployments={each.deployment_id: each for each in both})
 
     def build_controller_config(self, slice_index: int) -> ControllerConfig:
         deployment_id = self.controller_ids.get(slice_index, self.deployment_id)
         return self.deployments[deployment_id].build_controller_config(slice_index)
 
-    def build_router_config(self, site: int) -> RouterConfig:
-        selection = self.router_selections.get(site, Selection(self.deployment_id))
-        other = self.deployments.get(selection.other_id)
+
+@dataclass
+class _Operation:
+    value: object
+    started_at_s: float
+    confirmed_at_s: float = inf
+
+
+class OperatedWorld(CheckedWorld):
+    deployment: MigratingDeployment
+
+    def start_nodes(self) -> None:
+        self._operations: dict[IntentKey, list[_Operation]] = {}
+        self._copy_holders: dict[IntentRecord, set[int]] = defaultdict(set)  # at any time
+        super().start_nodes()
+        self._follow_routers()
+
+    def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
+        other = self.deployment.deployments.get(selection.other_id)
         return replace(
-            self.deployments[selection.active_id].build_router_config(site),
+            self.deployment.deployments[selection.active_id].build_router_config(site),
             other=other.build_router_config(site) if other else None,
             is_prepared=selection.is_prepared,
         )
 
+    def start_command(
+        self,
+        command: Command[None],
+        values: dict[IntentKey, object],
+        unreachable_sites: Collection[int] = (),
+    ) -> list[Exception | None]:
+        """``values`` is what the command promises. Return a list that receives its outcome."""
 
-class _OperatedWorld(CheckedWorld):
+        def record_outcome(error: Exception | None) -> None:
+            outcomes.append(error)
+            for operation in operations.values():
+                operation.confirmed_at_s = inf if error else self.scheduler.now_s
+
+        outcomes: list[Exception | None] = []
+        operations = {key: _Operation(value, self.scheduler.now_s) for key, value in values.items()}
+        for key, operation in operations.items():
+            self._operations.setdefault(key, []).append(operation)
+        CommandRunner(self, command, record_outcome, unreachable_sites)
+        return outcomes
+
+    def check_confirmed(self) -> int:
+        """Call this after recovery. Return the number of confirmed operations."""
+        confirmed_count = 0
+        for key, operations in self._operations.items():
+            starts_s = [each.started_at_s for each in operations if each.confirmed_at_s < inf]
+            since_s = max(starts_s, default=inf) - 2 * self.settings.clock_error_s
+            allowed = {each.value for each in operations if each.confirmed_at_s >= since_s}
+            values = self._collect_values(key)
+            is_followed = len(values) == 1 and (values <= allowed or not starts_s)
+            self._check_invariant(is_followed, "confirmed", key, "is", values, "after", operations)
+            confirmed_count += len(starts_s)
+        return confirmed_count
+
+    def crash_process(self, process: Process) -> None:
+        content = process.machine.record
+        is_last_copy = isinstance(process, RouterProcess) and self._has_last_copy(
+            process.node.index
+        )
+        super().crash_process(process)
+        if is_last_copy:
+            process.machine.record = content
+
+    def _has_last_copy(self, site: int) -> bool:
+        records = self._read_disk(site)
+        other_sites = set(range(self._topology.site_count)) - {site}
+        others = select_latest(record for each in other_sites for record in self._read_disk(each))
+        for record in records:
+            self._copy_holders[record].add(site)
+        return any(
+            self._count_holders(record) >= PROMISED_COPY_COUNT
+            for record in self._copy_holders
+            if record.key not in others or others[record.key] < record
+        )
+
+    def _count_holders(self, record: IntentRecord) -> int:
+        """Return how many routers crashed with ``record``, or a later one of its key, on disk."""
+        later = (each for each in self._copy_holders if each.key == record.key and each >= record)
+        return len({site for each in later for site in self._copy_holders[each]})
+
+    def _read_disk(self, site: int) -> tuple[IntentRecord, ...]:
+        content = self.machines[NodeId(Role.ROUTER, site)].record
+        return decode_value(content, RouterRecord).intent if content else ()
+
+    def _collect_values(self, key: IntentKey) -> set[object]:
+        """Return what the nodes have in force."""
+        states = {site: each.core.get_operational_state() for site, each in self.routers.items()}
+        match key.kind:
+            case IntentKind.LINK_DRAIN:
+                return {key.target in state.avoided_links for state in states.values()}
+            case IntentKind.SITE_DRAIN:
+                databases = (router.synchronizer.database for router in self.routers.values())
+                return {key.target in each.link_state.drained_sites for each in databases}
+            case IntentKind.FREEZE:
+                return {process.core.is_frozen for process in self.controllers[key.target]}
+            case IntentKind.DEPLOYMENT:
+                return {states[site].selection.active_id for site in self.slice_sites[key.target]}
+        return {state.share_mode for state in states.values()}
+
+    def _follow_routers(self) -> None:
+        """Restart a controller on its routers' deployment, as its service does."""
+        for process in [each for processes in self.controllers.values() for each in processes]:
+            if deployment_id := process.core.find_next_deployment():
+                self.deployment.controller_ids[process.node.index] = deployment_id
+                self.stop_controller(process)
+                self.start_controller(process.machine)
+        self.scheduler.call_later(FOLLOW_INTERVAL_S, self._follow_routers)
+
+    def _list_forwarding_routers(self) -> list[RouterProcess]:
+        """Return the trusted routers whose traffic some neighbour accepts."""
+        return [
+            router
+            for site, router in self.routers.items()
+            if router.core.is_trusted
+            and any(
+                not other.synchronizer.bundles.get(site, frozenset())
+                <= other.synchronizer.down_links
+                for other in self.routers.values()
+            )
+        ]
+
     def _check_share(self, slice_index: int) -> None:
-        total = np.zeros(self.deployment.share.shape)
-        for site in self.routers:
-            allowance = self.routers[site].core.allowance
-            total[self.routers[site].slice_index, allowance.arc] += allowance.fraction
+        routers, total = self._list_forwarding_routers(), np.zeros(self.deployment.share.shape)
+        for router in routers:
+            total[router.slice_index, router.core.allowance.arc] += router.core.allowance.fraction
         self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
-        for site, router in self.routers.items():
-            policer_share = build_forwarding_config(router.core.config).policer_share
-            excess = total[:, self._topology.find_outgoing_arcs(site)] - policer_share
+        for router in routers:
+            arcs = self._topology.find_outgoing_arcs(router.node.index)
+            excess = total[:, arcs] - router.core.shares.policer_share
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
+        modes = {router.core.get_share_conditions().mode for router in routers}
+        self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
+
+
+def set_flag(site_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:
+    states = yield from commands.read_quorum(range(site_count))
+    yield from commands.write_flags(states, [key], is_set, version)
+
+
+def migrate_slices(
+    deployment: MigratingDeployment,
+    steps: Collection[Step],
+    target_id: str,
+    slices: Collection[int],
+    version: Version,
+) -> Command[None]:
+    (source_id,) = deployment.deployments.keys() - {target_id}
+    current = ballot.Ballot(deployment.network.site_slice.tolist(), can_skip_drained_sites=True)
+    yield from current.read_states()
+    yield from current.acquire(version)
+    for step in steps:
+        yield from ballot.apply_migration_step(current, step, source_id, target_id, slices)
 
 
 class OperatorSchedule(FaultSchedule):
+    world: OperatedWorld
+
+    def run(self) -> int:
+        self.world.scheduler.call_later(1.0, self._start_commands)
+        cycle_count = super().run()
+        self.environment.fault_count["confirmed_operation"] += self.world.check_confirmed()
+        return cycle_count
+
     def _build_world(self, seed: int, network: object) -> CheckedWorld:
-        scenario, old = build_contended_network(self._generator.randint(1, 4), seed % 10 == 0)
-        new = _reverse_shares(old)
-        self._deployment = _MigratingDeployment(
-            **vars(old), deployments={each.deployment_id: each for each in (old, new)}
-        )
-        slices = range(old.network.slice_count)
-        return _OperatedWorld(
+        scenario, first = build_contended_network(self._generator.randint(1, 4), seed % 10 == 0)
+        return OperatedWorld(
             scenario,
-            self._deployment,
+            MigratingDeployment.from_deployment(first),
             SETTINGS,
-            slices,
+            range(first.network.slice_count),
             self.environment,
             build_adversarial_controller,
         )
 
-    def run(self) -> int:
-        self.world.scheduler.call_later(1.0, self._run_command)
-        self.world.scheduler.call_later(1.0, self._follow_routers)
-        return super().run()
-
-    def _run_command(self) -> None:
-        generator = self._generator
-        target_id = generator.choice(list(self._deployment.deployments))
-        for step in generator.choices(list(Step), k=6):
-            self._apply_step(step, target_id, reach=generator.choice([0.5, 1.0]))
-        if self.world.routers and generator.random() < 0.2:
-            router = generator.choice(list(self.world.routers.values()))
-            router.run_step(partial(_drain_link, router, generator))
-        for process in self._list_controllers():
-            if generator.random() < 0.1:
-                process.run_step(partial(_set_frozen, process, generator.random() < 0.5))
-        if not self.environment.is_healed:
-            delay_s = generator.uniform(0, generator.choice([0.5, SETTINGS.cycle_s]))
-            self.world.scheduler.call_later(delay_s, self._run_command)
-
-    def _follow_routers(self) -> None:
-        """Do what the controller's service does. After the faults, also complete the migration."""
-        for process in self._list_controllers():
-            if deployment_id := process.core.find_next_deployment():
-                self._deployment.controller_ids[process.node.index] = deployment_id
-                self.world.stop_controller(process)
-                self.world.start_controller(process.machine)
-            elif self.environment.is_healed and process.core.is_frozen:
-                process.run_step(partial(_set_frozen, process, False))
-        if self.environment.is_healed:
-            for step in Step:
-                self._apply_step(step, "reversed", reach=1.0)
-        self.world.scheduler.call_later(FOLLOW_INTERVAL_S, self._follow_routers)
-
-    def _apply_step(self, step: Step, target_id: str, reach: float) -> None:
-        """Apply ``step``, if it is permitted, to each router with probability ``reach``."""
-        routers = dict(self.world.routers)
-        states = {site: router.core.get_operational_state() for site, router in routers.items()}
-        if len(states) < self._deployment.network.topology.site_count:
+    def _start_commands(self) -> None:
+        generator, environment, now_s = (
+            self._generator,
+            self.environment,
+            self.world.scheduler.now_s,
+        )
+        if environment.is_healed:
             return
-        with suppress(InputError):
-            check_step(step, target_id, states)
-            for site, router in routers.items():
-                selection = states[site].selection.apply_step(step, target_id)
-                if selection != states[site].selection and self._generator.random() < reach:
-                    self.environment.fault_count[f"migration_{step}"] += 1
-                    self._deployment.router_selections[site] = selection
-                    config = self._deployment.build_router_config(site)
-                    router.run_step(partial(router.core.set_config, config))
+        clock_s = now_s + generator.uniform(-1, 1) * SETTINGS.clock_error_s
+        start_command = generator.choice(
+            [self._start_flag_command] * 2 + [self._start_migration] * 5 + [self._start_mode_change]
+        )
+        start_command(Version(int(clock_s * 1000), generator.getrandbits(63)))
+        delay_s = generator.uniform(0, generator.choice([0.2, 2.0, SETTINGS.cycle_s]))
+        self.world.scheduler.call_later(delay_s, self._start_commands)
 
+    def _start_flag_command(self, version: Version) -> None:
+        generator, network = self._generator, self.world.deployment.network
+        site_count = network.topology.site_count
+        kind, count = generator.choice(
+            [
+                (IntentKind.LINK_DRAIN, DRAINED_LINK_COUNT),
+                (IntentKind.SITE_DRAIN, site_count),
+                (IntentKind.FREEZE, network.slice_count),
+            ]
+        )
+        key, is_set = IntentKey(kind, generator.randrange(count)), generator.random() < 0.6
+        unreachable_sites = [site for site in range(site_count) if generator.random() < 0.2]
+        command = set_flag(site_count, key, is_set, version)
+        self.world.start_command(command, {key: is_set}, unreachable_sites)
 
-def _set_frozen(process: ControllerProcess, is_frozen: bool, now_s: float) -> None:
-    with suppress(StoreError):
-        process.core.set_frozen(is_frozen, now_s)
+    def _start_migration(self, version: Version) -> None:
+        generator, deployment = self._generator, self.world.deployment
+        target_id = generator.choice(list(deployment.deployments))
+        steps = [step for step in Step if generator.random() < 0.6]
+        slices = generator.choice([[0], [1], [0, 1], [0, 1]])
+        keys = [IntentKey(IntentKind.DEPLOYMENT, index) for index in slices if Step.COMMIT in steps]
+        command = migrate_slices(deployment, steps, target_id, slices, version)
+        self.world.start_command(command, dict.fromkeys(keys, target_id))
 
-
-def _drain_link(router: RouterProcess, generator: random.Random, now_s: float) -> None:
-    """Drain or undrain a random link. The router refuses one that is not its own."""
-    drain = Drain(frozenset([generator.randrange(3)]), False, generator.random() < 0.5)
-    with suppress(QueueFullError):
-        router.sequencer.submit_request(drain, lambda reply: None)
+    def _start_mode_change(self, version: Version) -> None:
+        mode = self._generator.choice([ShareMode.STATIC, ShareMode.DYNAMIC])
+        site_slice = self.world.deployment.network.site_slice.tolist()
+        command = ballot.change_share_mode(site_slice, mode, version)
+        self.world.start_command(command, {SHARE_MODE_KEY: mode})
 
 
 def _reverse_shares(deployment: Deployment) -> Deployment:

@@ -14,7 +14,7 @@ from experiments.promises.recording import Action
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.ops.operations.client import open_client
-from geltrun.ops.operations.drain import set_drain, wait_until_drained
+from geltrun.ops.operations.drain import set_drain, set_freeze, wait_until_drained
 
 PROCESS_FAULTS = ("kill_process", "pause_process")
 STORE_FAULTS = ("wipe_store", "corrupt_store", "restore_store")
@@ -140,9 +140,11 @@ async def send_commands(directory, topology, slices, generator, record, end_s, o
 
     async def execute_command(name, target):
         if name.endswith("freeze"):
-            await client.set_freeze(target.index, name == "freeze")
+            await set_freeze(client, target.index, name == "freeze")
             return
-        await set_drain(client, topology, [target], [], name == "drain")
+        await set_drain(
+            client, await client.fetch_quorum(), topology, [target], [], name == "drain"
+        )
         if name == "drain":
             await wait_until_drained(client, topology, [target], [])
 

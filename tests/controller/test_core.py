@@ -13,12 +13,14 @@ from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import PlanSent
-from geltrun.model.messages import Drain, RouterReply
+from geltrun.model.intent import IntentKind
+from geltrun.model.messages import RouterReply
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Plan
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.te.planner import PlanningError
+from tests.intent_writes import build_write
 
 SETTINGS = ClusterSettings()
 CONTROLLER = NodeId(Role.CONTROLLER, 0)
@@ -76,6 +78,11 @@ def restart_router_without_store(world, site):
     world.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
     world.machines[NodeId(Role.ROUTER, site)].record = None
     world.start_router(site)
+
+
+def write_intent(world, kind, target):
+    router = world.routers[2]
+    router.run_step(partial(router.core.receive_intent, build_write(kind, target)))
 
 
 def restart_controller(world):
@@ -138,7 +145,7 @@ def test_versions_do_not_repeat_after_a_slice_loses_every_store():
 
 def test_frozen_controller_without_a_copy_of_a_lost_plan_does_not_leave_the_router_empty():
     world = start_world()
-    world.controllers[0][0].core.set_frozen(True, world.scheduler.now_s)
+    write_intent(world, IntentKind.FREEZE, 0)
     site = max((2, 3, 4), key=lambda site: world.routers[site].core.allowance.fraction.sum())
     restart_router_without_store(world, site)
     restart_controller(world)
@@ -209,9 +216,7 @@ def test_restarted_controller_sends_no_plan_that_predates_a_drain(monkeypatch):
 
     requests, receive_request = [], RouterProcess.receive_request
     world = start_world()
-    router = world.routers[2]
-    pending = router.core.begin_request(Drain(frozenset([2]), False, True), router.read_clock())
-    router.run_step(partial(router.core.finish_request, pending, True))
+    write_intent(world, IntentKind.LINK_DRAIN, 2)
     monkeypatch.setattr(RouterProcess, "receive_request", record_request)
     restart_controller(world)
     run_cycles(world, 0.2)

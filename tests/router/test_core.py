@@ -5,12 +5,14 @@ import pytest
 
 from checking.contended_network import build_contended_network
 from geltrun.model.codec import compute_digest
+from geltrun.model.intent import IntentKind
 from geltrun.model.link_state import MAX_SEQUENCE
-from geltrun.model.messages import Drain, Fence, LinkAdvertisement, LinkStateUpdate, Refusal
+from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.core import PendingWrite, Router, build_initial_record
+from tests.intent_writes import build_write
 
 CONFIG = build_contended_network(2, False)[1].build_router_config(2)
 ROUTING = replace(CONFIG.safe_routing, allowance=Allowance.from_dense(CONFIG.share))
@@ -169,7 +171,8 @@ def test_store_behind_a_witness_counts_as_lost(responded_at_s):
     router = start_router(record, now_s=100.0)
     router.receive_response(0, LinkStateUpdate(), 100.0)
     router.receive_response(1, LinkStateUpdate(witnessed_sequence=sequence + 1), responded_at_s)
-    assert router.begin_unsolicited_write().record == b""
+    erased = start_router(router.begin_unsolicited_write().record, 120.0).get_status()
+    assert (erased.kind, erased.election_id, erased.version) == (ForwardingKind.EMPTY, 0, 0)
     status = router.get_status()
     assert (status.kind, status.election_id, status.version) == ("empty", 0, 0)
     assert len(router.policies.endpoint) == 0
@@ -197,7 +200,7 @@ def test_witness_remembers_a_neighbour_across_its_own_restart():
 
 
 @pytest.mark.parametrize("record", [None, INITIAL_RECORD])
-def test_drain_survives_a_lost_or_restored_store(record):
+def test_drain_of_the_released_version_survives_a_lost_or_restored_store(record):
     earlier = LinkAdvertisement(2, 5, (), drained_links=(2,), is_site_drained=True)
     router = start_router(record, now_s=100.0)
     for neighbour in 0, 1:
@@ -227,9 +230,8 @@ def test_settled_policies_do_not_depend_on_the_order_of_inputs():
 
 def test_drain_waits_for_the_plan_and_a_later_shutdown_changes_nothing():
     router = start_planned_router()
-    assert send_request(router, Drain(frozenset([0]), False, True)).refusal is Refusal.MALFORMED
-    reply = send_request(router, Drain(frozenset([2]), False, True))
-    assert reply.status.advertisements[0].drained_links == (2,)
+    router.receive_intent(build_write(IntentKind.LINK_DRAIN, 2), 0.0)
+    assert router.synchronizer.database.get_link_advertisement(2).drained_links == (2,)
     assert router.policies is ROUTING.policies
     send_request(router, replace(PLAN, version=11, drained_links=(2,)))
     drained_policies = router.policies

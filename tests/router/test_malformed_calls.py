@@ -10,6 +10,7 @@ from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.flows import FLOW_HEADER, SiteConditions
+from geltrun.model.intent import IntentKind
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.plan import Plan
@@ -17,7 +18,9 @@ from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.control_messages import encode_request
 from geltrun.protocols.rpc.forwarding_messages import encode_conditions, encode_link_state
 from geltrun.protocols.rpc.generated import forwarding_pb2, operations_pb2, telemetry_pb2
+from geltrun.protocols.rpc.operations_messages import encode_intent_write
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
+from tests.intent_writes import build_write
 from tests.router.loopback_cluster import ROUTING, LoopbackCluster, run_in_event_loop
 
 MAX_REFUSAL_BYTES = 2000
@@ -71,7 +74,8 @@ def list_requests(status):
         header=bytes(FLOW_HEADER.itemsize), rate_gbps=bytes(8), min_generation=bytes(32)
     )
     conditions = encode_conditions(SiteConditions(0.0, np.zeros(4), ()))
-    step = operations_pb2.MigrationStepRequest(step="prepare", deployment_id="absent")
+    write = encode_intent_write(build_write(IntentKind.LINK_DRAIN, 0))
+    file = operations_pb2.DeploymentFile(deployment_id="absent", name="../name")
     link_state = encode_link_state(LinkStateUpdate((LinkAdvertisement(9, 1, ()),)))
     return [
         ("controller-0", "Router/SendRequest", encode_request(plan)),
@@ -80,8 +84,8 @@ def list_requests(status):
         ("router-1", "Forwarding/StreamLinkState", link_state),
         ("router-1", "Forwarding/ExchangeLinkState", link_state),
         ("replayer-0", "Forwarding/StreamConditions", conditions),
-        (OPERATOR, "RouterOperations/SetDrain", operations_pb2.DrainRequest(is_drained=True)),
-        (OPERATOR, "RouterOperations/ApplyMigrationStep", step),
+        (OPERATOR, "RouterOperations/WriteIntent", write),
+        (OPERATOR, "DeploymentFiles/StoreFile", file),
     ]
 
 

@@ -1,8 +1,30 @@
 """``geltrun drain``: move traffic off links or sites."""
 
-from functools import partial
+import argparse
 
-from geltrun.cli.operation_options import add_drain_arguments, run_drain
+from geltrun.cli.change_preview import Preview, add_preview_arguments
+from geltrun.cli.operation_options import add_drain_arguments, find_drain_targets, run_operation
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.drain import set_drain, wait_until_drained
+from geltrun.storage.deployment import read_deployment
 
-add_arguments = add_drain_arguments
-run_command = partial(run_drain, is_drained=True)
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_drain_arguments(parser)
+    add_preview_arguments(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    async def drain_targets(client: OperatorClient) -> None:
+        states = await client.fetch_quorum()
+        deployment = read_deployment(client.find_active_directory(states))
+        topology = deployment.network.topology
+        links, sites = find_drain_targets(arguments, topology)
+        preview = await Preview.fetch(client, states, deployment, deployment, links, sites)
+        if preview.review_change(arguments):
+            await set_drain(client, states, topology, links, sites, is_drained=True)
+            preview.print_loss()  # while the routers reroute, so that the solver delays no drain
+            await wait_until_drained(client, topology, links, sites)
+            print("Drained: every router has rerouted.")
+
+    return run_operation(arguments, drain_targets)

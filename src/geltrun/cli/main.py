@@ -37,6 +37,8 @@ COMMAND_SUMMARIES = {
     "undrain": "let traffic return to links or sites",
     "freeze": "keep a slice on its current plan",
     "unfreeze": "let a slice plan again",
+    "circuit": "add, resize or retire a circuit of a running cluster",
+    "shares": "switch a running cluster between static and dynamic shares",
     "migrate": "move a running cluster to another deployment",
     "report": "compute the report and trace from the nodes' logs",
     "verify": "check the five promises from the nodes' logs",

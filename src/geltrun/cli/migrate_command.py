@@ -1,19 +1,22 @@
 """``geltrun migrate``: move a running cluster to another deployment."""
 
 import argparse
+import asyncio
 from pathlib import Path
 
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_index
-from geltrun.cli.operation_options import add_cluster_arguments, run_operation
-from geltrun.model.errors import InputError, RunError
-from geltrun.model.migration import OperationalState, Step
+from geltrun.cli.operation_options import add_cluster_arguments, print_skipped_nodes, run_operation
+from geltrun.model.errors import InputError
+from geltrun.model.intent import OperationalState
+from geltrun.model.migration import Step
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
-from geltrun.ops.operations.client import PROBE_TIMEOUT_S, OperatorClient
-from geltrun.ops.operations.migrate import migrate_slices
-from geltrun.storage.deployment import read_network
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.commands import read_states
+from geltrun.ops.operations.migrate import Migration, list_loaded_ids
+from geltrun.storage.deployment import read_deployment, read_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,7 +30,11 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     async def apply_step(client: OperatorClient) -> None:
-        await migrate_slices(client, Step(arguments.step), arguments.to, arguments.slice, inventory)
+        target = read_deployment(arguments.to)
+        other_ids = set(list_loaded_ids(await client.fetch_quorum())) - {target.deployment_id}
+        migration = Migration(client, min(other_ids, default=target.deployment_id), target)
+        await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
+        print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
 
     if arguments.step == "status":
@@ -42,13 +49,13 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 async def _print_slices(client: OperatorClient) -> None:
     network = client.read_network()
-    states = await client.fetch_states(range(network.topology.site_count), PROBE_TIMEOUT_S)
+    states, controllers = await asyncio.gather(
+        client.run_command(read_states(range(network.topology.site_count))),
+        asyncio.gather(*map(client.fetch_controller_state, range(network.slice_count))),
+    )
     rows = []
-    for index in range(network.slice_count):
-        try:
-            controller = "frozen" if await client.fetch_freeze(index) else "planning"
-        except RunError:
-            controller = "no answer"
+    for index, state in enumerate(controllers):
+        controller = "no answer" if state is None else "frozen" if state.is_frozen else "planning"
         texts = [_describe_state(states.get(site)) for site in network.find_slice_sites(index)]
         rows += [(index, controller, texts.count(text), text) for text in sorted(set(texts))]
     print(tabulate(rows, ("slice", "controller", "routers", "deployment"), disable_numparse=True))

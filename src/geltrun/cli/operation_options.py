@@ -7,17 +7,19 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
+from geltrun.model.node import NodeId
+from geltrun.model.topology import Topology
 from geltrun.ops.operations.client import OperatorClient, open_client
-from geltrun.ops.operations.drain import set_drain, wait_until_drained
+from geltrun.ops.operations.drain import set_freeze
 from geltrun.storage.run_directory import RunDirectory
 
 
-def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
+def add_cluster_arguments(parser: argparse.ArgumentParser, default_timeout_s: float = 15.0) -> None:
     parser.add_argument("cluster_directory", type=Path, metavar="CLUSTER_DIRECTORY")
     parser.add_argument(
         "--timeout",
         type=parse_positive_number,
-        default=15.0,
+        default=default_timeout_s,
         metavar="S",
         help="seconds to wait for the nodes (default: %(default)g)",
     )
@@ -26,7 +28,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
 def add_drain_arguments(parser: argparse.ArgumentParser) -> None:
     add_cluster_arguments(parser)
     add = parser.add_mutually_exclusive_group(required=True).add_argument
-    add("--link", type=parse_index, nargs="+", default=[], metavar="ID", help="rows of links.csv")
+    add("--link", nargs="+", default=[], metavar="ID", help="circuit IDs, or rows of links.csv")
     add("--site", nargs="+", default=[], metavar="NAME", help="applies to transit traffic only")
 
 
@@ -47,21 +49,25 @@ def run_operation(
     return ExitStatus.SUCCESS
 
 
-def run_drain(arguments: argparse.Namespace, is_drained: bool) -> int:
-    async def change_drain(client: OperatorClient) -> None:
-        topology = client.read_network().topology
-        sites = [topology.get_site_index(name) for name in arguments.site]
-        await set_drain(client, topology, arguments.link, sites, is_drained)
-        if is_drained:
-            await wait_until_drained(client, topology, arguments.link, sites)
-        print("Drained: every router has rerouted." if is_drained else "Undrained.")
+def find_drain_targets(
+    arguments: argparse.Namespace, topology: Topology
+) -> tuple[set[int], set[int]]:
+    """Return the links and the sites."""
+    links = set(map(topology.get_link_index, arguments.link))
+    return links, set(map(topology.get_site_index, arguments.site))
 
-    return run_operation(arguments, change_drain)
+
+def print_skipped_nodes(nodes: list[NodeId]) -> None:
+    if nodes:
+        print(
+            f"No answer from {', '.join(map(str, sorted(nodes)))}. When a node on another machine "
+            "returns, run `geltrun migrate prepare` to this deployment, which sends it its files."
+        )
 
 
 def run_freeze(arguments: argparse.Namespace, is_frozen: bool) -> int:
     async def change_freeze(client: OperatorClient) -> None:
-        await client.set_freeze(arguments.slice, is_frozen)
+        await set_freeze(client, arguments.slice, is_frozen)
         print(f"Slice {arguments.slice} is {'frozen' if is_frozen else 'planning'}.")
 
     return run_operation(arguments, change_freeze)

@@ -29,6 +29,7 @@ from geltrun.controller.session import RouterSession
 from geltrun.model import events
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.plan import ForwardingKind, Plan, Routing
@@ -52,7 +53,7 @@ class ControllerRecord:
     """A controller's durable state. Safety does not depend on it."""
 
     deployment_id: str
-    is_frozen: bool = False
+    is_frozen: bool = False  # set only by version 0.2.0 and earlier; an intent record overrides it
 
 
 def build_initial_record(config: ControllerConfig) -> bytes:
@@ -85,6 +86,7 @@ class Controller:
         self._is_rollout_logged = False
         self._awaited_sites: set[int] = set()
         self._last_routings: dict[int, Routing] = {}  # by site; what a freeze keeps
+        self._routings_election_id = 0
         self._migrated_sites: dict[int, str] = {}  # the ID of each one's other deployment
         self._batch_at_s = now_s
         self._timer_at_s = math.inf
@@ -94,17 +96,14 @@ class Controller:
         has_store = record.deployment_id == config.deployment_id
         log(events.ControllerStarted(now_s, has_store))
         self.is_frozen = has_store and record.is_frozen
+        if record.is_frozen and not has_store:
+            store.save(build_initial_record(config))  # or a migration back would restore the freeze
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
         self._reservation_table = ReservationTable(config, settings, version)
         self._election = Election(config, settings, self._reservation_table, instance_nonce)
         self._sessions = self._election.sessions
         self._election.start_campaign(now_s)
         self._update_frozen_routings(now_s)
-
-    def set_frozen(self, is_frozen: bool, now_s: float) -> None:
-        """Renew the last routings instead of planning, or stop. Raise ``StoreError`` if unsaved."""
-        self._store.save(encode_value(ControllerRecord(self._config.deployment_id, is_frozen)))
-        self.is_frozen, self._timer_at_s = is_frozen, now_s
 
     def find_next_deployment(self) -> str | None:
         """Return the deployment to which most answering routers have moved, to restart on it."""
@@ -183,7 +182,6 @@ class Controller:
             self._log(rollout.build_event(now_s))
             return
         self._log_rollout(now_s)
-        self._last_routings |= result.routings
         self._rollout, self._is_rollout_logged, self._timer_at_s = rollout, False, now_s
 
     def advance(self, now_s: float) -> list[RouterRequest]:
@@ -196,9 +194,7 @@ class Controller:
             self._start_interim_rollout(now_s)
         confirm_since_s = -math.inf
         if self._rollout and self._rollout.find_unfinished_sites():
-            # Otherwise its successor is being planned, as after a solve that preceded any status.
-            if self._rollout.avoids_drains(self._database.link_state):
-                self._open_plans(self._rollout.build_wave(now_s), now_s)
+            self._open_plans(self._rollout, now_s)
             confirm_since_s = min(self._rollout.cycle_start_s, now_s)
         else:
             self._log_rollout(now_s)
@@ -225,6 +221,10 @@ class Controller:
             self._migrated_sites[status.site] = status.deployment_id
         if self._database.merge_advertisements(status.advertisements):
             self._scheduler.set_link_state(self._database.link_state, now_s)
+            key = IntentKey(IntentKind.FREEZE, self._config.slice_index)
+            freeze = self._database.advertisements.get(key)
+            if isinstance(freeze, IntentRecord) and freeze.is_set != self.is_frozen:
+                self.is_frozen, self._timer_at_s = freeze.is_set, now_s
 
     def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:
         site, request = reply.status.site, session.request
@@ -244,6 +244,9 @@ class Controller:
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
+            if reply.election_id != self._routings_election_id:
+                # Another instance may have installed other routings since.
+                self._last_routings, self._routings_election_id = {}, reply.election_id
             if reply.routing:
                 self._last_routings.setdefault(site, reply.routing)
             self._election.record_fenced(site, now_s)
@@ -263,7 +266,14 @@ class Controller:
             )
             self._is_rollout_logged = True  # It is no sample of the cycle latency.
 
-    def _open_plans(self, plans: list[Plan], now_s: float) -> None:
+    def _open_plans(self, rollout: Rollout, now_s: float) -> None:
+        """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
+        routings = rollout.result.routings
+        breaks_freeze = self.is_frozen and not routings.items() <= self._last_routings.items()
+        if breaks_freeze or not rollout.avoids_drains(self._database.link_state):
+            return
+        if plans := rollout.build_wave(now_s):
+            self._last_routings |= routings
         for plan in plans:
             self._reservation_table.record_sent(plan)
             self._sessions[plan.headend].open_request(plan, self._election.take_stamp(now_s))

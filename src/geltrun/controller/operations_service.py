@@ -1,21 +1,15 @@
 """Service ``ControllerOperations`` of ``operations.proto``."""
 
-import logging
-import time
-from collections.abc import Callable
-
 import grpc
 
 from geltrun.controller.core import Controller
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
+from geltrun.protocols.rpc.deployment_files import DeploymentFileService
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
-from geltrun.storage.store import StoreError
 
 # ruff: noqa: N802 (gRPC dictates the method names)
-
-logger = logging.getLogger(__name__)
 
 
 class OperationsService:
@@ -26,10 +20,10 @@ class OperationsService:
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_ControllerOperationsServicer_to_server(self, server)
+        DeploymentFileService(self._context).add_to_server(server)
 
-    def attach_core(self, core: Controller, notify_input: Callable[[], None]) -> None:
+    def attach_core(self, core: Controller) -> None:
         self._core = core
-        self._notify_input = notify_input
 
     async def GetFreeze(
         self, _: operations_pb2.GetFreezeRequest, call: Call
@@ -38,13 +32,3 @@ class OperationsService:
         return operations_pb2.Freeze(
             is_frozen=self._core.is_frozen, software_version=SOFTWARE_VERSION
         )
-
-    async def SetFreeze(self, message: operations_pb2.Freeze, call: Call) -> operations_pb2.Freeze:
-        await self._context.authorize(call, [OPERATOR])
-        self._notify_input()
-        try:
-            self._core.set_frozen(message.is_frozen, time.time())
-        except StoreError as error:
-            await call.abort(grpc.StatusCode.INTERNAL, str(error))
-        logger.info("set is_frozen to %s", message.is_frozen)
-        return message

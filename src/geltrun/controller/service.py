@@ -97,7 +97,7 @@ async def _serve_deployment(
         log, instance_nonce = context.event_log.append, secrets.randbits(63)
         core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
         runtime = ControllerRuntime(core, context.settings, routers, feed)
-        operations.attach_core(core, runtime.notify_input)
+        operations.attach_core(core)
         stack.callback(asyncio.create_task(_sync_event_log(context)).cancel)
         return await runtime.run()
 
@@ -129,9 +129,6 @@ class ControllerRuntime:
         self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
         self._next_deployment_id = ""
-
-    def notify_input(self) -> None:
-        self._has_input.set()
 
     async def run(self) -> str:
         """Run until the routers have migrated, and return the ID of their deployment."""

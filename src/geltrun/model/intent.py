@@ -117,7 +117,7 @@ class OperationalState:
     boot_nonce: int = 0
     live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
     share_mode: ShareMode = ShareMode.STATIC  # in force
-    are_shares_settled: bool = True  # no grant of its arcs exceeds the provisioned share
+    are_shares_settled: bool = True  # it grants what headends assume after the next step
     software_version: str = ""  # empty for 0.2.0 and earlier, which store no records
 
 

@@ -24,14 +24,14 @@ class LinkState:
 
 class LinkStateDatabase:
     def __init__(self, topology: Topology) -> None:
-        self._topology = topology
+        self.topology = topology
         self.advertisements: dict[int | IntentKey, Advertisement] = {}  # by key
         self.link_state = LinkState()
         self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
         self.intent = Intent()
 
     def set_topology(self, topology: Topology) -> None:
-        self._topology = topology
+        self.topology = topology
         self.link_state = self._compute_link_state()
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> list[Advertisement]:
@@ -61,20 +61,20 @@ class LinkStateDatabase:
             is_valid = advertisement.is_valid
         else:
             is_valid = (
-                0 <= advertisement.origin < self._topology.site_count
+                0 <= advertisement.origin < self.topology.site_count
                 and 0 <= advertisement.sequence <= MAX_SEQUENCE
             )
         return is_valid and (current is None or astuple(advertisement) > astuple(current))
 
     def _compute_link_state(self) -> LinkState:
-        topology = self._topology
+        topology = self.topology
         down_links: set[int] = set()
         drained_links = {link for link in self.intent.drained_links if link < topology.link_count}
         drained_sites = {site for site in self.intent.drained_sites if site < topology.site_count}
         for entry in self.advertisements.values():
             if isinstance(entry, LinkAdvertisement):
-                down_links.update(self.select_own_links(entry.origin, entry.down_links))
-                for link in self.select_own_links(entry.origin, entry.drained_links):
+                down_links.update(select_own_links(topology, entry.origin, entry.down_links))
+                for link in select_own_links(topology, entry.origin, entry.drained_links):
                     if IntentKey(IntentKind.LINK_DRAIN, link) not in self.advertisements:
                         drained_links.add(link)
                 if (
@@ -84,12 +84,12 @@ class LinkStateDatabase:
                     drained_sites.add(entry.origin)
         return LinkState(frozenset(down_links), frozenset(drained_links), frozenset(drained_sites))
 
-    def select_own_links(self, origin: int, links: Iterable[int]) -> list[int]:
-        """Drop links that do not end at ``origin``, or that only a later deployment has."""
-        topology = self._topology
-        return [
-            link
-            for link in links
-            if 0 <= link < topology.link_count
-            and origin in (topology.link_source[link], topology.link_target[link])
-        ]
+
+def select_own_links(topology: Topology, site: int, links: Iterable[int]) -> list[int]:
+    """Drop links that do not end at ``site``, or that only a later deployment has."""
+    return [
+        link
+        for link in links
+        if 0 <= link < topology.link_count
+        and site in (topology.link_source[link], topology.link_target[link])
+    ]

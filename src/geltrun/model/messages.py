@@ -59,15 +59,6 @@ RouterRequest = Plan | Fence
 
 
 @dataclass(frozen=True)
-class Drain:
-    """An operator's request to drain or undrain some of a router's links, or its site."""
-
-    links: frozenset[int]
-    includes_site: bool
-    is_drained: bool
-
-
-@dataclass(frozen=True)
 class RouterStatus:
     site: int
     deployment_id: str

@@ -9,7 +9,6 @@ So at any instant either all slices are within their old shares, or all are with
 The way back is the same three steps with the old deployment as the target, from any state.
 """
 
-from collections.abc import Mapping
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -48,33 +47,6 @@ class Selection:
         raise InputError(f"cannot {step} deployment {target_id} from {self}")
 
 
-@dataclass(frozen=True)
-class OperationalState:
-    """What an operator's commands read from one router."""
-
-    selection: Selection
-    has_foreign_lease: bool  # it forwards by a plan of a deployment that is not its active one
-    avoided_links: frozenset[int]  # the drained links that its policies leave out
-    transit_sites: frozenset[int]  # the sites that its policies' paths pass through
-
-
-def check_step(step: Step, target_id: str, states: Mapping[int, OperationalState]) -> None:
-    """Raise ``InputError`` unless ``step`` is safe on any router. ``states`` holds every site."""
-    for site, state in states.items():
-        selection = state.selection
-        if selection.other_id and target_id not in (selection.active_id, selection.other_id):
-            problem = f"is between deployments {selection.active_id} and {selection.other_id}"
-        elif step is Step.COMMIT and not selection.is_ready_for(target_id):
-            problem = "is not prepared; prepare every slice first"
-        elif step is Step.FINISH and selection.active_id != target_id:
-            problem = "is not committed; commit every slice first"
-        elif step is Step.FINISH and state.has_foreign_lease:
-            problem = "still holds a plan of the other deployment; retry after its next plan"
-        else:
-            continue
-        raise InputError(f"cannot {step} deployment {target_id}: router-{site} {problem}")
-
-
 def check_compatible(current: Network, target: Network) -> None:
     """Raise ``InputError`` unless indexes and slices mean the same in both networks."""
     check_extension(*sorted([current.topology, target.topology], key=get_topology_size))
@@ -89,12 +61,11 @@ def check_compatible(current: Network, target: Network) -> None:
 
 
 def check_extension(base: Topology, extended: Topology) -> None:
-    """Raise ``InputError`` unless ``extended`` is ``base`` with sites or links appended."""
+    """Raise ``InputError`` unless ``extended`` starts with the sites and links of ``base``."""
     if extended.site_names[: base.site_count] != base.site_names:
         raise InputError("the topologies' sites differ; new sites must be appended")
     base_links, links = (
-        np.column_stack([each.link_source, each.link_target, each.link_capacity_gbps])
-        for each in (base, extended)
+        np.column_stack([each.link_source, each.link_target]) for each in (base, extended)
     )
     if not np.array_equal(links[: base.link_count], base_links):
         raise InputError("the topologies' links differ; new links must be appended")
@@ -110,6 +81,15 @@ def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:
         neighbour = topology.arc_head[arcs[capacity_gbps[arcs].argmax()]] if len(arcs) else 0
         site_slice.append(site_slice[neighbour])
     return tuple(site_slice)
+
+
+def merge_topologies(first: Topology, second: Topology) -> Topology:
+    """Return the larger topology, with the higher of each link's two capacities."""
+    small, large = sorted([first, second], key=get_topology_size)
+    capacity_gbps = large.compute_link_capacity()
+    common_gbps = capacity_gbps[: small.link_count]
+    np.maximum(common_gbps, small.compute_link_capacity(), out=common_gbps)
+    return large.replace_capacity(capacity_gbps)
 
 
 def get_topology_size(topology: Topology) -> tuple[int, int]:

@@ -9,7 +9,6 @@ import grpc
 
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
-from geltrun.model.topology import Topology
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
 from geltrun.router.synchronization import Synchronizer
@@ -27,22 +26,23 @@ class Adjacency:
 
     def __init__(
         self,
-        topology: Topology,
         neighbour: int,
         synchronizer: Synchronizer,
         receive_response: Callable[[int, LinkStateUpdate], None],
     ) -> None:
-        self.links = synchronizer.bundles[neighbour]
         self.liveness = Liveness()
         self.has_signal = asyncio.Event()
         self.has_signal.set()
-        self._topology = topology
         self._neighbour = neighbour
         self._synchronizer = synchronizer
         self._receive_response = receive_response
         self._needs_synchronization = asyncio.Event()
         self._unsent_advertisements: dict[object, Advertisement] = {}
         self._advertisements_changed = asyncio.Event()
+
+    @property
+    def links(self) -> frozenset[int]:
+        return self._synchronizer.bundles[self._neighbour]
 
     async def run_streams(self, client: ForwardingClient) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -74,7 +74,9 @@ class Adjacency:
             await self._needs_synchronization.wait()
             update = self._synchronizer.build_update(self._neighbour)
             try:
-                response = await client.synchronize_database(update, self._topology)
+                response = await client.synchronize_database(
+                    update, self._synchronizer.database.topology
+                )
             except (grpc.aio.AioRpcError, InputError) as error:
                 logger.debug(
                     "the synchronization with router-%d failed: %s", self._neighbour, error

@@ -3,7 +3,8 @@
 The record in force is durable: a request takes effect only in ``finish_request``, after its write.
 
 The parts, each with its invariants: ``sequencer`` (the order of requests, writes and replies),
-``lease`` (the record), ``forwarding`` (the policies) and ``synchronization`` (the neighbours).
+``lease`` (the record), ``forwarding`` (the policies), ``synchronization`` (the neighbours) and
+``intent`` (the operator's records).
 ``controller.reservations`` proves that the allowances of a slice's routers fit its share.
 """
 
@@ -17,10 +18,10 @@ from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
+from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import (
     Advertisement,
-    Drain,
     Fence,
     LinkStateUpdate,
     Refusal,
@@ -28,7 +29,6 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
-from geltrun.model.migration import OperationalState, Selection
 from geltrun.model.plan import (
     Allowance,
     Plan,
@@ -36,12 +36,14 @@ from geltrun.model.plan import (
 )
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares
+from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.router import migration
 from geltrun.router.forwarding import Forwarding
+from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.shares.agent import ShareConditions
 from geltrun.router.synchronization import Synchronizer
-from geltrun.router.validation import RefusalError, validate_drain, validate_plan
+from geltrun.router.validation import RefusalError, validate_plan
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +52,7 @@ logger = logging.getLogger(__name__)
 class PendingWrite:
     """A record to save, and the accepted request that waits for it, if any."""
 
-    request: RouterRequest | Drain | None
+    request: RouterRequest | None
     next_record: RouterRecord
     record: bytes
 
@@ -70,6 +72,7 @@ class Router:
         now_s: float,
         boot_nonce: int,
         is_first_start: bool = False,
+        load_config: LoadConfig = refuse_migration,
     ) -> None:
         """``record`` is empty if the store was lost. ``boot_nonce`` differs at every start.
 
@@ -80,26 +83,32 @@ class Router:
         self._log = log
         self._boot_nonce = boot_nonce
         self._now_s = now_s
-        self._topology = migration.build_forwarding_config(config).network.topology
-        self.shares = RouterShares(b"", migration.build_forwarding_config(config).policer_share)
+        self.forwarding_config = migration.build_forwarding_config(config)
+        self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_policer_share: FloatArray = np.zeros(0)
         self._logged_down_links: frozenset[int] = frozenset()
         self._is_store_lost = self._has_begun_write = self._must_erase = False
         self._record = self._recover_record(record)
         self.synchronizer = Synchronizer(
-            self._topology, config.site, self._record.witnessed_sequences, is_first_start
+            self.forwarding_config.network.topology,
+            config.site,
+            self._record.witnessed_sequences,
+            is_first_start,
         )
-        self.synchronizer.advertise_record(self._record, now_s)
+        self.synchronizer.merge_advertisements(self._record.list_intent())
         self._database = self.synchronizer.database
+        self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
+        self._follow_intent()
+        self.synchronizer.advertise_record(self._record, now_s)
         self.forwarding = Forwarding(
-            config, settings, log, self._database.link_state, self.is_trusted
+            self.config, settings, log, self._database.link_state, self.is_trusted
         )
         self.forwarding.start_lease(self._record, now_s)
 
     @property
     def is_trusted(self) -> bool:
         """Whether the router relies on its store, clock and link state."""
-        return self.synchronizer.is_synchronized
+        return self.synchronizer.is_synchronized and not self._intent.is_behind
 
     @property
     def policies(self) -> PolicyTable:
@@ -112,11 +121,15 @@ class Router:
     def begin_unsolicited_write(self) -> PendingWrite | None:
         """Return a write that no request waits for, if one is due."""
         must_erase, self._must_erase = self._must_erase, False
-        return PendingWrite(None, self._record, b"") if must_erase else None
+        if self._intent.is_save_due(self._now_s) or must_erase:
+            return self._build_write(None, self._record)
+        return None
 
-    def begin_request(
-        self, request: RouterRequest | Drain, now_s: float
-    ) -> RouterReply | PendingWrite:
+    def finish_write(self, pending: PendingWrite, is_durable: bool, now_s: float) -> None:
+        """Call this after every write, and then ``finish_request`` if it has a request."""
+        self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
+
+    def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
         """Return the reply, or the write that must precede it. One request is open at a time."""
         self.advance(now_s)
         try:
@@ -132,7 +145,7 @@ class Router:
             sequence=min(max(last_sequence + 1, int(now_s * 1000)), MAX_SEQUENCE),
             witnessed_sequences=dict(self.synchronizer.witnessed_sequences),
         )
-        return PendingWrite(request, next_record, encode_value(next_record))
+        return self._build_write(request, next_record)
 
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
         self.advance(now_s)
@@ -152,11 +165,8 @@ class Router:
             return self._refuse_request(request, Refusal.FOREIGN, detail)
         return self._build_reply(request)
 
-    def set_config(self, config: RouterConfig, now_s: float) -> None:
-        """Apply a migration step that leaves the larger of the loaded topologies unchanged."""
-        self.advance(now_s)
-        self.config = config
-        self.forwarding.set_config(config)
+    def receive_intent(self, write: IntentWrite, now_s: float) -> None:
+        self.receive_advertisements(self._intent.select_accepted(write, self._boot_nonce), now_s)
 
     def set_shares(self, shares: RouterShares, now_s: float) -> None:
         if shares is not self.shares:
@@ -200,6 +210,7 @@ class Router:
             logger.error("erasing the store: router-%d has witnessed a later write", neighbour)
             self._record, self._must_erase = self._recover_record(None), True
             self.forwarding.start_lease(self._record, now_s)
+            self._intent.record_restart()
         if is_behind:
             sequence = max(self._record.sequence, response.witnessed_sequence)
             self._record = replace(self._record, sequence=sequence)
@@ -218,12 +229,16 @@ class Router:
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
         self.forwarding.advance(now_s)
-        if now_s >= self.synchronizer.timeout_at_s:
+        if now_s >= min(self.synchronizer.timeout_at_s, self._intent.load_at_s):
             self._merge_link_state()
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
-        return min(self.forwarding.get_next_deadline(), self.synchronizer.timeout_at_s)
+        return min(
+            self.forwarding.get_next_deadline(),
+            self.synchronizer.timeout_at_s,
+            self._intent.get_next_deadline(self._now_s),
+        )
 
     def get_status(self) -> RouterStatus:
         record, plan = self._record, self._record.plan
@@ -242,14 +257,45 @@ class Router:
         )
 
     def get_operational_state(self) -> OperationalState:
-        config, plan, paths = self.config, self.forwarding.get_leased_plan(), self.policies.paths
-        other_id = config.other.deployment_id if config.other else ""
-        return OperationalState(
-            selection=Selection(config.deployment_id, other_id, config.is_prepared),
-            has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
-            avoided_links=self.forwarding.get_avoided_links(),
-            transit_sites=frozenset(self._topology.arc_tail[paths.arc].tolist()) - {config.site},
+        config, forwarding, synchronizer = self.config, self.forwarding, self.synchronizer
+        plan, bundles = forwarding.get_leased_plan(), synchronizer.bundles.items()
+        sending_sites = frozenset(
+            self._database.topology.arc_tail[self.policies.paths.arc].tolist()
         )
+        return OperationalState(
+            selection=self._intent.selection,
+            has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
+            avoided_links=forwarding.get_avoided_links(),
+            transit_sites=sending_sites - {config.site} - forwarding.get_avoided_sites(),
+            records=self._intent.saved_records,
+            boot_nonce=self._boot_nonce,
+            live_neighbours=frozenset(
+                site for site, links in bundles if links - synchronizer.down_links
+            ),
+            share_mode=self.get_share_conditions().mode,
+            software_version=SOFTWARE_VERSION,
+        )
+
+    def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
+        entry = self.synchronizer.build_own_entry()
+        record = replace(
+            record,
+            intent=self._database.intent_records,
+            drained_links=frozenset(entry.drained_links),
+            is_site_drained=entry.is_site_drained,
+        )
+        return PendingWrite(request, record, encode_value(record))
+
+    def _follow_intent(self) -> bool:
+        """Return whether the configuration has changed."""
+        previous, self.config = self.config, self._intent.follow_selection(self.config, self._now_s)
+        if self.config is not previous:
+            self.forwarding_config = migration.build_forwarding_config(self.config)
+            if not self.shares.granted_units:
+                self.shares = RouterShares(b"", self.forwarding_config.policer_share)
+            self.synchronizer.set_topology(self.forwarding_config.network.topology)
+        self._intent.log_changes(self._now_s)
+        return self.config is not previous
 
     def _recover_record(self, content: bytes | None) -> RouterRecord:
         record = decode_value(content, RouterRecord) if content else None
@@ -266,12 +312,9 @@ class Router:
             sequence=max(int((self._now_s + 2 * self._settings.clock_error_s) * 1000), 1),
         )
 
-    def _apply_request(self, request: RouterRequest | Drain) -> RouterRecord:
+    def _apply_request(self, request: RouterRequest) -> RouterRecord:
         """Return the record after ``request``: the current object if nothing is to be written."""
         record = self._record
-        if isinstance(request, Drain):
-            validate_drain(request, self.config)
-            return record.apply_drain(request)
         self._check_recipient(request)
         if isinstance(request, Fence) and request.election_id == 0:
             return record
@@ -322,9 +365,7 @@ class Router:
         )
         self.forwarding.start_lease(self._record, self._now_s)
 
-    def _refuse_request(
-        self, request: RouterRequest | Drain, refusal: Refusal, detail: str
-    ) -> RouterReply:
+    def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
         if isinstance(request, Plan):
             self._log(
@@ -332,10 +373,8 @@ class Router:
             )
         return reply
 
-    def _build_reply(self, request: RouterRequest | Drain) -> RouterReply:
+    def _build_reply(self, request: RouterRequest) -> RouterReply:
         status = self.get_status()
-        if isinstance(request, Drain):
-            return RouterReply(0, 0, status)
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
         config = self.config
@@ -352,14 +391,8 @@ class Router:
     def _merge_link_state(self, advertisements: Iterable[Advertisement] = ()) -> None:
         synchronizer = self.synchronizer
         synchronizer.merge_advertisements(advertisements)
-        if self._is_store_lost and not (synchronizer.is_synchronized or self._has_begun_write):
-            # The neighbours' copy of this router's last advertisement holds its drains.
-            entry = synchronizer.get_own_entry()
-            self._record = replace(
-                self._record,
-                drained_links=frozenset(entry.drained_links),
-                is_site_drained=entry.is_site_drained,
-            )
+        if self._follow_intent():
+            self.forwarding.set_config(self.config)
         synchronizer.advertise_record(self._record, self._now_s)
         for link in sorted(synchronizer.down_links ^ self._logged_down_links):
             self._log(events.LinkStatusChanged(self._now_s, link, link in self._logged_down_links))

@@ -36,6 +36,10 @@ class DataPlane:
     async def run_adjacency(self, neighbour: int, client: ForwardingClient) -> None:
         """Use the router's connection to ``neighbour`` until cancelled."""
 
+    def set_config(self, config: RouterConfig, now_s: float) -> None:
+        """Take a migration's topology, in which links and sites may be added, resized or gone."""
+        self.config = config
+
     def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
         """Replace all policies. From ``expires_at_s`` they admit nothing, with no further call."""
         self.policies = policies

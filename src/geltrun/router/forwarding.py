@@ -14,7 +14,7 @@ import math
 import numpy as np
 
 from geltrun.model import events
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
@@ -76,6 +76,9 @@ class Forwarding:
 
     def set_config(self, config: RouterConfig) -> None:
         self._config = config
+        site_count = migration.build_forwarding_config(config).network.topology.site_count
+        self._offered_gbps = resize_with_zeros(self._offered_gbps, site_count)
+        self._measured_gbps = resize_with_zeros(self._measured_gbps, site_count)
         is_safe = self.kind is ForwardingKind.SAFE
         self._refit_policies(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
 
@@ -136,6 +139,12 @@ class Forwarding:
         plan = self.get_leased_plan()
         return frozenset(plan.drained_links) if plan else self._link_state.drained_links
 
+    def get_avoided_sites(self) -> frozenset[int]:
+        """A controller routes around drained sites. A safe plan only stops using their paths."""
+        if self.get_leased_plan():
+            return frozenset()
+        return self._link_state.drained_sites - {self._config.site}
+
     def _get_lease_state(self) -> tuple[ForwardingKind, float]:
         if self._lease_clock_s < self._hold_bridge_until_s:
             return ForwardingKind.BRIDGE, self._hold_bridge_until_s
@@ -171,7 +180,11 @@ class Forwarding:
 
     def _compute_budget(self) -> FloatArray:
         unusable_links = self._link_state.down_links | self.get_avoided_links()
-        capacity_gbps = migration.compute_usable_capacity(self._config, unusable_links)
+        config, plan = self._config, self.get_leased_plan()
+        deployment_id = (plan or config).deployment_id
+        capacity_gbps = migration.compute_usable_capacity(config, deployment_id, unusable_links)
+        for site in self.get_avoided_sites():
+            capacity_gbps[config.network.topology.find_outgoing_arcs(site)] = 0.0
         if self._settings.mode is not Mode.BUDGETED:
             return np.where((capacity_gbps > 0) & self._is_trusted, np.inf, 0.0)
         return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION

@@ -16,7 +16,8 @@ A lease only moves forward, until the next plan starts a new one::
 import math
 from dataclasses import dataclass, field, replace
 
-from geltrun.model.messages import Drain, Fence, Refusal
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
+from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
@@ -31,11 +32,12 @@ class RouterRecord:
     election_id: int = 0
     plan: Plan | None = None
     empty_until_s: float | None = None  # set when the store was lost
-    drained_links: frozenset[int] = frozenset()
+    drained_links: frozenset[int] = frozenset()  # these two are for version 0.2.0
     is_site_drained: bool = False
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
     sequence: int = 1
     witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
+    intent: tuple[IntentRecord, ...] = ()
 
     @property
     def version(self) -> int:
@@ -55,13 +57,11 @@ class RouterRecord:
         _check_increment("election ID", fence.election_id, self.election_id)
         return replace(self, election_id=fence.election_id)
 
-    def apply_drain(self, drain: Drain) -> "RouterRecord":
-        links = self.drained_links
-        return replace(
-            self,
-            drained_links=links | drain.links if drain.is_drained else links - drain.links,
-            is_site_drained=drain.is_drained if drain.includes_site else self.is_site_drained,
-        )
+    def list_intent(self) -> list[IntentRecord]:
+        """Return ``intent``, and the drains of version 0.2.0 as records of the lowest version."""
+        keys = [IntentKey(IntentKind.LINK_DRAIN, link) for link in self.drained_links]
+        keys += [IntentKey(IntentKind.SITE_DRAIN, self.site)] * self.is_site_drained
+        return [*self.intent, *(IntentRecord(key, Version(), is_set=True) for key in keys)]
 
     def apply_plan(self, plan: Plan, settings: ClusterSettings, now_s: float) -> "RouterRecord":
         if plan.version <= self.version:

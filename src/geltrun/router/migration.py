@@ -13,12 +13,12 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.migration import get_topology_size
+from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.plan import Allowance
 
 
 def build_forwarding_config(config: RouterConfig) -> RouterConfig:
-    """Return the larger topology, with policers that pass the traffic of either deployment."""
+    """Return a topology and policers that pass the traffic of either deployment."""
     if config.other is None:
         return config
     small, large = sorted(
@@ -26,7 +26,9 @@ def build_forwarding_config(config: RouterConfig) -> RouterConfig:
     )
     policer_share = resize_with_zeros(small.policer_share, large.policer_share.shape[1])
     policer_share = np.maximum(policer_share, large.policer_share)
-    return replace(config, network=large.network, policer_share=policer_share)
+    topology = merge_topologies(small.network.topology, large.network.topology)
+    network = replace(large.network, topology=topology)
+    return replace(config, network=network, policer_share=policer_share)
 
 
 def find_share(config: RouterConfig, deployment_id: str) -> FloatArray | None:
@@ -63,11 +65,15 @@ def compute_safe_allowance(config: RouterConfig) -> Allowance:
     )
 
 
-def compute_usable_capacity(config: RouterConfig, unusable_links: Collection[int]) -> FloatArray:
-    """Return it for each arc of the larger topology. A new link counts only after the commit."""
-    topology = build_forwarding_config(config).network.topology
-    link_count = config.network.topology.link_count
-    if config.other and config.is_prepared:
-        link_count = min(link_count, config.other.network.topology.link_count)
-    known_links = [link for link in unusable_links if link < link_count]
-    return topology.compute_arc_capacity([*known_links, *range(link_count, topology.link_count)])
+def compute_usable_capacity(
+    config: RouterConfig, deployment_id: str, unusable_links: Collection[int]
+) -> FloatArray:
+    """Return it for each arc of the larger topology, for a plan of ``deployment_id``.
+
+    A change of circuits, like a drain, takes effect only with the plan that was computed for it.
+    """
+    other = config.other or config
+    topology = (other if other.deployment_id == deployment_id else config).network.topology
+    known_links = [link for link in unusable_links if link < topology.link_count]
+    arc_count = max(len(config.share), len(other.share))
+    return resize_with_zeros(topology.compute_arc_capacity(known_links), arc_count)

@@ -11,23 +11,23 @@ from dataclasses import replace
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.events import MigrationStepApplied, NeighbourLost, TimerDelayed
+from geltrun.model.events import NeighbourLost, TimerDelayed
+from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
-    Drain,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
     RouterState,
     RouterStatus,
 )
-from geltrun.model.migration import OperationalState, get_topology_size
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.clock import MAX_READING_INTERVAL_S, ClockReading
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
-from geltrun.router.migration import build_forwarding_config
+from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
@@ -46,28 +46,30 @@ class RouterRuntime:
         store: Store,
         log: EventLogWriter,
         data_plane: DataPlane,
+        load_config: LoadConfig = refuse_migration,
     ) -> None:
         reading = _read_clocks()
         now_s = reading.now_s
-        forwarding_config = build_forwarding_config(config)
-        self._topology = topology = forwarding_config.network.topology
-        self._topology_changed = asyncio.Event()
-        self._store_lock = asyncio.Lock()
         self._clock_error_s = settings.clock_error_s
         self._store = store
         self._log = log
         is_first_start = settings.is_before_epoch(now_s)
         self._core = Router(
-            config, settings, store.load(), log.append, now_s, secrets.randbits(63), is_first_start
+            config,
+            settings,
+            store.load(),
+            log.append,
+            now_s,
+            secrets.randbits(63),
+            is_first_start,
+            load_config,
         )
         self._sequencer = Sequencer(self._core, settings, log.append, reading)
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()
         self.data_plane = data_plane
-        self.adjacencies = {
-            neighbour: Adjacency(topology, neighbour, self._synchronizer, self._receive_response)
-            for neighbour in self._synchronizer.bundles
-        }
+        self.adjacencies: dict[int, Adjacency] = {}  # by neighbour
+        self.adjacencies_changed = asyncio.Event()
         self._own_down_links: frozenset[int] = frozenset()
         self._unused_links: frozenset[int] = frozenset()  # also those that await a response
         self._unsaved_records: asyncio.Queue[bytes] = asyncio.Queue(1)
@@ -76,11 +78,16 @@ class RouterRuntime:
         self._signalless_links: frozenset[int] = frozenset()
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
-        self._throttle = AdvertisementThrottle(topology)
+        self._throttle = AdvertisementThrottle(self.topology)
         self._epoch_s = settings.epoch_s
         self._polled_at_s = time.monotonic()
         self._wake_at_s = -math.inf
         self._deadline_moved = asyncio.Event()
+        self._follow_config(now_s)
+
+    @property
+    def topology(self) -> Topology:
+        return self._synchronizer.database.topology
 
     async def run_forever(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -88,7 +95,7 @@ class RouterRuntime:
             tasks.create_task(self._save_records())
             tasks.create_task(self.data_plane.run(self))
 
-    async def process_request(self, request: RouterRequest | Drain) -> RouterReply:
+    async def process_request(self, request: RouterRequest) -> RouterReply:
         """Raise ``QueueFullError`` past the bound. Cancelling the call interrupts no write."""
         replies: asyncio.Queue[RouterReply] = asyncio.Queue(1)
         self._sequencer.submit_request(request, replies.put_nowait)
@@ -101,36 +108,16 @@ class RouterRuntime:
         await self._is_log_synced.wait()
         return reply
 
-    def set_config(self, config: RouterConfig) -> None:
-        """Apply a migration step. One that changes the topology needs a new runtime."""
-        now_s, forwarding_config = self._read_clock(), build_forwarding_config(config)
-        self._log.append(MigrationStepApplied(now_s, config.deployment_id))
-        topology = forwarding_config.network.topology
-        if get_topology_size(topology) != get_topology_size(self._topology):
-            self._topology_changed.set()
-            return
-        self._core.set_config(config, now_s)
-        self.data_plane.set_policer_share(forwarding_config.policer_share, now_s)
+    def receive_intent(self, write: IntentWrite) -> None:
+        now_s = self._read_clock()
+        self._core.receive_intent(write, now_s)
         self._publish_changes(now_s)
-
-    async def wait_until_replaceable(self) -> None:
-        """Return once the topology has changed and this runtime has stopped using the store."""
-        await self._topology_changed.wait()
-        await self._store_lock.acquire()
-
-    def inherit_link_state(self, previous: "RouterRuntime") -> None:
-        """Let the replaced runtime respond for the neighbours, since new ones may not exist yet."""
-        if previous._synchronizer.is_synchronized:
-            for neighbour in self.adjacencies:
-                sequence = previous._synchronizer.witnessed_sequences.get(neighbour, 1)
-                response = LinkStateUpdate(previous._core.get_status().advertisements, sequence)
-                self._receive_response(neighbour, response)
 
     async def wait_until_synchronized(self) -> None:
         await self._is_synchronized.wait()
 
     def get_operational_state(self) -> OperationalState:
-        return self._core.get_operational_state()
+        return self._sequencer.get_operational_state()
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
@@ -178,17 +165,16 @@ class RouterRuntime:
     async def _save_records(self) -> None:
         while True:
             record, is_durable = await self._unsaved_records.get(), True
-            async with self._store_lock:
-                try:
-                    await asyncio.to_thread(self._store.save, record)
-                except StoreError as error:
-                    logger.error("%s", error)
-                    is_durable = False
-                self._is_log_synced.clear()
-                self._sequencer.finish_write(is_durable, self._read_clock())
-                self._publish_changes(self._read_clock())
-                await asyncio.to_thread(self._log.sync)
-                self._is_log_synced.set()
+            try:
+                await asyncio.to_thread(self._store.save, record)
+            except StoreError as error:
+                logger.error("%s", error)
+                is_durable = False
+            self._is_log_synced.clear()
+            self._sequencer.finish_write(is_durable, self._read_clock())
+            self._publish_changes(self._read_clock())
+            await asyncio.to_thread(self._log.sync)
+            self._is_log_synced.set()
 
     async def _run_timers(self) -> None:
         while True:
@@ -207,6 +193,19 @@ class RouterRuntime:
             due_at_s, woken_at_s = max(self._wake_at_s, now_s), self._read_clock()
             if woken_at_s > due_at_s + self._clock_error_s:
                 self._log.append(TimerDelayed(woken_at_s, due_at_s))
+
+    def _follow_config(self, now_s: float) -> None:
+        """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
+        self.data_plane.set_config(self._core.forwarding_config, now_s)
+        self.data_plane.set_policer_share(self._core.shares.policer_share, now_s)
+        self._throttle.topology = self.topology
+        self.adjacencies = {
+            neighbour: self.adjacencies.get(neighbour)
+            or Adjacency(neighbour, self._synchronizer, self._receive_response)
+            for neighbour in self._synchronizer.bundles
+        }
+        self._signalless_links &= set(range(self.topology.link_count))
+        self.adjacencies_changed.set()
 
     def _read_clock(self) -> float:
         return self._sequencer.observe_clock(_read_clocks())
@@ -256,6 +255,8 @@ class RouterRuntime:
     def _publish_changes(self, now_s: float) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
         output = self._sequencer.advance(now_s)
+        if self.data_plane.config is not self._core.forwarding_config:
+            self._follow_config(now_s)
         if output.record is not None:
             self._unsaved_records.put_nowait(output.record)
         self._send_link_state()
@@ -270,7 +271,7 @@ class RouterRuntime:
 
     def _push_status(self, status: RouterStatus, now_s: float) -> None:
         down_links = collect_down_links(status.advertisements)
-        failed_links = find_partial_failures(self._topology, down_links)
+        failed_links = find_partial_failures(self.topology, down_links)
         failed_links -= collect_down_links(self._status.advertisements)
         self.data_plane.expedite_repair(failed_links, now_s)
         self._status = status

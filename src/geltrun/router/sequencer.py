@@ -13,12 +13,13 @@ import math
 import operator
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import RunError
-from geltrun.model.messages import Drain, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.intent import OperationalState
+from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockMonitor, ClockReading
@@ -71,7 +72,7 @@ class Sequencer:
         self._settings = settings
         self._log = log
         self._clock_monitor = ClockMonitor(settings.clock_error_s, reading)
-        self._requests: dict[SendReply, RouterRequest | Drain] = {}  # oldest first
+        self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
         self._write: tuple[PendingWrite, SendReply | None] | None = None
         self._held_replies: deque[_HeldReply] = deque()
         self._pushed_status: RouterStatus | None = None
@@ -89,7 +90,7 @@ class Sequencer:
         self._advance_shares(reading.now_s)
         return reading.now_s
 
-    def submit_request(self, request: RouterRequest | Drain, send_reply: SendReply) -> None:
+    def submit_request(self, request: RouterRequest, send_reply: SendReply) -> None:
         """``advance`` later calls ``send_reply``, which must be a new object for each request."""
         if len(self._requests) >= MAX_QUEUED_REQUESTS:
             raise QueueFullError(f"{MAX_QUEUED_REQUESTS} requests are already queued")
@@ -111,11 +112,16 @@ class Sequencer:
         if self.share_agent:
             self.share_agent.record_reading(reading_gbps, now_s)
 
+    def get_operational_state(self) -> OperationalState:
+        is_settled = self.share_agent is None or self.share_agent.is_settled
+        return replace(self._router.get_operational_state(), are_shares_settled=is_settled)
+
     def finish_write(self, is_durable: bool, now_s: float) -> None:
         assert self._write, "advance has returned a record"
         (pending, send_reply), self._write = self._write, None
         if is_durable:
             self._log(events.RecordSaved(now_s))
+        self._router.finish_write(pending, is_durable, now_s)
         if send_reply:
             reply = self._router.finish_request(pending, is_durable, now_s)
             self._hold_reply(reply, send_reply, now_s)

@@ -9,6 +9,7 @@ import grpc
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
@@ -21,6 +22,7 @@ from geltrun.protocols.rpc.control_messages import (
     encode_state,
     encode_status,
 )
+from geltrun.protocols.rpc.deployment_files import DeploymentFileService
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
     encode_link_state,
@@ -38,10 +40,11 @@ from geltrun.protocols.rpc.streams import (
     consume_stream,
 )
 from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_streams
+from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.liveness import MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
-from geltrun.router.operations_service import OperationsService
+from geltrun.router.operations_service import OperationsService, read_usable_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.selection import DeploymentCatalog
@@ -56,25 +59,23 @@ STATE_HOLD_S = 1.5
 async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -> None:
     """Run the router until the task is cancelled."""
     catalog = DeploymentCatalog(context.deployment_directory)
+    config = catalog.read_router_config(context.node.index, catalog.read_selection(context.node))
+
+    def load_config(selection: Selection) -> RouterConfig:
+        next_config = read_usable_config(context, selection)
+        with suppress(OSError):  # The store has the selection too, and reports a full disk.
+            catalog.write_selection(context.node, selection)
+        return next_config
+
     store = SqliteStore(context.store_path)
-    runtime = None
-    while True:
-        selection = catalog.read_selection(context.node)
-        config = catalog.read_router_config(context.node.index, selection)
-        previous = runtime
-        data_plane = build_data_plane(context, build_forwarding_config(config))
-        runtime = RouterRuntime(config, context.settings, store, context.event_log, data_plane)
-        if previous:
-            runtime.inherit_link_state(previous)
-        await _serve_topology(context.reload_inventory(), build_forwarding_config(config), runtime)
-
-
-async def _serve_topology(
-    context: NodeContext, config: RouterConfig, runtime: RouterRuntime
-) -> None:
-    """Serve until a migration adds or removes links or sites."""
-    context.sample_sources.append(lambda: collect_router_samples(config, runtime.get_state()))
-    forwarding = ForwardingService(context, config, runtime)
+    data_plane = build_data_plane(context, build_forwarding_config(config))
+    runtime = RouterRuntime(
+        config, context.settings, store, context.event_log, data_plane, load_config
+    )
+    context.sample_sources.append(
+        lambda: collect_router_samples(data_plane.config, runtime.get_state())
+    )
+    forwarding = ForwardingService(context, runtime)
 
     def add_services(server: grpc.aio.Server) -> None:
         control_pb2_grpc.add_RouterServicer_to_server(
@@ -84,7 +85,8 @@ async def _serve_topology(
         operations_pb2_grpc.add_RouterOperationsServicer_to_server(
             OperationsService(context, runtime), server
         )
-        GnmiService(context, config, runtime.get_state).add_to_server(server)
+        GnmiService(context, lambda: data_plane.config, runtime.get_state).add_to_server(server)
+        DeploymentFileService(context).add_to_server(server)
 
     async with (
         context.serve(add_services),
@@ -93,23 +95,33 @@ async def _serve_topology(
     ):
         if context.has_unix_streams:
             await stack.enter_async_context(serve_unix_streams(context.listen_address, forwarding))
-        running = [tasks.create_task(runtime.run_forever())]
-        for neighbour, adjacency in runtime.adjacencies.items():
-            node = NodeId(Role.ROUTER, neighbour)
-            is_small = config.network.topology.arc_count <= MAX_LOCAL_HELLO_ARCS
-            adjacency.liveness.has_hellos = is_small or context.is_remote(node)
-            channel = context.open_channel(node)
-            await stack.enter_async_context(channel)
-            client = ForwardingClient(channel, context.node)
-            if context.has_unix_streams:
-                address = context.connector.inventory.get_entry(node).address
-                client = UnixForwardingClient(channel, context.node, address)
-            running.append(tasks.create_task(adjacency.run_streams(client)))
-            running.append(tasks.create_task(runtime.data_plane.run_adjacency(neighbour, client)))
-        await runtime.wait_until_replaceable()
-        for task in running:
-            task.cancel()
-    context.sample_sources.pop()
+        tasks.create_task(runtime.run_forever())
+        running: dict[Adjacency, asyncio.Task[None]] = {}
+        while True:
+            await runtime.adjacencies_changed.wait()
+            runtime.adjacencies_changed.clear()
+            for adjacency in running.keys() - runtime.adjacencies.values():
+                running.pop(adjacency).cancel()
+            context = context.reload_inventory()
+            for neighbour, adjacency in runtime.adjacencies.items():
+                if adjacency not in running:
+                    connection = _run_adjacency(context, runtime, neighbour, adjacency)
+                    running[adjacency] = tasks.create_task(connection)
+
+
+async def _run_adjacency(
+    context: NodeContext, runtime: RouterRuntime, neighbour: int, adjacency: Adjacency
+) -> None:
+    node = NodeId(Role.ROUTER, neighbour)
+    is_small = runtime.topology.arc_count <= MAX_LOCAL_HELLO_ARCS
+    adjacency.liveness.has_hellos = is_small or context.is_remote(node)
+    async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
+        client = ForwardingClient(channel, context.node)
+        if context.has_unix_streams:
+            address = context.connector.inventory.get_entry(node).address
+            client = UnixForwardingClient(channel, context.node, address)
+        tasks.create_task(adjacency.run_streams(client))
+        tasks.create_task(runtime.data_plane.run_adjacency(neighbour, client))
 
 
 class ControlService:
@@ -158,13 +170,15 @@ class ControlService:
 class ForwardingService:
     """Service ``Forwarding`` of ``forwarding.proto``. A data plane may serve two methods."""
 
-    def __init__(self, context: NodeContext, config: RouterConfig, runtime: RouterRuntime) -> None:
+    def __init__(self, context: NodeContext, runtime: RouterRuntime) -> None:
         self._context = context
         self._runtime = runtime
-        self._topology = config.network.topology
-        self._neighbours = [NodeId(Role.ROUTER, site) for site in runtime.adjacencies]
         self.StreamFlows = getattr(runtime.data_plane, "StreamFlows", _refuse_call)
         self.StreamConditions = getattr(runtime.data_plane, "StreamConditions", _refuse_call)
+
+    @property
+    def _neighbours(self) -> list[NodeId]:
+        return [NodeId(Role.ROUTER, site) for site in self._runtime.adjacencies]
 
     async def StreamLinkState(
         self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
@@ -172,7 +186,7 @@ class ForwardingService:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
             liveness.record_message(time.time())
             self._runtime.receive_link_state(
-                sender.index, decode_link_state(message, self._topology)
+                sender.index, decode_link_state(message, self._runtime.topology)
             )
 
         sender = await authorize_sender(self._context, call, self._neighbours)
@@ -188,7 +202,7 @@ class ForwardingService:
     ) -> forwarding_pb2.LinkStateUpdate:
         sender = await authorize_sender(self._context, call, self._neighbours)
         try:
-            update = decode_link_state(message, self._topology)
+            update = decode_link_state(message, self._runtime.topology)
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         await self._runtime.adjacencies[sender.index].has_signal.wait()

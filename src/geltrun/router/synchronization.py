@@ -21,7 +21,7 @@ from itertools import islice
 
 import numpy as np
 
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
@@ -51,13 +51,7 @@ class Synchronizer:
         self.is_synchronized = is_synchronized
         self.timeout_at_s = math.inf
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
-        arcs = sorted(topology.find_outgoing_arcs(site), key=topology.arc_latency_ms.__getitem__)
-        self.bundles = {  # the links to each neighbour, nearest first
-            int(topology.arc_head[arc]): frozenset(
-                np.flatnonzero(topology.link_bundle == arc // 2).tolist()
-            )
-            for arc in arcs
-        }
+        self.bundles = _find_bundles(topology, site)
         self.confirmed_sequence = 0  # the highest that any neighbour has heard from this router
         self._site = site
         self._record_sequence = 0
@@ -73,6 +67,16 @@ class Synchronizer:
     def awaits_confirmation(self) -> bool:
         is_confirmed = self.confirmed_sequence >= self._record_sequence
         return not is_confirmed and any(map(self._is_live, self.bundles))
+
+    def set_topology(self, topology: Topology) -> None:
+        """A new bundle is down until its neighbour has responded, as after an interruption."""
+        self.database.set_topology(topology)
+        previous, self.bundles = self.bundles, _find_bundles(topology, self._site)
+        self._interrupted_neighbours &= self.bundles.keys()
+        self._interrupted_neighbours |= self.bundles.keys() - previous.keys()
+        self._pending_neighbours &= self.bundles.keys()
+        self._neighbours_to_confirm &= self.bundles.keys()
+        self.set_failed_links(select_own_links(topology, self._site, self._failed_links))
 
     def set_failed_links(self, links: Collection[int]) -> None:
         """Record which of this router's links have no signal or lead to a dead neighbour."""
@@ -93,7 +97,7 @@ class Synchronizer:
         if update.record_sequence > self.witnessed_sequences.get(neighbour, 0):
             self.witnessed_sequences[neighbour] = update.record_sequence
         self.confirmed_sequence = max(self.confirmed_sequence, update.witnessed_sequence)
-        if update.needs_confirmation:
+        if update.needs_confirmation and neighbour in self.bundles:
             self._neighbours_to_confirm.add(neighbour)
 
     def record_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
@@ -113,20 +117,23 @@ class Synchronizer:
         if not (self.is_synchronized or is_complete or now_s >= self.timeout_at_s):
             return
         self.is_synchronized, self.timeout_at_s = True, math.inf
-        entry = self.get_own_entry()
-        expected = replace(
-            entry,
-            down_links=tuple(sorted(self.down_links)),
-            drained_links=tuple(sorted(record.drained_links)),
-            is_site_drained=record.is_site_drained,
-        )
+        entry = self.database.get_link_advertisement(self._site)
+        expected = self.build_own_entry(entry.sequence)
         if entry != expected:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
             sequence = max(entry.sequence + 1, int(now_s * 1000))
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
-    def get_own_entry(self) -> LinkAdvertisement:
-        return self.database.get_link_advertisement(self._site)
+    def build_own_entry(self, sequence: int = 0) -> LinkAdvertisement:
+        site, link_state = self._site, self.database.link_state
+        drained_links = select_own_links(self.database.topology, site, link_state.drained_links)
+        return LinkAdvertisement(
+            site,
+            sequence,
+            tuple(sorted(self.down_links)),
+            tuple(sorted(drained_links)),
+            site in link_state.drained_sites,
+        )
 
     def list_awaited_neighbours(self) -> list[int]:
         awaited = self._interrupted_neighbours | self._pending_neighbours
@@ -161,8 +168,19 @@ class Synchronizer:
         )
 
     def _is_live(self, neighbour: int) -> bool:
-        return not self.bundles[neighbour] <= self._failed_links
+        return not self.bundles.get(neighbour, frozenset()) <= self._failed_links
 
     def _update_down_links(self) -> None:
         bundles = (self.bundles[neighbour] for neighbour in self._interrupted_neighbours)
         self.down_links = self._failed_links.union(*bundles)
+
+
+def _find_bundles(topology: Topology, site: int) -> dict[int, frozenset[int]]:
+    """Return the links to each neighbour, nearest first."""
+    arcs = sorted(topology.find_outgoing_arcs(site), key=topology.arc_latency_ms.__getitem__)
+    return {
+        int(topology.arc_head[arc]): frozenset(
+            np.flatnonzero(topology.link_bundle == arc // 2).tolist()
+        )
+        for arc in arcs
+    }

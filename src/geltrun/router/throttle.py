@@ -19,7 +19,7 @@ MERGE_INTERVAL_S = 0.2
 
 class AdvertisementThrottle:
     def __init__(self, topology: Topology) -> None:
-        self._topology = topology
+        self.topology = topology
         self._pending: set[Advertisement] = set()
         self._next_token_at_s = -math.inf
         self._is_urgent = False
@@ -31,7 +31,7 @@ class AdvertisementThrottle:
             self._pending |= unknown
             down_links = collect_down_links(database)
             self._is_urgent |= any(
-                find_partial_failures(self._topology, each.down_links) - down_links
+                find_partial_failures(self.topology, each.down_links) - down_links
                 for each in unknown
                 if isinstance(each, LinkAdvertisement)
             )

@@ -8,7 +8,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import shorten_message
-from geltrun.model.messages import Drain, Refusal
+from geltrun.model.messages import Refusal
 from geltrun.model.plan import Allowance, Plan, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
 
@@ -41,15 +41,6 @@ def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -
     if settings.mode is Mode.BUDGETED:
         limit_gbps = policies.rate_limit_gbps
         _check_all("rate_limit_gbps", limit_gbps, limit_gbps < np.inf, "finite", Refusal.OVER_LIMIT)
-
-
-def validate_drain(drain: Drain, config: RouterConfig) -> None:
-    topology = config.network.topology
-    is_own = (topology.link_source == config.site) | (topology.link_target == config.site)
-    if foreign_links := drain.links.difference(np.flatnonzero(is_own).tolist()):
-        raise RefusalError(
-            Refusal.MALFORMED, f"link {min(foreign_links)} does not end at site {config.site}"
-        )
 
 
 def _validate_shapes(policies: PolicyTable, allowance: Allowance) -> None:

@@ -1,7 +1,7 @@
 """Which of a cluster directory's deployments each node runs.
 
-The selection is kept apart from a node's store, so that a node that lost its store still starts on
-the right deployment. A node without a selection runs the cluster's first deployment.
+The routers' intent records decide the selection. Each node's file only caches it for its next
+start. A node without a file starts on the cluster's first deployment.
 """
 
 import re
@@ -16,10 +16,13 @@ from geltrun.model.migration import Selection, check_compatible
 from geltrun.model.node import NodeId
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
+    PART_SUFFIX,
+    list_node_files,
     read_manifest,
+    read_network,
     read_router_config,
 )
-from geltrun.storage.files import sync_path
+from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 
@@ -53,12 +56,17 @@ class DeploymentCatalog:
 
     def write_selection(self, node: NodeId, selection: Selection) -> None:
         """The selection is durable on return."""
-        self._directory.mkdir(exist_ok=True)
-        staging_path = self._directory / f".{node}.json"
-        write_json(_SelectionFile(selection), staging_path)
-        sync_path(staging_path)
-        staging_path.replace(self._directory / f"{node}.json")
-        sync_path(self._directory)
+        if selection != self.read_selection(node):
+            with stage_files(self._directory) as staging_directory:
+                write_json(_SelectionFile(selection), staging_directory / f"{node}.json")
+
+    def store_file(self, node: NodeId, deployment_id: str, name: str, content: bytes) -> str:
+        """Store the file if it is the first that ``node`` lacks. Return the next name, or ""."""
+        directory = self.get_directory(deployment_id)
+        if name and name == _find_missing_file(directory, node):
+            with stage_files(directory) as staging_directory:
+                (staging_directory / name).write_bytes(content)
+        return _find_missing_file(directory, node)
 
     def list_directories(self) -> list[Path]:
         """Return the first deployment's directory, then each one that a migration has added."""
@@ -69,6 +77,16 @@ class DeploymentCatalog:
         config = read_router_config(self.get_directory(selection.active_id), site)
         if not selection.other_id:
             return config
-        other = read_router_config(self.get_directory(selection.other_id), site)
+        other_directory = self.get_directory(selection.other_id)
+        if site >= read_manifest(other_directory).site_count:
+            return config
+        other = read_router_config(other_directory, site)
         check_compatible(config.network, other.network)
         return replace(config, other=other, is_prepared=selection.is_prepared)
+
+
+def _find_missing_file(directory: Path, node: NodeId) -> str:
+    names = [MANIFEST_NAME, f"network{PART_SUFFIX}"]
+    if all((directory / name).exists() for name in names):
+        names = list_node_files(read_network(directory), node)
+    return next((name for name in names if not (directory / name).exists()), "")

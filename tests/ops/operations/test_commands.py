@@ -108,13 +108,13 @@ def cluster(tmp_path_factory):
 @pytest.mark.parametrize(
     ("command", "expected_text"),
     [
-        ("drain cluster --link 0 12", "expected 0 to 11"),
-        ("drain cluster --link -1", "-1 is not an integer"),
+        ("drain cluster --link 0 12", "0 to 11"),
+        ("drain cluster --link -1", "link is -1"),
         ("drain cluster --link 0 --site s0", "not allowed with"),
         ("drain cluster --link 0 --timeout nan", "nan is not a number"),
         ("undrain cluster --site s0 absent", "'absent'"),
         ("drain absent --link 0", "absent"),
-        ("freeze cluster --slice 2", "controller-2"),
+        ("freeze cluster --slice 2", "expected 0 to 1"),
         (f"unfreeze cluster --slice {2**62}", str(2**62)),
         ("freeze old.csv --slice 0", "old.csv"),
         ("migrate prepare cluster", "needs --to"),
@@ -137,14 +137,14 @@ def test_bad_options_are_refused_and_change_nothing(
     assert not directory.migration_directory.exists()
 
 
-@pytest.mark.parametrize("method", ["GetFreeze", "SetFreeze"])
+@pytest.mark.parametrize("method", ["ControllerOperations/GetFreeze", "DeploymentFiles/StoreFile"])
 def test_controller_refuses_bytes_that_are_not_protobuf(cluster, method):
     entry = read_inventory(RunDirectory(cluster.directory).inventory_path).entries["controller-0"]
     with (
         grpc.insecure_channel(entry.address, [("grpc.enable_http_proxy", 0)]) as channel,
         pytest.raises(grpc.RpcError) as error,
     ):
-        channel.unary_unary(f"/geltrun.v1.ControllerOperations/{method}")(b"\xff", timeout=60)
+        channel.unary_unary(f"/geltrun.v1.{method}")(b"\xff", timeout=60)
     assert error.value.code() is grpc.StatusCode.INVALID_ARGUMENT
 
 

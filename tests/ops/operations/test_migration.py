@@ -8,9 +8,11 @@ from checking.contended_network import build_contended_network
 from checking.invariants import InvariantError
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.migration import Selection, Step, check_compatible, extend_slices
 from geltrun.model.settings import ClusterSettings
+from geltrun.ops.operations import ballot
 from geltrun.router import migration
 from geltrun.router.core import Router, build_initial_record
 from tests.topologies import build_topology
@@ -37,7 +39,7 @@ def test_commands_in_any_permitted_order_are_safe_under_faults():
 @pytest.mark.parametrize(
     ("module", "name", "replacement"),
     [
-        (operator, "check_step", lambda *_: None),
+        (ballot, "check_step", lambda *_: None),
         (migration, "compute_usable_share", lambda config: config.share),
         (migration, "compute_safe_allowance", lambda config: config.safe_routing.allowance),
     ],
@@ -65,12 +67,14 @@ def test_router_refuses_a_step_out_of_order(selection, step):
 def test_fence_is_refused_if_the_router_migrates_during_its_write():
     config = build_contended_network(2, is_saturated=True)[1].build_router_config(2)
     record, logged = build_initial_record(config), []
-    router = Router(config, ClusterSettings(), record, logged.append, 0.0, 1, is_first_start=True)
+    new = replace(config, deployment_id="new", other=config)
+    router = Router(config, ClusterSettings(), record, logged.append, 0.0, 1, True, lambda _: new)
     fence = Fence(
         config.deployment_id, 0, headend=2, election_id=7, previous_election_id=0, request_id=1
     )
     pending = router.begin_request(fence, 1.0)
-    router.set_config(replace(config, deployment_id="new", other=config), 2.0)
+    selections = (Selection("new", config.deployment_id),)
+    router.receive_advertisements([IntentRecord(DEPLOYMENT_KEY, Version(), False, selections)], 2.0)
     reply = router.finish_request(pending, True, 3.0)
     assert (reply.refusal, reply.routing) == (Refusal.FOREIGN, None)
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
 
@@ -20,6 +20,10 @@ class ByteCounters:
         if rate_gbps.shape != self.rate_gbps.shape:
             self._byte_count = np.zeros(rate_gbps.shape, np.uint64)
         self.rate_gbps = rate_gbps
+
+    def set_length(self, length: int) -> None:
+        self.rate_gbps = resize_with_zeros(self.rate_gbps, length)
+        self._byte_count = resize_with_zeros(self._byte_count, length)
 
     def read_counts(self, now_s: float) -> IntArray:
         # A clock that steps back must not make a counter decrease.

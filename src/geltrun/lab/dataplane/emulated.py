@@ -3,6 +3,7 @@
 import asyncio
 import math
 import time
+from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
 from contextlib import suppress
 from dataclasses import replace
@@ -10,10 +11,11 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.lab.dataplane.forwarder import Forwarder
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, PolicyTable
@@ -42,7 +44,7 @@ class EmulatedDataPlane(DataPlane):
         self._conditions = SiteConditions(-math.inf, np.zeros(self._topology.site_count), ())
         # Only the latest update is kept, so a slow or paused neighbour takes bounded memory.
         self._flow_updates: dict[int, FlowUpdate] = {}  # by neighbour
-        self._flows_changed = {each: asyncio.Event() for each in self._forwarder.neighbours}
+        self._flows_changed = defaultdict[int, asyncio.Event](asyncio.Event)
         # A restarted neighbour can open a stream before the keepalive has ended its previous one.
         self._latest_flow_call: dict[NodeId, Call] = {}
         self._wake_at_s = -math.inf
@@ -76,6 +78,24 @@ class EmulatedDataPlane(DataPlane):
                 await self._flows_changed[neighbour].wait()
 
         await client.stream_flows(generate_updates)
+
+    def set_config(self, config: RouterConfig, now_s: float) -> None:
+        def resize_conditions(conditions: SiteConditions) -> SiteConditions:
+            return replace(
+                conditions,
+                offered_gbps=resize_with_zeros(conditions.offered_gbps, topology.site_count),
+                down_links=tuple(select_own_links(topology, config.site, conditions.down_links)),
+            )
+
+        self.config, topology = config, config.network.topology
+        self._topology = topology
+        self._conditions = resize_conditions(self._conditions)
+        scheduled = self._scheduled_conditions.items()
+        self._scheduled_conditions = {time_s: resize_conditions(each) for time_s, each in scheduled}
+        self._forwarder.set_config(config, now_s)
+        for neighbour in self._flow_updates.keys() - self._forwarder.neighbours:
+            del self._flow_updates[neighbour]
+        self._reschedule_timer()
 
     def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
         self.policies, self._expires_at_s = policies, expires_at_s

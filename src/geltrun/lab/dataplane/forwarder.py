@@ -24,6 +24,7 @@ import math
 from collections.abc import Collection, Iterator
 from dataclasses import replace
 
+import msgspec
 import numpy as np
 
 from geltrun.lab.dataplane.counters import ByteCounters
@@ -34,13 +35,21 @@ from geltrun.lab.dataplane.links import (
     schedule_by_priority,
 )
 from geltrun.lab.dataplane.pacing import StepPacer
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets, sum_by_index
+from geltrun.model.arrays import (
+    BoolArray,
+    FloatArray,
+    IntArray,
+    build_offsets,
+    resize_with_zeros,
+    sum_by_index,
+)
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.topology import Topology
 
 # For this long after a link fails, changes to the flows that cross it are urgent.
 URGENT_DURATION_S = 2.0
@@ -51,20 +60,17 @@ RATE_TOLERANCE = 1e-4
 class Forwarder:
     """Call ``advance`` at ``get_next_deadline``, which any input can move forward."""
 
+    _config: RouterConfig
+    _capacity_gbps: FloatArray  # [port], of the live members
+
     def __init__(
         self, config: RouterConfig, settings: ClusterSettings, log: EventSink, now_s: float
     ) -> None:
-        self._config = config
         self._settings = settings
         self._log = log
-        self._topology = topology = config.network.topology
-        self.outgoing_arc = topology.find_outgoing_arcs(config.site)
-        self.neighbours: list[int] = topology.arc_head[self.outgoing_arc].tolist()
-        # A port is an index into outgoing_arc.
-        self._port_count = port_count = len(self.outgoing_arc)
-        self._arc_port = np.full(topology.arc_count, -1, np.int16)
-        self._arc_port[self.outgoing_arc] = np.arange(port_count)
-        self._capacity_gbps = topology.compute_arc_capacity()[self.outgoing_arc]
+        self._down_links: Collection[int] = ()
+        self._load_ports(config)
+        topology, port_count = self._topology, self._port_count
 
         # Starting from the clock keeps generations increasing across restarts and lost disks.
         self.generation = max(int(now_s * 1e6), 0)
@@ -108,11 +114,40 @@ class Forwarder:
         self.admitted.set_rates(policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s)
         self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
 
+    def set_config(self, config: RouterConfig, now_s: float) -> None:
+        """Keep the flows and the counters. A migration adds or removes only the last ports."""
+        policer_share = self._config.policer_share
+        self._load_ports(config)
+        topology, port_count = self._topology, self._port_count
+        self._min_generation = resize_with_zeros(self._min_generation, topology.site_count)
+        self._urgent_until_s = resize_with_zeros(self._urgent_until_s, topology.arc_count)
+
+        def discard_if_invalid(flows: Flows) -> Flows:
+            is_valid = np.all(flows.segment < topology.arc_count)
+            is_valid &= np.all(flows.header["headend"] < topology.site_count)
+            return flows if is_valid else NO_FLOWS
+
+        senders = self._received.keys() & {config.site, *self.neighbours}
+        self._received = {site: discard_if_invalid(self._received[site]) for site in senders}
+        self._sent = [*map(discard_if_invalid, self._sent), *[NO_FLOWS] * port_count][:port_count]
+        for counters in self.offered, self.admitted:
+            counters.set_length(topology.site_count)
+        for counters in self.transmitted, self.dropped:
+            counters.set_length(port_count)
+        self.reading = msgspec.structs.replace(
+            self.reading,
+            capacity_gbps=self._capacity_gbps.copy(),  # a copy, so that the next step is logged
+            slice_load_gbps=resize_with_zeros(self.reading.slice_load_gbps, port_count),
+            policer_drop_gbps=resize_with_zeros(self.reading.policer_drop_gbps, port_count),
+        )
+        self.set_policer_share(resize_with_zeros(policer_share, port_count), now_s)
+
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
         self._config = replace(self._config, policer_share=policer_share)
         self._pacer.request_step(now_s, is_urgent=False)
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
+        self._down_links = own_down_links
         capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]
         if not np.array_equal(capacity_gbps, self._capacity_gbps):
             self._capacity_gbps = capacity_gbps
@@ -161,6 +196,19 @@ class Forwarder:
                 self._sent[port] = flows
                 updates[self.neighbours[port]] = FlowUpdate(flows, self._min_generation)
         return updates
+
+    def _load_ports(self, config: RouterConfig) -> None:
+        """A port is an index into ``outgoing_arc``."""
+        topology = config.network.topology
+        self._config = config
+        self._topology: Topology = topology
+        self.outgoing_arc: IntArray = topology.find_outgoing_arcs(config.site)
+        self.neighbours: list[int] = topology.arc_head[self.outgoing_arc].tolist()
+        self._port_count: int = len(self.outgoing_arc)
+        self._arc_port = np.full(topology.arc_count, -1, np.int16)
+        self._arc_port[self.outgoing_arc] = np.arange(self._port_count)
+        down_links = [link for link in self._down_links if link < topology.link_count]
+        self._capacity_gbps = topology.compute_arc_capacity(down_links)[self.outgoing_arc]
 
     def _build_ingress(self, path_flow_gbps: FloatArray) -> Flows:
         paths = self._policies.paths.select_paths(path_flow_gbps > 0)

@@ -121,7 +121,14 @@ class RouterProcess(Process):
         config = world.deployment.build_router_config(self.node.index)
         boot_nonce, now_s = world.create_nonce(self.node), self.read_clock()
         self.core = Router(
-            config, world.settings, machine.record, machine.log, now_s, boot_nonce, is_first_start
+            config,
+            world.settings,
+            machine.record,
+            machine.log,
+            now_s,
+            boot_nonce,
+            is_first_start,
+            partial(world.load_router_config, config.site),
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index

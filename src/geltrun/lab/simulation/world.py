@@ -22,14 +22,16 @@ from geltrun.lab.simulation.processes import ControllerProcess, Process, RouterP
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.lab.simulation.share_network import ShareNetwork, TransitShareSpeaker
 from geltrun.lab.simulation.share_timeline import ShareChange
-from geltrun.model.deployment import Deployment
+from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import EventSink, FaultChanged
+from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares
 from geltrun.model.topology import Topology
 from geltrun.router import core as router_core
+from geltrun.router.intent import refuse_migration
 from geltrun.router.synchronization import Synchronizer
 
 # Control traffic follows the lowest-latency route of the intact topology, within these bounds.
@@ -172,6 +174,10 @@ class World:
         if node.role is Role.ROUTER:
             return router_core.build_initial_record(deployment.build_router_config(node.index))
         return controller_core.build_initial_record(deployment.build_controller_config(node.index))
+
+    def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
+        """A world with several deployments overrides this."""
+        return refuse_migration(selection)
 
     def create_nonce(self, node: NodeId) -> int:
         self._start_count[node] += 1

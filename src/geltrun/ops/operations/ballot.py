@@ -28,8 +28,8 @@ from geltrun.ops.operations.commands import (
     States,
     collect_intent,
     collect_records,
-    create_version,
     format_routers,
+    raise_version,
     wait_for_routers,
 )
 
@@ -49,21 +49,16 @@ class Ballot:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
         if sites := [site for site, state in self.states.items() if not state.software_version]:
             raise InputError(f"upgrade {format_routers(sites)} first: version 0.2.0 has no ballots")
+        self._read_values()
 
-    def acquire(self, now_s: float, nonce: int, required_deployment_id: str = "") -> Command[None]:
+    def acquire(self, version: Version, required_deployment_id: str = "") -> Command[None]:
         """Must follow ``read_states``."""
-        self._version = create_version(self.states, now_s, nonce)
+        self._version = raise_version(self.states, version)
         ballot = IntentRecord(BALLOT_KEY, self._version)
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)
-        intent = collect_intent(self.states)
-        initial = {self._site_slice[site]: state for site, state in self.states.items()}
-        default = next(iter(initial.values()))
-        slices = range(max(self._site_slice) + 1)
-        yield from self.write_step(
-            intent.selections or tuple(initial.get(index, default).selection for index in slices),
-            intent.share_mode or default.share_mode,
-        )
+        self._read_values()
+        yield from self.write_step(self.selections, self.share_mode)
 
     def write_step(self, selections: tuple[Selection, ...], share_mode: ShareMode) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
@@ -86,6 +81,15 @@ class Ballot:
             lambda _, state: state.are_shares_settled,
             "the shares have not returned to the provisioned ones on",
         )
+
+    def _read_values(self) -> None:
+        """Before the first ballot there are no records, and the values are those in force."""
+        intent = collect_intent(self.states)
+        by_slice = {self._site_slice[site]: state for site, state in self.states.items()}
+        default, slices = next(iter(by_slice.values())), range(max(self._site_slice) + 1)
+        in_force = tuple(by_slice.get(index, default).selection for index in slices)
+        self.selections = intent.selections or in_force
+        self.share_mode = intent.share_mode or default.share_mode
 
     def _run_barrier(
         self,
@@ -118,18 +122,18 @@ class Ballot:
 
     def _find_missing_sites(self, states: States) -> set[int]:
         """No neighbour accepts a skipped router's traffic again before an exchange of records."""
-        silent_sites = set(self._sites) - states.keys()
-        if not (silent_sites and self._can_skip_drained_sites):
-            return silent_sites
+        unresponsive_sites = set(self._sites) - states.keys()
+        if not (unresponsive_sites and self._can_skip_drained_sites):
+            return unresponsive_sites
         live_sites = (state.live_neighbours for state in states.values())
-        return silent_sites - collect_intent(states).drained_sites.difference(*live_sites)
+        return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
 
 
 def apply_migration_step(
     ballot: Ballot, step: Step, source_id: str, target_id: str, slices: Collection[int]
 ) -> Command[None]:
     """Apply ``step`` to ``slices``, or to all if it is empty, under an acquired ballot."""
-    check_step(step, source_id, target_id, ballot.states)
+    check_step(step, source_id, target_id, ballot)
     selections = tuple(
         selection.apply_step(step, target_id) if index in slices or not slices else selection
         for index, selection in enumerate(ballot.selections)
@@ -153,31 +157,36 @@ def complete_migration(ballot: Ballot, source_id: str, target_id: str) -> Comman
     yield from apply_migration_step(ballot, Step.FINISH, source_id, target_id, ())
 
 
-def check_step(step: Step, source_id: str, target_id: str, states: States) -> None:
-    """Raise ``InputError`` unless ``step`` is safe on any router. ``states`` is a barrier's."""
-    for site, state in sorted(states.items()):
-        selection = state.selection
+def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> None:
+    """Raise ``InputError`` unless ``step`` is safe in any slice."""
+    failure = f"cannot {step} deployment {target_id}"
+    if ballot.share_mode is ShareMode.TRANSITION and source_id != target_id:
+        raise InputError(f"{failure}: a `geltrun shares` command is unfinished; repeat it first")
+    for index, selection in enumerate(ballot.selections):
         if other_ids := {selection.active_id, selection.other_id} - {"", source_id, target_id}:
-            problem = f"has loaded deployment {min(other_ids)}; finish that migration first"
-        elif step is Step.COMMIT and not selection.is_ready_for(target_id):
-            problem = "is not prepared; prepare every slice first"
-        elif step is Step.FINISH and selection.active_id != target_id:
-            problem = "is not committed; commit every slice first"
-        elif step is Step.FINISH and state.has_foreign_lease:
-            problem = "still holds a plan of the other deployment; retry after its next plan"
-        else:
-            continue
-        raise InputError(f"cannot {step} deployment {target_id}: router-{site} {problem}")
+            raise InputError(f"{failure}: slice {index} has since loaded {min(other_ids)}")
+        if step is Step.COMMIT and not selection.is_ready_for(target_id):
+            raise InputError(f"{failure}: slice {index} is not prepared; prepare every slice first")
+        if step is Step.FINISH and selection.active_id != target_id:
+            raise InputError(f"{failure}: slice {index} is not committed; commit every slice first")
+    sites = [site for site, state in ballot.states.items() if state.has_foreign_lease]
+    if step is Step.FINISH and sites and any(each.other_id for each in ballot.selections):
+        raise InputError(
+            f"{failure}: a plan of the other deployment is in force on {format_routers(sites)}; "
+            "retry after the next plan"
+        )
 
 
 def change_share_mode(
-    site_slice: list[int], target_mode: ShareMode, now_s: float, nonce: int
+    site_slice: list[int], target_mode: ShareMode, version: Version
 ) -> Command[None]:
     # A router that is switched off could return with a version that has static shares only.
     ballot = Ballot(site_slice, can_skip_drained_sites=target_mode is ShareMode.STATIC)
     yield from ballot.read_states()
-    yield from ballot.acquire(now_s, nonce)
+    yield from ballot.acquire(version)
     while ballot.share_mode is not target_mode:
+        if any(selection.other_id for selection in ballot.selections):
+            raise InputError(f"cannot switch to {target_mode} shares: finish the migration first")
         mode = target_mode if ballot.share_mode is ShareMode.TRANSITION else ShareMode.TRANSITION
         if mode is ShareMode.STATIC:
             yield from ballot.wait_until_shares_settle()

@@ -1,34 +1,45 @@
 """An operator's calls to the nodes of a running cluster."""
 
 import asyncio
+import secrets
 import time
-from collections.abc import AsyncIterator, Awaitable, Iterable
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import replace
-from typing import TypeVar
+from pathlib import Path
+from typing import TypeVar, cast
 
 import grpc
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.messages import Drain
-from geltrun.model.migration import OperationalState, Step
+from geltrun.model.intent import IntentWrite, OperationalState, Version
+from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
 from geltrun.node.transport import OPERATOR, Connector
-from geltrun.protocols.rpc.clients import fetch_freeze
+from geltrun.ops.operations.commands import Command, Result, Round, States, read_quorum
+from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
+from geltrun.protocols.rpc.deployment_files import send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
-from geltrun.protocols.rpc.generated.operations_pb2_grpc import (
-    ControllerOperationsStub,
-    RouterOperationsStub,
-)
-from geltrun.protocols.rpc.operations_messages import decode_operational_state
+from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
+from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 RETRY_DELAY_S = 0.1
-PROBE_TIMEOUT_S = 2.0  # for a node that may well be down
+# A node whose answer is not required is awaited for this long after the last first answer.
+PROBE_TIMEOUT_S = 2.0
+
+_REFUSAL_CODES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED)
+_NO_ANSWER_CODES = (
+    grpc.StatusCode.UNAVAILABLE,
+    grpc.StatusCode.DEADLINE_EXCEEDED,
+    grpc.StatusCode.CANCELLED,
+    grpc.StatusCode.RESOURCE_EXHAUSTED,
+)
 
 Response = TypeVar("Response")
 
@@ -37,16 +48,21 @@ class OperatorClient:
     """A call raises ``InputError`` if a node refuses it, and ``RunError`` if it fails."""
 
     def __init__(self, directory: RunDirectory, timeout_s: float) -> None:
-        self.timeout_s = timeout_s
+        self._timeout_s = timeout_s
         self._inventory_path = directory.inventory_path
         self._connector = Connector.from_directory(directory, OPERATOR)
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, grpc.aio.Channel] = {}
-        self._call_options = {"timeout": timeout_s, "wait_for_ready": True}
 
     def read_network(self) -> Network:
+        """Return the network that was in force at this directory's last command."""
         selection = self.catalog.read_selection(NodeId(Role.ROUTER, 0))
         return read_network(self.catalog.get_directory(selection.active_id))
+
+    def find_active_directory(self, states: States) -> Path:
+        """Return the directory of the deployment that most of ``states`` have in force."""
+        counts = Counter(state.selection.active_id for state in states.values())
+        return self.catalog.get_directory(counts.most_common(1)[0][0])
 
     def extend_inventory(self, inventory: Inventory) -> None:
         """Add the nodes that the cluster's inventory lacks. Existing entries do not change."""
@@ -54,60 +70,100 @@ class OperatorClient:
         write_json(inventory, self._inventory_path)
         self._connector = replace(self._connector, inventory=inventory)
 
-    async def fetch_state(self, site: int, timeout_s: float | None = None) -> OperationalState:
-        request = operations_pb2.GetOperationalStateRequest()
-        call = self._build_router_stub(site).GetOperationalState(
-            request, timeout=timeout_s or self.timeout_s, wait_for_ready=True
+    async def run_command(self, command: Command[Result]) -> Result:
+        try:
+            next_round = next(command)
+            while True:
+                next_round = command.send(await self._run_round(next_round))
+        except StopIteration as stop:
+            return cast(Result, stop.value)
+
+    async def fetch_quorum(self) -> States:
+        return await self.run_command(read_quorum(range(self.read_network().topology.site_count)))
+
+    async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
+        """Return the forwarding states of the routers that answer."""
+        nodes = (NodeId(Role.ROUTER, site) for site in sites)
+        calls = (
+            _await_response(node, RouterClient(self._get_channel(node)).get_state(self._timeout_s))
+            for node in nodes
         )
-        return await _await_state(site, call)
+        return [state for state in await asyncio.gather(*calls) if state]
 
-    async def fetch_states(
-        self, sites: Iterable[int], timeout_s: float | None = None
-    ) -> dict[int, OperationalState]:
-        """Return the states of the routers that answer."""
-        calls = {site: self.fetch_state(site, timeout_s) for site in sites}
-        results = await asyncio.gather(*calls.values(), return_exceptions=True)
-        pairs = zip(calls, results, strict=True)
-        return {site: state for site, state in pairs if isinstance(state, OperationalState)}
-
-    async def set_drain(self, site: int, drain: Drain) -> OperationalState:
-        request = operations_pb2.DrainRequest(**vars(drain))
-        return await _await_state(
-            site, self._build_router_stub(site).SetDrain(request, **self._call_options)
-        )
-
-    async def apply_step(self, site: int, step: Step, target_id: str) -> OperationalState:
-        request = operations_pb2.MigrationStepRequest(step=step, deployment_id=target_id)
-        deadline_s = time.monotonic() + self.timeout_s
-        # A step that changes the topology restarts the router's server, and is in force after that.
-        while True:
-            call = self._build_router_stub(site).ApplyMigrationStep(request, **self._call_options)
-            try:
-                state = await _await_state(site, call)
-                if state.selection.apply_step(step, target_id) == state.selection:
-                    return state
-                raise RunError(f"router-{site} has not loaded deployment {target_id}")
-            except RunError:
-                if time.monotonic() > deadline_s:
-                    raise
-            await asyncio.sleep(RETRY_DELAY_S)
-
-    async def fetch_freeze(self, slice_index: int) -> bool:
+    async def fetch_controller_state(self, slice_index: int) -> ControllerState | None:
         node = NodeId(Role.CONTROLLER, slice_index)
-        call = fetch_freeze(self._get_channel(node), PROBE_TIMEOUT_S, wait_for_ready=True)
+        call = fetch_controller_state(self._get_channel(node), PROBE_TIMEOUT_S, wait_for_ready=True)
         return await _await_response(node, call)
 
-    async def set_freeze(self, slice_index: int, is_frozen: bool) -> None:
-        node = NodeId(Role.CONTROLLER, slice_index)
-        stub = ControllerOperationsStub(self._get_channel(node))
+    async def send_deployment(self, node: NodeId, deployment_id: str) -> None:
+        """Does nothing if ``node`` does not answer."""
+        directory = self.catalog.get_directory(deployment_id)
+        call = send_deployment(self._get_channel(node), deployment_id, directory, self._timeout_s)
+        await _await_response(node, call)
+
+    async def set_legacy_drain(
+        self, site: int, links: Collection[int], includes_site: bool, is_drained: bool
+    ) -> None:
+        request = operations_pb2.DrainRequest(
+            links=links, includes_site=includes_site, is_drained=is_drained
+        )
+        node = NodeId(Role.ROUTER, site)
+        await self._call_legacy(node, "RouterOperations/SetDrain", request.SerializeToString())
+
+    async def set_legacy_freeze(self, slice_index: int, is_frozen: bool) -> None:
         request = operations_pb2.Freeze(is_frozen=is_frozen)
-        await _await_response(node, stub.SetFreeze(request, **self._call_options))
+        node = NodeId(Role.CONTROLLER, slice_index)
+        await self._call_legacy(node, "ControllerOperations/SetFreeze", request.SerializeToString())
 
     async def close(self) -> None:
         await asyncio.gather(*(channel.close() for channel in self._channels.values()))
 
-    def _build_router_stub(self, site: int) -> RouterOperationsStub:
-        return RouterOperationsStub(self._get_channel(NodeId(Role.ROUTER, site)))
+    async def _run_round(self, current: Round) -> States:
+        states: dict[int, OperationalState] = {}
+        calls: dict[int, asyncio.Task[OperationalState | None]] = {}
+        started_at_s = answered_at_s = time.monotonic()
+        due_sites: Collection[int] = current.writes
+        delay_s = 0.0
+        try:
+            while time.monotonic() < started_at_s + self._timeout_s and (
+                due_sites or (calls and time.monotonic() < answered_at_s + PROBE_TIMEOUT_S)
+            ):
+                for site in set(due_sites) - calls.keys():
+                    call = self._call_router(site, current.writes[site], delay_s)
+                    calls[site] = asyncio.create_task(call)
+                await asyncio.wait(calls.values(), timeout=RETRY_DELAY_S)
+                for site in [site for site, task in calls.items() if task.done()]:
+                    if state := calls.pop(site).result():
+                        answered_at_s = answered_at_s if site in states else time.monotonic()
+                        states[site] = state
+                due_sites, delay_s = current.find_pending_sites(states), RETRY_DELAY_S
+        finally:
+            for task in calls.values():
+                task.cancel()
+            await asyncio.gather(*calls.values(), return_exceptions=True)
+        return states
+
+    async def _call_router(
+        self, site: int, write: IntentWrite, delay_s: float
+    ) -> OperationalState | None:
+        await asyncio.sleep(delay_s)
+        node = NodeId(Role.ROUTER, site)
+        stub = RouterOperationsStub(self._get_channel(node))
+        if write.records:
+            call = stub.WriteIntent(encode_intent_write(write), timeout=self._timeout_s)
+        else:
+            request = operations_pb2.GetOperationalStateRequest()
+            call = stub.GetOperationalState(request, timeout=self._timeout_s)
+        response = await _await_response(node, call)
+        return decode_operational_state(response) if response else None
+
+    async def _call_legacy(self, node: NodeId, method: str, request: bytes) -> None:
+        """Call a method that only version 0.2.0 and earlier serve."""
+        channel, path = self._get_channel(node), f"/geltrun.v1.{method}"
+        send_request: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(path)
+        call = send_request(request, timeout=self._timeout_s)
+        if await _await_response(node, call) is None:
+            raise RunError(f"no answer from {node}; repeat the command")
 
     def _get_channel(self, node: NodeId) -> grpc.aio.Channel:
         if node not in self._channels:
@@ -124,16 +180,18 @@ async def open_client(directory: RunDirectory, timeout_s: float) -> AsyncIterato
         await client.close()
 
 
-async def _await_state(
-    site: int, call: Awaitable[operations_pb2.OperationalState]
-) -> OperationalState:
-    return decode_operational_state(await _await_response(NodeId(Role.ROUTER, site), call))
+def create_version() -> Version:
+    """Return the lowest version that a command which starts now may write."""
+    return Version(int(time.time() * 1000), secrets.randbits(63))
 
 
-async def _await_response(node: NodeId, call: Awaitable[Response]) -> Response:
+async def _await_response(node: NodeId, call: Awaitable[Response]) -> Response | None:
+    """Return None if ``node`` does not answer."""
     try:
         return await call
     except grpc.aio.AioRpcError as error:
-        if error.code() is grpc.StatusCode.INVALID_ARGUMENT:
+        if error.code() in _NO_ANSWER_CODES:
+            return None
+        if error.code() in _REFUSAL_CODES:
             raise InputError(f"{node} refused: {error.details()}") from error
         raise RunError(f"the call to {node} failed: {error.details()}") from error

@@ -54,10 +54,10 @@ def read_quorum(sites: Collection[int]) -> Command[States]:
         return set(sites) - states.keys() if len(states) < required_count else ()
 
     states = yield from read_states(sites, find_pending_sites)
-    if silent_sites := find_pending_sites(states):
+    if unresponsive_sites := find_pending_sites(states):
         raise RunError(
             f"{len(states)} routers answer; expected at least {required_count}. "
-            f"No answer from {format_routers(silent_sites)}"
+            f"No answer from {format_routers(unresponsive_sites)}"
         )
     return states
 
@@ -68,6 +68,7 @@ def write_flags(
     """Set or clear drains or freezes on the routers of ``states``, from ``read_quorum``."""
     sites = {site for site, state in states.items() if state.software_version}
     required_count = min(COPY_COUNT, len(sites))
+    version = raise_version(states, version)
     records = tuple(IntentRecord(key, version, is_set) for key in keys)
 
     def find_pending_sites(replies: States) -> Collection[int]:
@@ -97,10 +98,10 @@ def wait_for_routers(
     """Wait until every router ``is_done``, except for drained ones that do not answer."""
 
     def find_pending_sites(states: States) -> set[int]:
-        silent_sites = set(sites) - states.keys()
-        if silent_sites:
-            silent_sites -= collect_intent(states).drained_sites
-        return silent_sites | {site for site, state in states.items() if not is_done(state)}
+        unresponsive_sites = set(sites) - states.keys()
+        if unresponsive_sites:
+            unresponsive_sites -= collect_intent(states).drained_sites
+        return unresponsive_sites | {site for site, state in states.items() if not is_done(state)}
 
     states = yield from read_states(sites, find_pending_sites)
     pending_sites = find_pending_sites(states)
@@ -111,10 +112,10 @@ def wait_for_routers(
         )
 
 
-def create_version(states: States, now_s: float, nonce: int) -> Version:
-    """The clock orders the command after those whose records are on unreachable routers only."""
+def raise_version(states: States, version: Version) -> Version:
+    """Return ``version``, or a later one if ``states`` holds a record of a clock that was ahead."""
     sequences = (record.version.sequence + 1 for record in collect_records(states).values())
-    return Version(max([1, int(now_s * 1000), *sequences]), nonce)
+    return version._replace(sequence=max([version.sequence, *sequences]))
 
 
 def collect_records(states: States) -> dict[IntentKey, IntentRecord]:

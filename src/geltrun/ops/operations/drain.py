@@ -1,54 +1,62 @@
-"""Move traffic off links or a site, or let it return."""
+"""Drain and freeze on a running cluster, whose nodes may be partly upgraded from version 0.2.0."""
 
-import asyncio
-import time
 from collections.abc import Collection
 
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.messages import Drain
+from geltrun.model.intent import IntentKey, IntentKind, OperationalState
+from geltrun.model.link_state import select_own_links
 from geltrun.model.topology import Topology
-from geltrun.ops.operations.client import OperatorClient
-
-POLL_INTERVAL_S = 0.2
+from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.commands import States, wait_for_routers, write_flags
 
 
 async def set_drain(
     client: OperatorClient,
+    states: States,
     topology: Topology,
     links: Collection[int],
     sites: Collection[int],
     is_drained: bool,
 ) -> None:
-    """Record the drain at each site, and at both ends of each link."""
-    site_links: dict[int, set[int]] = {site: set() for site in sites}
-    for link in links:
-        if link >= topology.link_count:
-            raise InputError(f"link is {link}; expected 0 to {topology.link_count - 1}")
-        for end in (topology.link_source[link], topology.link_target[link]):
-            site_links.setdefault(int(end), set()).add(link)
-    calls = [
-        client.set_drain(site, Drain(frozenset(own_links), site in sites, is_drained))
-        for site, own_links in site_links.items()
-    ]
-    await asyncio.gather(*calls)
+    """``states`` is the result of ``client.fetch_quorum``."""
+    keys = [IntentKey(IntentKind.LINK_DRAIN, link) for link in links]
+    keys += [IntentKey(IntentKind.SITE_DRAIN, site) for site in sites]
+    await client.run_command(write_flags(states, keys, is_drained, create_version()))
+    for site, state in states.items():
+        own_links = select_own_links(topology, site, links)
+        if not state.software_version and (own_links or site in sites):
+            await client.set_legacy_drain(site, own_links, site in sites, is_drained)
 
 
 async def wait_until_drained(
     client: OperatorClient, topology: Topology, links: Collection[int], sites: Collection[int]
 ) -> None:
     """Return once every headend avoids ``links`` and has no path through ``sites``."""
-    deadline_s = time.monotonic() + client.timeout_s
-    pending_sites = set(range(topology.site_count))
-    while True:
-        for site, state in (await client.fetch_states(pending_sites)).items():
-            if state.avoided_links.issuperset(links) and state.transit_sites.isdisjoint(sites):
-                pending_sites.remove(site)
-        if not pending_sites:
-            return
-        if time.monotonic() > deadline_s:
-            raise RunError(
-                f"the drain is recorded, but after {client.timeout_s:g} s {len(pending_sites)} "
-                f"routers, such as {topology.site_names[min(pending_sites)]!r}, have not rerouted: "
-                "they or their controller are down, their slice is frozen, or no other path exists"
-            )
-        await asyncio.sleep(POLL_INTERVAL_S)
+
+    def has_rerouted(state: OperationalState) -> bool:
+        return state.avoided_links.issuperset(links) and state.transit_sites.isdisjoint(sites)
+
+    failure = "a controller that is down or frozen has not rerouted"
+    try:
+        await client.run_command(
+            wait_for_routers(range(topology.site_count), has_rerouted, failure)
+        )
+    except RunError as error:
+        raise RunError(f"the drain is recorded, but not complete: {error}") from error
+
+
+async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> None:
+    network = client.read_network()
+    if slice_index >= network.slice_count:
+        raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
+    states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
+    await client.run_command(write_flags(states, [key], is_frozen, create_version()))
+    controller = await client.fetch_controller_state(slice_index)
+    sites = states.keys() & network.find_slice_sites(slice_index)
+    if controller and not controller.software_version:
+        await client.set_legacy_freeze(slice_index, is_frozen)
+    elif not any(states[site].software_version for site in sites):
+        raise RunError(
+            f"the command has not reached controller-{slice_index}, since none of its routers "
+            "answers with a version after 0.2.0; repeat it once one does"
+        )

@@ -1,85 +1,113 @@
-"""Apply one step of a migration to some slices, if the whole cluster's state permits it."""
+"""Migrate a running cluster: send the nodes their files, and apply steps under a ballot."""
 
 import asyncio
 from collections.abc import Collection
-from pathlib import Path
 
-from geltrun.model.deployment import Network
-from geltrun.model.errors import InputError, RunError
-from geltrun.model.migration import Selection, Step, check_compatible, check_step
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError
+from geltrun.model.migration import Selection, Step, check_compatible
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
-from geltrun.ops.operations.client import PROBE_TIMEOUT_S, OperatorClient
-from geltrun.storage.deployment import read_deployment, read_network, write_deployment
+from geltrun.ops.operations.ballot import (
+    Ballot,
+    apply_migration_step,
+    check_step,
+    complete_migration,
+)
+from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.commands import States, collect_intent, read_states
+from geltrun.storage.deployment import read_network, write_deployment
 
 
-async def migrate_slices(
-    client: OperatorClient,
-    step: Step,
-    target_directory: Path,
-    slices: Collection[int],
-    inventory: Inventory | None = None,
-) -> None:
-    """Apply ``step`` to ``slices``, or to all if it is empty, one slice at a time.
+def list_loaded_ids(states: States) -> list[str]:
+    """Return the ID of the cluster's deployment, or the two IDs of its open migration."""
+    selections = collect_intent(states).selections or [each.selection for each in states.values()]
+    return sorted({name for each in selections for name in (each.active_id, each.other_id)} - {""})
 
-    ``inventory`` has the addresses of the routers that the target adds.
-    """
-    catalog, target = client.catalog, read_deployment(target_directory)
-    target_id, slice_count = target.deployment_id, target.network.slice_count
-    if max(slices, default=0) >= slice_count:
-        raise InputError(f"slice is {max(slices)}; expected 0 to {slice_count - 1}")
-    source = await _find_source_network(client, target_id)
-    check_compatible(source, target.network)
-    common_site_count = min(source.topology.site_count, target.network.topology.site_count)
-    await _check_cluster(client, step, target_id, common_site_count, source.topology.site_count)
-    if inventory:
-        client.extend_inventory(inventory)
-    if not catalog.get_directory(target_id).exists():
-        write_deployment(target, catalog.get_directory(target_id))
 
-    async def migrate_site(site: int) -> None:
-        if site < common_site_count:
-            selection = (await client.apply_step(site, step, target_id)).selection
-        elif step is Step.COMMIT:
-            # From here an added router can start, and a removed one cannot.
-            selection = Selection(target_id)
+class Migration:
+    def __init__(self, client: OperatorClient, source_id: str, target: Deployment) -> None:
+        self._client = client
+        self._source_id = source_id
+        self._source = source = read_network(client.catalog.get_directory(source_id))
+        self._target = target
+        check_compatible(source, target.network)
+        self._common_slices, self._all_slices = sorted(  # by site
+            [source.site_slice.tolist(), target.network.site_slice.tolist()], key=len
+        )
+        self._ballot = Ballot(self._common_slices, can_skip_drained_sites=True)
+        self.skipped_nodes: list[NodeId] = []  # did not answer, and so may lack the target's files
+
+    async def apply_step(
+        self, step: Step, slices: Collection[int], inventory: Inventory | None = None
+    ) -> None:
+        """Apply ``step`` to ``slices``, or to all if it is empty.
+
+        ``inventory`` has the addresses of the routers that the target adds.
+        """
+        if max(slices, default=0) >= self._source.slice_count:
+            raise InputError(
+                f"slice is {max(slices)}; expected 0 to {self._source.slice_count - 1}"
+            )
+        await self._acquire_ballot(step, inventory)
+        ids = self._source_id, self._target.deployment_id
+        await self._client.run_command(apply_migration_step(self._ballot, step, *ids, slices))
+        self._write_selections()
+
+    async def apply_all_steps(self) -> None:
+        await self._acquire_ballot(Step.PREPARE)
+        ids = self._source_id, self._target.deployment_id
+        await self._client.run_command(complete_migration(self._ballot, *ids))
+        self._write_selections()
+
+    async def _acquire_ballot(self, step: Step, inventory: Inventory | None = None) -> None:
+        client, ballot, target_id = self._client, self._ballot, self._target.deployment_id
+        await client.run_command(ballot.read_states())
+        # The step is checked again under the ballot. A refusal here disturbs no other command.
+        check_step(step, self._source_id, target_id, ballot)
+        await self._check_removals(step)
+        if inventory:
+            client.extend_inventory(inventory)
+        if not client.catalog.get_directory(target_id).exists():
+            write_deployment(self._target, client.catalog.get_directory(target_id))
+        nodes = [NodeId(Role.ROUTER, site) for site in range(len(self._common_slices))]
+        nodes += [NodeId(Role.CONTROLLER, index) for index in range(self._source.slice_count)]
+        await asyncio.gather(*map(self._send_files, nodes))
+        await client.run_command(ballot.acquire(create_version(), target_id))
+
+    async def _send_files(self, node: NodeId) -> None:
+        if node.role is Role.ROUTER:
+            is_running = node.index in self._ballot.states
         else:
+            is_running = await self._client.fetch_controller_state(node.index) is not None
+        if not is_running:
+            self.skipped_nodes.append(node)
             return
-        # A replacement machine starts from a copy of the operator's directory.
-        if catalog.read_selection(NodeId(Role.ROUTER, site)) != selection:
-            catalog.write_selection(NodeId(Role.ROUTER, site), selection)
+        for deployment_id in {self._source_id, self._target.deployment_id}:
+            await self._client.send_deployment(node, deployment_id)
 
-    larger_network = max(source, target.network, key=lambda network: network.topology.site_count)
-    for slice_index in slices or range(slice_count):
-        await asyncio.gather(*map(migrate_site, larger_network.find_slice_sites(slice_index)))
+    async def _check_removals(self, step: Step) -> None:
+        source, target = self._source.topology, self._target.network.topology
+        if step is not Step.COMMIT:
+            return
+        frozen_slices = collect_intent(self._ballot.states).frozen_slices
+        if frozen_slices and target.arc_count < source.arc_count:
+            raise InputError(
+                f"the frozen plan of slice {min(frozen_slices)} may use links that deployment "
+                f"{self._target.deployment_id} lacks; unfreeze it first"
+            )
+        removed_sites = range(target.site_count, source.site_count)
+        if states := await self._client.run_command(read_states(removed_sites)):
+            raise InputError(
+                f"router-{min(states)} is not in deployment {self._target.deployment_id}; "
+                "stop it first"
+            )
 
-
-async def _find_source_network(client: OperatorClient, target_id: str) -> Network:
-    """Return the network of the other deployment in use, or the target's if there is none."""
-    network = client.read_network()
-    first_sites = (network.find_slice_sites(index)[0] for index in range(network.slice_count))
-    states = await asyncio.gather(*map(client.fetch_state, first_sites))
-    loaded_ids = {state.selection.active_id for state in states}
-    loaded_ids |= {state.selection.other_id for state in states}
-    source_id = min(loaded_ids - {"", target_id}, default=target_id)
-    return read_network(client.catalog.get_directory(source_id))
-
-
-async def _check_cluster(
-    client: OperatorClient,
-    step: Step,
-    target_id: str,
-    common_site_count: int,
-    source_site_count: int,
-) -> None:
-    states = await client.fetch_states(range(common_site_count))
-    if unreachable_sites := set(range(common_site_count)) - states.keys():
-        raise RunError(
-            f"router-{min(unreachable_sites)} does not answer; a step needs every router"
-        )
-    check_step(step, target_id, states)
-    removed_sites = range(common_site_count, source_site_count) if step is Step.COMMIT else ()
-    if running_states := await client.fetch_states(removed_sites, PROBE_TIMEOUT_S):
-        raise InputError(
-            f"router-{min(running_states)} is not in deployment {target_id}; stop it first"
-        )
+    def _write_selections(self) -> None:
+        """An added router or a replacement machine starts from a copy of this directory."""
+        catalog = self._client.catalog
+        for site, slice_index in enumerate(self._all_slices):
+            node, selection = NodeId(Role.ROUTER, site), self._ballot.selections[slice_index]
+            if site >= len(self._common_slices):
+                selection = Selection(selection.active_id)
+            catalog.write_selection(node, selection)

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import AsyncIterator, Callable
 from contextlib import aclosing
+from functools import lru_cache, partial
 
 import grpc
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
@@ -16,7 +17,7 @@ from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
 from geltrun.protocols.gnmi.selection import RequestError, select_paths
 from geltrun.protocols.gnmi.subscription import Subscription
-from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, build_columns
+from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, Column, build_columns
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -28,11 +29,16 @@ MAX_SUBSCRIPTION_COUNT = 8
 
 class GnmiService:
     def __init__(
-        self, context: NodeContext, config: RouterConfig, get_state: Callable[[], RouterState]
+        self,
+        context: NodeContext,
+        get_config: Callable[[], RouterConfig],
+        get_state: Callable[[], RouterState],
     ) -> None:
         self._context = context
         self._get_state = get_state
-        self._columns = build_columns(config.network.topology)
+        self._get_config = get_config
+        self._build_columns = lru_cache(maxsize=1)(build_columns)
+        config = get_config()
         controllers = [
             NodeId(Role.CONTROLLER, index) for index in range(config.network.slice_count)
         ]
@@ -42,6 +48,10 @@ class GnmiService:
         self._subscription_count = 0
         # One Get at a time per certificate bounds memory, and no client waits for another.
         self._get_locks: dict[tuple[bytes, ...], asyncio.Lock] = defaultdict(asyncio.Lock)
+
+    @property
+    def _columns(self) -> list[Column]:
+        return self._build_columns(self._get_config().network.topology)
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         gnmi_pb2_grpc.add_gNMIServicer_to_server(self, server)
@@ -87,7 +97,7 @@ class GnmiService:
             _check_request(request)
             subscription = Subscription(
                 self._columns,
-                self._get_state,
+                partial(self._read_subscribed_state, self._get_config()),
                 request.subscribe,
                 self._context.settings.gnmi_max_updates,
             )
@@ -98,6 +108,13 @@ class GnmiService:
             await call.abort(error.code, str(error))
         finally:
             self._subscription_count -= 1
+
+    def _read_subscribed_state(self, config: RouterConfig) -> RouterState:
+        """A subscription's columns are those of ``config``."""
+        topologies = config.network.topology, self._get_config().network.topology
+        if len({(each.site_count, each.arc_count) for each in topologies}) > 1:
+            raise RequestError(grpc.StatusCode.UNAVAILABLE, "the topology changed; subscribe again")
+        return self._get_state()
 
     async def _build_get_response(self, request: gnmi_pb2.GetRequest) -> gnmi_pb2.GetResponse:
         check_encoding(request.encoding)

@@ -1,7 +1,27 @@
 """Conversions between model values and the messages of ``operations.proto``."""
 
-from geltrun.model.migration import OperationalState, Selection
+from geltrun.model.errors import InputError
+from geltrun.model.intent import IntentWrite, OperationalState
+from geltrun.model.migration import Selection
+from geltrun.model.shares import ShareMode
 from geltrun.protocols.rpc.generated import operations_pb2
+from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
+
+
+def encode_intent_write(write: IntentWrite) -> operations_pb2.IntentWrite:
+    return operations_pb2.IntentWrite(
+        records=encode_intent(write.records),
+        boot_nonce=write.boot_nonce,
+        required_deployment_id=write.required_deployment_id,
+    )
+
+
+def decode_intent_write(message: operations_pb2.IntentWrite) -> IntentWrite:
+    records = decode_intent(message.records)
+    for record in records:
+        if not record.is_valid:
+            raise InputError(f"{record} has a target, sequence or selections out of range")
+    return IntentWrite(records, message.boot_nonce, message.required_deployment_id)
 
 
 def encode_operational_state(state: OperationalState) -> operations_pb2.OperationalState:
@@ -12,6 +32,12 @@ def encode_operational_state(state: OperationalState) -> operations_pb2.Operatio
         has_foreign_lease=state.has_foreign_lease,
         avoided_links=state.avoided_links,
         transit_sites=state.transit_sites,
+        records=encode_intent(state.records),
+        boot_nonce=state.boot_nonce,
+        live_neighbours=state.live_neighbours,
+        share_mode=state.share_mode,
+        has_unsettled_shares=not state.are_shares_settled,
+        software_version=state.software_version,
     )
 
 
@@ -21,4 +47,10 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         message.has_foreign_lease,
         frozenset(message.avoided_links),
         frozenset(message.transit_sites),
+        decode_intent(message.records),
+        message.boot_nonce,
+        frozenset(message.live_neighbours),
+        ShareMode(message.share_mode or ShareMode.STATIC),
+        not message.has_unsettled_shares,
+        message.software_version,
     )

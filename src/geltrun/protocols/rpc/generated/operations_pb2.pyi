@@ -1,7 +1,8 @@
+from geltrun.protocols.rpc.generated import control_pb2 as _control_pb2
 from google.protobuf.internal import containers as _containers
 from google.protobuf import descriptor as _descriptor
 from google.protobuf import message as _message
-from typing import ClassVar as _ClassVar, Iterable as _Iterable, Optional as _Optional
+from typing import ClassVar as _ClassVar, Iterable as _Iterable, Mapping as _Mapping, Optional as _Optional, Union as _Union
 
 DESCRIPTOR: _descriptor.FileDescriptor
 
@@ -10,38 +11,58 @@ class GetOperationalStateRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class OperationalState(_message.Message):
-    __slots__ = ("active_deployment_id", "other_deployment_id", "is_prepared", "has_foreign_lease", "avoided_links", "transit_sites")
+    __slots__ = ("active_deployment_id", "other_deployment_id", "is_prepared", "has_foreign_lease", "avoided_links", "transit_sites", "records", "boot_nonce", "live_neighbours", "share_mode", "has_unsettled_shares", "software_version")
     ACTIVE_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     OTHER_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     IS_PREPARED_FIELD_NUMBER: _ClassVar[int]
     HAS_FOREIGN_LEASE_FIELD_NUMBER: _ClassVar[int]
     AVOIDED_LINKS_FIELD_NUMBER: _ClassVar[int]
     TRANSIT_SITES_FIELD_NUMBER: _ClassVar[int]
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
+    LIVE_NEIGHBOURS_FIELD_NUMBER: _ClassVar[int]
+    SHARE_MODE_FIELD_NUMBER: _ClassVar[int]
+    HAS_UNSETTLED_SHARES_FIELD_NUMBER: _ClassVar[int]
+    SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     active_deployment_id: str
     other_deployment_id: str
     is_prepared: bool
     has_foreign_lease: bool
     avoided_links: _containers.RepeatedScalarFieldContainer[int]
     transit_sites: _containers.RepeatedScalarFieldContainer[int]
-    def __init__(self, active_deployment_id: _Optional[str] = ..., other_deployment_id: _Optional[str] = ..., is_prepared: bool = ..., has_foreign_lease: bool = ..., avoided_links: _Optional[_Iterable[int]] = ..., transit_sites: _Optional[_Iterable[int]] = ...) -> None: ...
+    records: _containers.RepeatedCompositeFieldContainer[_control_pb2.IntentRecord]
+    boot_nonce: int
+    live_neighbours: _containers.RepeatedScalarFieldContainer[int]
+    share_mode: str
+    has_unsettled_shares: bool
+    software_version: str
+    def __init__(self, active_deployment_id: _Optional[str] = ..., other_deployment_id: _Optional[str] = ..., is_prepared: bool = ..., has_foreign_lease: bool = ..., avoided_links: _Optional[_Iterable[int]] = ..., transit_sites: _Optional[_Iterable[int]] = ..., records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., live_neighbours: _Optional[_Iterable[int]] = ..., share_mode: _Optional[str] = ..., has_unsettled_shares: bool = ..., software_version: _Optional[str] = ...) -> None: ...
 
-class DrainRequest(_message.Message):
-    __slots__ = ("links", "includes_site", "is_drained")
-    LINKS_FIELD_NUMBER: _ClassVar[int]
-    INCLUDES_SITE_FIELD_NUMBER: _ClassVar[int]
-    IS_DRAINED_FIELD_NUMBER: _ClassVar[int]
-    links: _containers.RepeatedScalarFieldContainer[int]
-    includes_site: bool
-    is_drained: bool
-    def __init__(self, links: _Optional[_Iterable[int]] = ..., includes_site: bool = ..., is_drained: bool = ...) -> None: ...
+class IntentWrite(_message.Message):
+    __slots__ = ("records", "boot_nonce", "required_deployment_id")
+    RECORDS_FIELD_NUMBER: _ClassVar[int]
+    BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
+    REQUIRED_DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    records: _containers.RepeatedCompositeFieldContainer[_control_pb2.IntentRecord]
+    boot_nonce: int
+    required_deployment_id: str
+    def __init__(self, records: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., boot_nonce: _Optional[int] = ..., required_deployment_id: _Optional[str] = ...) -> None: ...
 
-class MigrationStepRequest(_message.Message):
-    __slots__ = ("step", "deployment_id")
-    STEP_FIELD_NUMBER: _ClassVar[int]
+class DeploymentFile(_message.Message):
+    __slots__ = ("deployment_id", "name", "content")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
-    step: str
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    CONTENT_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
-    def __init__(self, step: _Optional[str] = ..., deployment_id: _Optional[str] = ...) -> None: ...
+    name: str
+    content: bytes
+    def __init__(self, deployment_id: _Optional[str] = ..., name: _Optional[str] = ..., content: _Optional[bytes] = ...) -> None: ...
+
+class MissingFile(_message.Message):
+    __slots__ = ("name",)
+    NAME_FIELD_NUMBER: _ClassVar[int]
+    name: str
+    def __init__(self, name: _Optional[str] = ...) -> None: ...
 
 class GetFreezeRequest(_message.Message):
     __slots__ = ()
@@ -54,3 +75,13 @@ class Freeze(_message.Message):
     is_frozen: bool
     software_version: str
     def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ...) -> None: ...
+
+class DrainRequest(_message.Message):
+    __slots__ = ("links", "includes_site", "is_drained")
+    LINKS_FIELD_NUMBER: _ClassVar[int]
+    INCLUDES_SITE_FIELD_NUMBER: _ClassVar[int]
+    IS_DRAINED_FIELD_NUMBER: _ClassVar[int]
+    links: _containers.RepeatedScalarFieldContainer[int]
+    includes_site: bool
+    is_drained: bool
+    def __init__(self, links: _Optional[_Iterable[int]] = ..., includes_site: bool = ..., is_drained: bool = ...) -> None: ...

@@ -39,14 +39,9 @@ class RouterOperationsStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetOperationalStateRequest.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.FromString,
                 _registered_method=True)
-        self.SetDrain = channel.unary_unary(
-                '/geltrun.v1.RouterOperations/SetDrain',
-                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DrainRequest.SerializeToString,
-                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.FromString,
-                _registered_method=True)
-        self.ApplyMigrationStep = channel.unary_unary(
-                '/geltrun.v1.RouterOperations/ApplyMigrationStep',
-                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MigrationStepRequest.SerializeToString,
+        self.WriteIntent = channel.unary_unary(
+                '/geltrun.v1.RouterOperations/WriteIntent',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.IntentWrite.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.FromString,
                 _registered_method=True)
 
@@ -60,14 +55,9 @@ class RouterOperationsServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def SetDrain(self, request, context):
-        """Missing associated documentation comment in .proto file."""
-        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
-        context.set_details('Method not implemented!')
-        raise NotImplementedError('Method not implemented!')
-
-    def ApplyMigrationStep(self, request, context):
-        """The router checks only its own order of steps. The caller checks the cluster's.
+    def WriteIntent(self, request, context):
+        """Merges, floods and starts to save the records, except for those that a later ballot fences.
+        The reply lists the records on disk, so the caller repeats the call until they include its own.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
@@ -81,14 +71,9 @@ def add_RouterOperationsServicer_to_server(servicer, server):
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetOperationalStateRequest.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.SerializeToString,
             ),
-            'SetDrain': grpc.unary_unary_rpc_method_handler(
-                    servicer.SetDrain,
-                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DrainRequest.FromString,
-                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.SerializeToString,
-            ),
-            'ApplyMigrationStep': grpc.unary_unary_rpc_method_handler(
-                    servicer.ApplyMigrationStep,
-                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MigrationStepRequest.FromString,
+            'WriteIntent': grpc.unary_unary_rpc_method_handler(
+                    servicer.WriteIntent,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.IntentWrite.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.SerializeToString,
             ),
     }
@@ -130,7 +115,7 @@ class RouterOperations(object):
             _registered_method=True)
 
     @staticmethod
-    def SetDrain(request,
+    def WriteIntent(request,
             target,
             options=(),
             channel_credentials=None,
@@ -143,35 +128,8 @@ class RouterOperations(object):
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/geltrun.v1.RouterOperations/SetDrain',
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DrainRequest.SerializeToString,
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.FromString,
-            options,
-            channel_credentials,
-            insecure,
-            call_credentials,
-            compression,
-            wait_for_ready,
-            timeout,
-            metadata,
-            _registered_method=True)
-
-    @staticmethod
-    def ApplyMigrationStep(request,
-            target,
-            options=(),
-            channel_credentials=None,
-            call_credentials=None,
-            insecure=False,
-            compression=None,
-            wait_for_ready=None,
-            timeout=None,
-            metadata=None):
-        return grpc.experimental.unary_unary(
-            request,
-            target,
-            '/geltrun.v1.RouterOperations/ApplyMigrationStep',
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MigrationStepRequest.SerializeToString,
+            '/geltrun.v1.RouterOperations/WriteIntent',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.IntentWrite.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.OperationalState.FromString,
             options,
             channel_credentials,
@@ -198,11 +156,6 @@ class ControllerOperationsStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFreezeRequest.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
                 _registered_method=True)
-        self.SetFreeze = channel.unary_unary(
-                '/geltrun.v1.ControllerOperations/SetFreeze',
-                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.SerializeToString,
-                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
-                _registered_method=True)
 
 
 class ControllerOperationsServicer(object):
@@ -214,23 +167,12 @@ class ControllerOperationsServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
-    def SetFreeze(self, request, context):
-        """Missing associated documentation comment in .proto file."""
-        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
-        context.set_details('Method not implemented!')
-        raise NotImplementedError('Method not implemented!')
-
 
 def add_ControllerOperationsServicer_to_server(servicer, server):
     rpc_method_handlers = {
             'GetFreeze': grpc.unary_unary_rpc_method_handler(
                     servicer.GetFreeze,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.GetFreezeRequest.FromString,
-                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.SerializeToString,
-            ),
-            'SetFreeze': grpc.unary_unary_rpc_method_handler(
-                    servicer.SetFreeze,
-                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.SerializeToString,
             ),
     }
@@ -271,8 +213,56 @@ class ControllerOperations(object):
             metadata,
             _registered_method=True)
 
+
+class DeploymentFilesStub(object):
+    """On routers and controllers.
+    """
+
+    def __init__(self, channel):
+        """Constructor.
+
+        Args:
+            channel: A grpc.Channel.
+        """
+        self.StoreFile = channel.unary_unary(
+                '/geltrun.v1.DeploymentFiles/StoreFile',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.FromString,
+                _registered_method=True)
+
+
+class DeploymentFilesServicer(object):
+    """On routers and controllers.
+    """
+
+    def StoreFile(self, request, context):
+        """Missing associated documentation comment in .proto file."""
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
+
+def add_DeploymentFilesServicer_to_server(servicer, server):
+    rpc_method_handlers = {
+            'StoreFile': grpc.unary_unary_rpc_method_handler(
+                    servicer.StoreFile,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.SerializeToString,
+            ),
+    }
+    generic_handler = grpc.method_handlers_generic_handler(
+            'geltrun.v1.DeploymentFiles', rpc_method_handlers)
+    server.add_generic_rpc_handlers((generic_handler,))
+    server.add_registered_method_handlers('geltrun.v1.DeploymentFiles', rpc_method_handlers)
+
+
+ # This class is part of an EXPERIMENTAL API.
+class DeploymentFiles(object):
+    """On routers and controllers.
+    """
+
     @staticmethod
-    def SetFreeze(request,
+    def StoreFile(request,
             target,
             options=(),
             channel_credentials=None,
@@ -285,9 +275,9 @@ class ControllerOperations(object):
         return grpc.experimental.unary_unary(
             request,
             target,
-            '/geltrun.v1.ControllerOperations/SetFreeze',
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.SerializeToString,
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.Freeze.FromString,
+            '/geltrun.v1.DeploymentFiles/StoreFile',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.FromString,
             options,
             channel_credentials,
             insecure,

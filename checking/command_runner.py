@@ -1,0 +1,71 @@
+"""The adapter that runs an operator's command (see ``ops.operations.commands``) in a world."""
+
+from collections.abc import Callable, Collection
+from functools import partial
+
+from geltrun.lab.simulation.environment import Machine
+from geltrun.lab.simulation.scheduler import Action
+from geltrun.lab.simulation.world import World
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.intent import OperationalState
+from geltrun.model.node import NodeId, Role
+from geltrun.ops.operations.commands import Command, Round
+
+FIRST_RETRY_DELAY_S = 0.02
+MAX_ATTEMPT_COUNT = 9  # with delays that double, to about 10 s in all
+
+
+class CommandRunner:
+    """A call can be lost, duplicated, or delayed until long after its command has ended."""
+
+    def __init__(
+        self,
+        world: World,
+        command: Command[None],
+        report_error: Callable[[Exception | None], object],
+        unreachable_sites: Collection[int] = (),
+    ) -> None:
+        """Start ``command``. At its end, ``report_error`` gets None if it was confirmed."""
+        self._world = world
+        self._command = command
+        self._report_error = report_error
+        self._unreachable_sites = unreachable_sites
+        self._machine = Machine(NodeId(Role.REPLAYER, 0), world.supervisor_log, None)
+        self._start_round(command.__next__)
+
+    def _start_round(self, resume_command: Callable[[], Round]) -> None:
+        try:
+            current = resume_command()
+        except StopIteration:
+            self._report_error(None)
+        except (InputError, RunError) as error:
+            self._report_error(error)
+        else:
+            self._send_calls(current, {}, 0)
+
+    def _send_calls(
+        self, current: Round, states: dict[int, OperationalState], attempt: int
+    ) -> None:
+        sites = current.find_pending_sites(states) if attempt else current.writes
+        if not sites or attempt == MAX_ATTEMPT_COUNT:
+            self._start_round(partial(self._command.send, dict(states)))
+            return
+        for site in sorted(set(sites).difference(self._unreachable_sites)):
+            self._send_message(site, partial(self._deliver_call, site, current, states))
+        retry = partial(self._send_calls, current, states, attempt + 1)
+        self._world.scheduler.call_later(FIRST_RETRY_DELAY_S * 2**attempt, retry)
+
+    def _deliver_call(self, site: int, current: Round, states: dict[int, OperationalState]) -> None:
+        def process_call(now_s: float) -> None:
+            router.core.receive_intent(current.writes[site], now_s)
+            state = router.sequencer.get_operational_state()
+            self._send_message(site, lambda: states.update({site: state}))
+
+        if site in self._world.routers:
+            router = self._world.routers[site]
+            router.run_step(process_call)
+
+    def _send_message(self, site: int, deliver_message: Action) -> None:
+        machine = self._world.machines[NodeId(Role.ROUTER, site)]
+        for delay_s in self._world.environment.draw_message_delays(self._machine, machine):
+            self._world.scheduler.call_later(delay_s, deliver_message)

@@ -1,0 +1,88 @@
+"""``geltrun circuit``: add, resize or retire a circuit of a running cluster."""
+
+import argparse
+from contextlib import suppress
+
+from geltrun.cli.argument_types import build_range_parser, parse_positive_number
+from geltrun.cli.change_preview import Preview, add_preview_arguments
+from geltrun.cli.operation_options import add_cluster_arguments, print_skipped_nodes, run_operation
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_LATENCY_MS
+from geltrun.model.topology import Topology
+from geltrun.ops.operations import circuits
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.migrate import Migration, list_loaded_ids
+from geltrun.storage.deployment import read_deployment
+
+# The command waits for every controller to load the new deployment and to plan from a cold start.
+DEFAULT_TIMEOUT_S = 120.0
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    subparsers = parser.add_subparsers(dest="change", required=True)
+    for name, summary in {
+        "add": "use a circuit that has been turned up",
+        "resize": "change a circuit's capacity: after it is raised, or before it is lowered",
+        "retire": "stop using a circuit",
+    }.items():
+        subparser = subparsers.add_parser(name, help=summary, description=summary)
+        add_cluster_arguments(subparser, DEFAULT_TIMEOUT_S)
+        add = subparser.add_argument
+        add("circuit", metavar="CIRCUIT", help="its circuit ID, or the row of an existing link")
+        if name == "add":
+            add("sites", nargs=2, metavar="SITE")
+            add("--latency-ms", type=build_range_parser(0.0, MAX_LATENCY_MS), required=True)
+        if name == "retire":
+            subparser.set_defaults(capacity_gbps=0.0)
+        else:
+            add("--capacity-gbps", type=parse_positive_number, required=True, help="per direction")
+        add_preview_arguments(subparser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    async def change_circuit(client: OperatorClient) -> None:
+        states = await client.fetch_quorum()
+        directories = map(client.catalog.get_directory, list_loaded_ids(states))
+        loaded = list(map(read_deployment, directories))
+        source, target = _select_deployments(arguments, loaded)
+        preview = await Preview.fetch(client, states, source, target)
+        if not preview.review_change(arguments):
+            return
+        preview.print_loss()
+        if target not in loaded:
+            target = circuits.recompute_safe_plans(target)
+        migration = Migration(client, source.deployment_id, target)
+        await migration.apply_all_steps()
+        print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
+        print_skipped_nodes(migration.skipped_nodes)
+
+    return run_operation(arguments, change_circuit)
+
+
+def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:
+    if arguments.change != "add":
+        return circuits.set_capacity(topology, arguments.circuit, arguments.capacity_gbps)
+    return circuits.add_circuit(
+        topology, arguments.circuit, arguments.sites, arguments.capacity_gbps, arguments.latency_ms
+    )
+
+
+def _select_deployments(
+    arguments: argparse.Namespace, loaded: list[Deployment]
+) -> tuple[Deployment, Deployment]:
+    """Return the source and the target. A repeated command resumes its open migration."""
+    changed = []
+    for deployment in loaded:
+        with suppress(InputError):
+            if (
+                _edit_topology(arguments, deployment.network.topology)
+                is deployment.network.topology
+            ):
+                changed.append(deployment)
+    if len(changed) == 1:
+        return next((each for each in loaded if each not in changed), changed[0]), changed[0]
+    if len(loaded) > 1:
+        raise InputError("a migration is open; finish it first (see `geltrun migrate status`)")
+    topology = _edit_topology(arguments, loaded[0].network.topology)
+    return loaded[0], circuits.replace_topology(loaded[0], topology)

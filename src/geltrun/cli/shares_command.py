@@ -1,0 +1,24 @@
+"""``geltrun shares``: switch a running cluster between static and dynamic shares."""
+
+import argparse
+
+from geltrun.cli.operation_options import add_cluster_arguments, run_operation
+from geltrun.model.shares import ShareMode
+from geltrun.ops.operations.ballot import change_share_mode
+from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.storage.deployment import read_network
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add_cluster_arguments(parser)
+    parser.add_argument("mode", choices=[ShareMode.STATIC.value, ShareMode.DYNAMIC.value])
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    async def switch_mode(client: OperatorClient) -> None:
+        network = read_network(client.find_active_directory(await client.fetch_quorum()))
+        site_slice, mode = network.site_slice.tolist(), ShareMode(arguments.mode)
+        await client.run_command(change_share_mode(site_slice, mode, create_version()))
+        print(f"The shares are {mode}.")
+
+    return run_operation(arguments, switch_mode)

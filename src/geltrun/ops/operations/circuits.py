@@ -1,0 +1,80 @@
+"""Derive the deployment for a changed, added or retired circuit. Slices and shares stay the same.
+
+Each edit returns its argument if the topology already has the change, so a command can be repeated.
+"""
+
+from dataclasses import replace
+
+import joblib
+import numpy as np
+
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
+from geltrun.model.topology import Topology
+from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
+from geltrun.te.provision.safe_plans import compute_safe_routings
+from geltrun.te.provision.workers import start_workers
+
+
+def set_capacity(topology: Topology, link_name: str, capacity_gbps: float) -> Topology:
+    """A retired circuit keeps its row, with a capacity of 0, so that no index changes."""
+    link, link_gbps = topology.get_link_index(link_name), topology.compute_link_capacity()
+    if np.all(link_gbps[link] == capacity_gbps):
+        return topology
+    link_gbps[link] = capacity_gbps
+    return topology.replace_capacity(link_gbps)
+
+
+def add_circuit(
+    topology: Topology,
+    circuit_id: str,
+    site_names: list[str],
+    capacity_gbps: float,
+    latency_ms: float,
+) -> Topology:
+    check_count("the circuit ID", "characters", len(circuit_id), 1, MAX_SITE_NAME_LENGTH)
+    check_count("the topology", "links", topology.link_count + 1, 1, MAX_LINK_COUNT)
+    source, target = map(topology.get_site_index, site_names)
+    if source == target:
+        raise InputError(f"both ends are {site_names[0]!r}; expected two different sites")
+    circuit_ids = topology.circuit_ids or {}
+    if circuit_id in circuit_ids.values():
+        link = topology.get_link_index(f"id:{circuit_id}")
+        ends = {topology.link_source[link], topology.link_target[link]}
+        existing = ends, topology.link_capacity_gbps[link], topology.link_latency_ms[link]
+        if existing != ({source, target}, capacity_gbps, latency_ms):
+            raise InputError(f"circuit {circuit_id!r} exists with other ends, capacity or latency")
+        return topology
+    return replace(
+        topology,
+        link_source=np.append(topology.link_source, np.int32(source)),
+        link_target=np.append(topology.link_target, np.int32(target)),
+        link_capacity_gbps=np.append(topology.link_capacity_gbps, capacity_gbps),
+        link_latency_ms=np.append(topology.link_latency_ms, latency_ms),
+        circuit_ids=circuit_ids | {topology.link_count: circuit_id},
+    )
+
+
+def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:
+    """Divide a new bundle evenly among the slices. The safe plans and the ID are left stale."""
+    added_count = topology.arc_count - deployment.network.topology.arc_count
+    model, slice_count = deployment.planning_model, deployment.network.slice_count
+    return replace(
+        deployment,
+        network=replace(deployment.network, topology=topology),
+        share=np.hstack([deployment.share, np.full((slice_count, added_count), 1 / slice_count)]),
+        planning_model=replace(
+            model, is_regularized=np.pad(model.is_regularized, (0, added_count))
+        ),
+    )
+
+
+def recompute_safe_plans(deployment: Deployment) -> Deployment:
+    network, share, model = deployment.network, deployment.share, deployment.planning_model
+    is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT
+    worker_count = min(joblib.cpu_count(), network.slice_count) if is_parallel else 1
+    with start_workers(worker_count, show_progress=True) as workers:
+        parts = network, share, model, compute_safe_routings(network, model, share, workers)
+    return Deployment(compute_digest(parts), *parts)
