@@ -8,21 +8,13 @@ from joblib import Parallel, delayed
 from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import WORKLOADS, SyntheticWorkload, build_workload
+from benchmarks.workloads import WORKLOADS, build_workload, get_provisioning_workload
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.lab.evaluation.schema import Report
 from geltrun.model.deployment import Deployment
 
 OPTIONAL_WORKLOADS = "demo", "growth", "kdl"
 PROMISED_FRACTION = 0.95
-
-
-def get_provisioning_workload(name: str) -> str:
-    """Return the workload that represents all with the same topology and history."""
-    workload = WORKLOADS[name]
-    if not isinstance(workload, SyntheticWorkload):
-        return name
-    return "peak" if workload.preset == "backbone" else workload.preset
 
 
 def provision_workload(name: str, seed: int, worker_count: int) -> Deployment:
@@ -32,7 +24,7 @@ def provision_workload(name: str, seed: int, worker_count: int) -> Deployment:
 def run_workload(name: str, seed: int, deployment: Deployment, worker_count: int) -> Report:
     scenario = build_workload(name, seed, site_slice=deployment.network.site_slice)
     options = EvaluationOptions(
-        breakdown_cycle_count=max(scenario.traffic.row_count // 24, 3), worker_count=worker_count
+        breakdown_cycle_count=max(scenario.cycle_count // 24, 3), worker_count=worker_count
     )
     report = simulate_and_evaluate(scenario, deployment, options)
     print(name, seed, *describe_throughput(report).values(), sep=" | ", file=sys.stderr)

@@ -10,13 +10,16 @@ from pathlib import Path
 import numpy as np
 from tabulate import tabulate
 
+from geltrun.lab.generator.dynamics import add_shift, add_transfers, divide_cycles
 from geltrun.lab.generator.imported import synthesize_traffic
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.generator.scaling import scale_to_utilization
 from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT, Drift, TrafficSettings
-from geltrun.model.arrays import IntArray
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.scenario import Fault, FaultKind, Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.topology import Topology
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.topology_import import TopologyOptions, import_topology
 from geltrun.ops.formats.traffic_import import import_traffic
 
@@ -25,6 +28,9 @@ DATA_DIRECTORY = Path(
 )
 REGION_BOUNDARY_LONGITUDES = (-30, 60)  # the Americas; Europe and Africa; Asia and Oceania
 FAILED_BUNDLE_COUNT = 3
+ROWS_PER_CYCLE = 10
+STEP_PERIOD_CYCLES = 2.4
+CUT_OFFSET_S = 140.0
 ZOO_DEFAULT_CAPACITY_GBPS = 10.0
 # Name: (topology file, demand file, unit of the delays).
 REPETITA_FILES = {
@@ -71,10 +77,7 @@ class SyntheticWorkload:
         if self.shift in (None, Shift.HEAVY_DRIFT):
             return HEAVY_DRIFT if self.shift else ORDINARY_DRIFT
         if self.shift is Shift.SLICES:
-            if site_slice is None:
-                raise ValueError("a slice shift requires site_slice, from the deployment")
-            slices = rng.choice(site_slice.max() + 1, 2, replace=False)
-            return Drift(source_factor=np.where(np.isin(site_slice, slices), 1.6, 0.8))
+            return Drift(source_factor=_draw_slice_factors(rng, site_slice))
         topology = generate_scenario(self.preset, seed, 1).topology
         if self.shift is Shift.SITES:
             return Drift(source_factor=np.where(rng.permutation(topology.site_count) < 8, 2.5, 1))
@@ -82,10 +85,8 @@ class SyntheticWorkload:
         return Drift(source_factor=np.where(region == rng.integers(3), 1.6, 1))
 
     def _build_faults(self, rng: np.random.Generator, topology: Topology) -> tuple[Fault, ...]:
-        """Fail bundles from the largest tenth, one after another, for the rest of the run."""
-        bundle_gbps = topology.compute_arc_capacity()[::2]
-        largest = np.flatnonzero(bundle_gbps >= np.quantile(bundle_gbps, 0.9))
-        bundles = rng.choice(largest, FAILED_BUNDLE_COUNT, replace=False)
+        """Fail large bundles one after another, for the rest of the run."""
+        bundles = _choose_large_bundles(rng, topology)
         return tuple(
             Fault(FaultKind.LINK_DOWN, int(link), number * self.cycle_count // (len(bundles) + 1))
             for number, bundle in enumerate(bundles, start=1)
@@ -99,7 +100,7 @@ class PublicWorkload:
     peak_utilization: float = 0.9  # of the best routing, in the median cycle
     cycle_count: int = 12
 
-    def build_scenario(self, seed: int) -> Scenario:
+    def build_scenario(self, seed: int, site_slice: IntArray | None = None) -> Scenario:
         if self.network == "abilene":
             return self._build_abilene(seed)
         if self.network in REPETITA_FILES:
@@ -129,8 +130,103 @@ class PublicWorkload:
         return replace(week, traffic=replace(week.traffic, rate_gbps=rate_gbps))
 
 
+class Change(StrEnum):
+    STEP = "step"  # two slices x1.6 and the others x0.8, at the same total; then back
+    BURST = "burst"  # the fourth largest pair x6; then back
+    ON_OFF = "on-off"  # a quarter of the pairs
+    CUTS = "cuts"  # three large bundles at once, for two cycles in every three
+
+
+@dataclass(frozen=True)
+class DynamicWorkload:
+    """The workload ``base`` in fluctuating rows of 30 s, with changes in mid-cycle."""
+
+    base: str
+    change: Change | None = None
+    cycle_count: int = 6
+
+    def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
+        scenario = build_workload(self.base, seed, self.cycle_count, site_slice)
+        scenario, rng = divide_cycles(scenario, ROWS_PER_CYCLE), np.random.default_rng([seed, 2])
+        source, rate_gbps = scenario.traffic.source, scenario.traffic.rate_gbps[0]
+        match self.change:
+            case Change.STEP:
+                factor = _draw_slice_factors(rng, site_slice)[source]
+                factor /= np.average(factor, weights=rate_gbps)
+                return add_shift(scenario, factor, STEP_PERIOD_CYCLES)
+            case Change.BURST:
+                factor = np.where(np.arange(len(source)) == np.argsort(-rate_gbps)[3], 6.0, 1.0)
+                return add_shift(scenario, factor, STEP_PERIOD_CYCLES)
+            case Change.ON_OFF:
+                return add_transfers(scenario, 0.25)
+            case Change.CUTS:
+                faults = tuple(
+                    Fault(FaultKind.LINK_DOWN, link, cycle, cycle + 2, offset_s=CUT_OFFSET_S)
+                    for cycle in range(1, self.cycle_count, 3)
+                    for bundle in _choose_large_bundles(rng, scenario.topology)
+                    for link in np.flatnonzero(scenario.topology.link_bundle == bundle).tolist()
+                )
+                return replace(scenario, faults=faults)
+        return scenario
+
+
+@dataclass(frozen=True)
+class RingWorkload:
+    """Eight sites on a ring of 100 Gbps links, and a 40 Gbps pair that the history lacks."""
+
+    cycle_count: int = 6
+
+    def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
+        sites, unknown = np.arange(8, dtype=np.int32), np.full(8, np.nan)
+        names, neighbours = tuple(f"s{site}" for site in sites), np.roll(sites, -1)
+        topology = Topology(
+            names, unknown, unknown, sites, neighbours, np.full(8, 100.0), np.ones(8)
+        )
+        matrix_gbps = np.zeros((8, 8))
+        matrix_gbps[sites, neighbours] = matrix_gbps[neighbours, sites] = 2.0
+
+        def build_series(row_count: int) -> TrafficSeries:
+            source, target = np.array(np.nonzero(matrix_gbps), np.int32)
+            rate_gbps = np.tile(matrix_gbps[source, target], (row_count, 1))
+            return TrafficSeries(source, target, rate_gbps, 0.0, 300.0)
+
+        history = build_series(24)
+        matrix_gbps[seed % 8, (seed + 4) % 8] = 40.0
+        return Scenario(topology, build_series(self.cycle_count), history, seed=seed)
+
+
+@dataclass(frozen=True)
+class StoredWorkload:
+    """A scenario in the directory ``cases`` beside the public data."""
+
+    name: str
+    cycle_count: int | None = None
+
+    def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
+        scenario = read_scenario(DATA_DIRECTORY.parent / "cases" / self.name)
+        traffic = replace(
+            scenario.traffic, rate_gbps=scenario.traffic.rate_gbps[: self.cycle_count]
+        )
+        return replace(scenario, traffic=traffic, seed=seed)
+
+
+def _choose_large_bundles(rng: np.random.Generator, topology: Topology) -> IntArray:
+    """Draw from the largest tenth."""
+    bundle_gbps = topology.compute_arc_capacity()[::2]
+    largest = np.flatnonzero(bundle_gbps >= np.quantile(bundle_gbps, 0.9))
+    return rng.choice(largest, FAILED_BUNDLE_COUNT, replace=False)
+
+
+def _draw_slice_factors(rng: np.random.Generator, site_slice: IntArray | None) -> FloatArray:
+    if site_slice is None:
+        raise ValueError("a slice shift requires site_slice, from the deployment")
+    slices = rng.choice(site_slice.max() + 1, 2, replace=False)
+    return np.where(np.isin(site_slice, slices), 1.6, 0.8)
+
+
+Workload = SyntheticWorkload | PublicWorkload | DynamicWorkload | RingWorkload | StoredWorkload
 LOAD_SUFFIXES = {"": 1.0, "-1.15": 1.15, "-1.3": 1.3}
-WORKLOADS: dict[str, SyntheticWorkload | PublicWorkload] = {
+WORKLOADS: dict[str, Workload] = {
     "ordinary-day": SyntheticWorkload(hold_peak=False, cycle_count=288),
     "half-load": SyntheticWorkload(load=0.5),
     **{
@@ -150,17 +246,37 @@ WORKLOADS: dict[str, SyntheticWorkload | PublicWorkload] = {
     "demo": SyntheticWorkload("demo"),
     **{f"abilene-{level}": PublicWorkload("abilene", level, 2016) for level in (0.3, 0.6, 0.9)},
     **{network: PublicWorkload(network) for network in (*REPETITA_FILES, *ZOO_FILES)},
+    "ring": RingWorkload(),
+    "conduit-cut": StoredWorkload("conduit-cut"),
+    **{
+        f"{change or 'fluctuation'}{suffix}": DynamicWorkload(f"peak{suffix}", change)
+        for change in (None, Change.STEP, Change.ON_OFF, Change.CUTS)
+        for suffix in ("", "-1.3")
+    },
+    **{
+        f"{base}-{change or 'fluctuation'}": DynamicWorkload(base, change)
+        for base in ("longhaul", "demo")
+        for change in (None, *Change)
+    },
 }
 
 
 def build_workload(
     name: str, seed: int, cycle_count: int | None = None, site_slice: IntArray | None = None
 ) -> Scenario:
-    """``site_slice[site]`` is required by the ``slice-shift`` workloads and ignored by the rest."""
+    """``site_slice[site]`` is required by the ``slice-shift`` and ``step`` workloads only."""
     workload = replace(WORKLOADS[name], cycle_count=cycle_count or WORKLOADS[name].cycle_count)
-    if isinstance(workload, PublicWorkload):
-        return workload.build_scenario(seed)
     return workload.build_scenario(seed, site_slice)
+
+
+def get_provisioning_workload(name: str) -> str:
+    """Return the workload that represents all with the same topology and history."""
+    workload = WORKLOADS[name]
+    if isinstance(workload, DynamicWorkload):
+        return get_provisioning_workload(workload.base)
+    if not isinstance(workload, SyntheticWorkload):
+        return name
+    return "peak" if workload.preset == "backbone" else workload.preset
 
 
 def main(argv: Sequence[str] | None = None) -> None:
