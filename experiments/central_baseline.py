@@ -14,7 +14,7 @@ from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
 from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, MIN_ADMITTED_FRACTION
-from geltrun.lab.evaluation.forwarding import compute_delivered_total
+from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.solver.throughput import maximize_throughput
 
 COUNTER_NOISE = 0.06
@@ -28,7 +28,7 @@ def replay_variants(topology, estimate, demands):
 
     def replay_splits(solution, rate_gbps):
         flow_gbps = rate_gbps[solution.paths.path_demand] * solution.split
-        return compute_delivered_total(solution.paths, flow_gbps, capacity_gbps)
+        return compute_deliveries(solution.paths, flow_gbps, capacity_gbps).sum()
 
     central = solve_program(estimate)
     admitted_gbps = central.paths.sum_by_demand(central.flow_gbps)

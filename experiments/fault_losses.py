@@ -73,7 +73,10 @@ class FaultLosses:
         is_connected = np.bincount(topology.arc_tail, capacity_gbps) > 0
         offered_gbps *= np.outer(is_connected, is_connected)
         tables = [state.policies for state in states]
-        rates = NetworkState(environment, conditions, offered_gbps, tables).advance_time(1, 1e-6)
+        traffic = self.scenario.traffic
+        demands = traffic.build_demands(offered_gbps[traffic.source, traffic.target])
+        network_state = NetworkState(environment, conditions, demands, tables, environment.share)
+        rates = network_state.advance_time(1, 1e-6)
         kinds = {fault.kind for fault in environment.faults if fault.covers_time(time_s)}
         drop_cause = "through killed" if conditions.is_down.any() else "on dead link"
         drop_cause = "through paused" if FaultKind.ROUTER_PAUSE in kinds else drop_cause

@@ -49,20 +49,26 @@ SAFE_TABLES = build_table(30, (0, 2, 3)), build_table(30, (1, 2, 3)), NO_POLICIE
 
 
 class RecordedRun:
-    def __init__(self, root, rate_gbps, *, faults=(), is_simulated=True, **settings):
-        """``rate_gbps[cycle]`` is the demand from s0 and from s1 to s3."""
+    def __init__(
+        self, root, rate_gbps, *, faults=(), is_simulated=True, rows_per_cycle=1, **settings
+    ):
+        """``rate_gbps[row]`` is the demand from s0 and from s1 to s3."""
         self.directory = RunDirectory(root)
-        traffic = TrafficSeries(SOURCE, TARGET, np.array(rate_gbps, float), 0.0, CYCLE_S)
-        self.scenario = Scenario(TOPOLOGY, traffic, traffic, slice_count=2, faults=faults)
+        traffic = TrafficSeries(
+            SOURCE, TARGET, np.array(rate_gbps, float), 0.0, CYCLE_S / rows_per_cycle
+        )
+        self.scenario = Scenario(
+            TOPOLOGY, traffic, traffic, slice_count=2, faults=faults, rows_per_cycle=rows_per_cycle
+        )
         self.settings = replace(ClusterSettings(cycle_s=CYCLE_S, interval_s=CYCLE_S), **settings)
-        self.manifest = RunManifest(self.settings, len(rate_gbps), is_simulated)
+        self.manifest = RunManifest(self.settings, self.scenario.cycle_count, is_simulated)
         self.events = defaultdict(list)
         self.versions = [0] * 4
         for site, table in enumerate(SAFE_TABLES):
             self.log_router(site, events.RouterStarted(self.settings.epoch_s - 5, True, 0, ""))
             self.change_table(site, self.settings.epoch_s - 5, table, ForwardingKind.SAFE)
         if not is_simulated:
-            end_s = self.settings.get_cycle_start(len(rate_gbps))
+            end_s = self.settings.get_cycle_start(self.scenario.cycle_count)
             self.events["supervisor-router-0"].append(events.NodesStopped(end_s))
         self.deployment = Deployment(
             "test",
@@ -86,9 +92,9 @@ class RecordedRun:
                 event = events.FaultChanged(time_s, kind, target, is_active, is_external)
                 self.events["supervisor"].append(event)
 
-    def log_estimate(self, slice_index, cycle, rate_gbps):
+    def log_estimate(self, slice_index, cycle, rate_gbps, offset_s=0.0):
         demands = Demands(SOURCE, TARGET, np.array(rate_gbps, float))
-        time_s = self.settings.get_cycle_start(cycle)
+        time_s = self.settings.get_time(cycle, offset_s)
         self.log_controller(
             slice_index, events.DemandEstimated.from_demands(time_s, cycle, demands)
         )

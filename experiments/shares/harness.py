@@ -93,7 +93,7 @@ def compute_baselines(workload, seed, case):
         maximize_throughput(topology, case.capacity_gbps, demands, gap_tolerance=GAP_TOLERANCE)
         for demands in (case.demands, case.previous_demands)
     )
-    central_gbps = replay_central(central, case.previous_demands, case.demands, case.capacity_gbps)
+    central_gbps = replay_central(central, case.demands, case.capacity_gbps).sum()
     return np.array([optimum.upper_bound_gbps, central_gbps])
 
 

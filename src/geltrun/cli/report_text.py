@@ -60,6 +60,12 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
         ("latency stretch", f"{report.latency_stretch:.3f} x the lowest-latency paths"),
         ("cycle latency", f"p50 {latency.p50:.3f} s, p99 {latency.p99:.3f} s"),
     ]
+    if report.network_events:
+        worst = max(report.network_events, key=lambda event: event.avoidable_gigabits)
+        changes = textwrap.shorten(", ".join(worst.changes), 40)
+        repair = "not repaired" if worst.repair_s is None else f"repaired in {worst.repair_s:.2f} s"
+        loss = f"{worst.avoidable_gigabits:,.0f} Gb avoidable, {repair}"
+        rows.append(("costliest event", f"{changes} in cycle {worst.cycle}: {loss}"))
     if breakdown := report.loss_breakdown:
         losses = (
             f"{cause} {gbps:,.1f}"
@@ -75,4 +81,5 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
     if measured := report.measured:
         difference = f"within {measured.max_load_difference:.3%} of capacity from the replay"
         rows.append(("router counters", f"worst link {measured.max_utilization:.1%}, {difference}"))
+        rows.append(("", f"delivered {measured.delivered_vs_replay:.2%} of the replay"))
     return rows

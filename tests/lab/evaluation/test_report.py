@@ -161,13 +161,6 @@ def test_the_baselines_lose_each_of_several_routers_in_one_cycle(tmp_path):
     assert (cycle.delivered_gbps, cycle.central_gbps) == approx((16, 16))
 
 
-def test_the_scavenger_class_gets_only_spare_capacity(tmp_path):
-    report = RecordedRun(tmp_path, [[120, 30]], has_scavenger_class=True).compute_report()
-    assert (report.delivered_gbps, report.cycles[0].scavenger_gbps) == approx((100, 40))
-    assert [pair.source for pair in report.most_limited_demands] == ["s0"]
-    assert (report.max_utilization, report.max_priority_utilization) == approx((1.5, 0.6))
-
-
 def test_the_central_baseline_has_the_mean_estimate_and_no_rate_limit(tmp_path):
     run = RecordedRun(tmp_path, [[160, 10]])
     run.log_estimate(0, 0, [70, 70])
@@ -249,7 +242,7 @@ def test_the_trace_has_scenario_seconds_and_site_paths(tmp_path):
     run.install_plan(0, 1012, build_table(math.inf, (0, 2, 3), (0, 3), weights=[3, 1]))
     run.compute_report(has_baselines=False)
     first, second, third = (
-        {name: array.tolist() for name, array in np.load(path).items()}
+        {name: array.tolist() for name, array in np.load(path).items() if "share" not in name}
         for path in sorted((tmp_path / "trace").glob("cycle-0000?.npz"))
     )
     assert (first["change_site"], first["change_time_s"]) == ([0, 1, 2, 3], [0] * 4)

@@ -1,13 +1,18 @@
 """The central baseline and the optimum. docs/report.md defines both."""
 
-import itertools
-from typing import NamedTuple
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.forwarding import compute_delivered_total
-from geltrun.model.arrays import FloatArray
+from geltrun.lab.evaluation.estimates import Replan
+from geltrun.lab.evaluation.forwarding import compute_deliveries
+from geltrun.lab.evaluation.replay import CycleTraffic
+from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.throughput import ThroughputSolution, maximize_throughput
 
@@ -17,40 +22,94 @@ MAX_CAPACITY_STATE_COUNT = 16
 MIN_ADMITTED_FRACTION = 1e-3  # below it, the linear program has rejected a demand
 
 
-class BaselineRates(NamedTuple):
-    central_gbps: float
-    optimum_gbps: float
+@dataclass(frozen=True, eq=False)
+class BaselineRates:
+    boundary_s: list[float]  # [segment + 1]
+    optimum_gbps: list[float]  # [segment]
+    undrained_optimum_gbps: list[float]  # [segment], without the drained links
+    central_gbps: list[FloatArray]  # [segment][slice]
+
+    def find_segment(self, time_s: float) -> int:
+        return bisect_right(self.boundary_s, time_s) - 1
+
+    def compute_mean_optimum(self) -> float:
+        return float(np.average(self.optimum_gbps, weights=np.diff(self.boundary_s)))
+
+    def compute_mean_central(self) -> FloatArray:
+        return np.asarray(np.average(self.central_gbps, axis=0, weights=np.diff(self.boundary_s)))
+
+
+class _Optimum:
+    """Each solve is warm-started from the one before, and skipped if its input is the same."""
+
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self._solution: ThroughputSolution | None = None
+        self._capacity_gbps: FloatArray = np.zeros(0)
+
+    def compute_bound(
+        self, capacity_gbps: FloatArray, demands: Demands, first_start: ThroughputSolution
+    ) -> float:
+        if not (
+            self._solution
+            and np.array_equal(capacity_gbps, self._capacity_gbps)
+            and np.array_equal(demands.rate_gbps, self._solution.demands.rate_gbps)
+        ):
+            self._capacity_gbps = capacity_gbps
+            self._solution = maximize_throughput(
+                self._topology, capacity_gbps, demands, self._solution or first_start, GAP_TOLERANCE
+            )
+        return self._solution.upper_bound_gbps
 
 
 class Baselines:
-    """Solves consecutive cycles, each warm-started from the one before."""
+    """Solves consecutive cycles. Both baselines react to a failure at once."""
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
-        self._warm_start: ThroughputSolution | None = None
+        self._topology = environment.network.topology
+        self._optimum, self._undrained_optimum = _Optimum(self._topology), _Optimum(self._topology)
+        # A start from the optimum would give the central baseline knowledge of true demand.
+        self._central: ThroughputSolution | None = None
 
-    def compute_rates(self, cycle: int, demands: Demands, estimate: Demands) -> BaselineRates:
-        """Return means over ``cycle``. Both baselines react to a failure at once."""
-        topology = self._environment.network.topology
-        central_gbps = optimum_gbps = 0.0
-        for capacity_gbps, weight in _list_capacity_states(self._environment, cycle):
-            optimum = maximize_throughput(
-                topology, capacity_gbps, demands, self._warm_start, GAP_TOLERANCE
+    def compute_rates(self, traffic: CycleTraffic, replans: Sequence[Replan]) -> BaselineRates:
+        environment, network = self._environment, self._environment.network
+        replan_times_s = [replan.time_s for replan in replans]
+        times_s = sorted({*dict(traffic.list_segments(environment)), *replan_times_s})
+        rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [], [])
+        capacities_gbps, planned_input = _list_capacities(environment, rates.boundary_s), None
+        for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
+            demands = traffic.rows[traffic.find_row(time_s)].merge_classes()
+            index = bisect_right(replan_times_s, time_s) - 1
+            if planned_input != (index, capacity_gbps.tobytes()):
+                planned_input = index, capacity_gbps.tobytes()
+                plans = [self._solve_central(capacity_gbps, c) for c in replans[index].candidates]
+            self._central, central_gbps = max(
+                ((plan, replay_central(plan, demands, capacity_gbps)) for plan in plans),
+                key=lambda item: item[1].sum(),
             )
-            central = maximize_throughput(
-                topology, capacity_gbps, estimate, self._warm_start, GAP_TOLERANCE
-            )
-            # The optimum's solution would give the central baseline knowledge of true demand.
-            self._warm_start = central
-            optimum_gbps += weight * optimum.upper_bound_gbps
-            central_gbps += weight * replay_central(central, estimate, demands, capacity_gbps)
-        return BaselineRates(central_gbps, optimum_gbps)
+            pair_slice = network.site_slice[demands.source]
+            rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
+            bound_gbps = self._optimum.compute_bound(capacity_gbps, demands, self._central)
+            rates.optimum_gbps.append(bound_gbps)
+            if drained_links := environment.get_drains(time_s).links:
+                conditions = environment.compute_conditions(time_s, drained_links)
+                bound_gbps = self._undrained_optimum.compute_bound(
+                    conditions.capacity_gbps, demands, self._central
+                )
+            rates.undrained_optimum_gbps.append(bound_gbps)
+        return rates
+
+    def _solve_central(self, capacity_gbps: FloatArray, estimate: Demands) -> ThroughputSolution:
+        return maximize_throughput(
+            self._topology, capacity_gbps, estimate.merge_classes(), self._central, GAP_TOLERANCE
+        )
 
 
 def replay_central(
-    solution: ThroughputSolution, estimate: Demands, demands: Demands, capacity_gbps: FloatArray
-) -> float:
-    """Return the Gbps that the solution's splits deliver of ``demands``, with no rate limit.
+    solution: ThroughputSolution, demands: Demands, capacity_gbps: FloatArray
+) -> FloatArray:
+    """Return the Gbps that the solution's splits deliver of each demand, with no rate limit.
 
     The program defines no split for a demand that it rejects. Routing such demands congests links
     that others need, and dropping them wastes spare capacity, so the better result counts.
@@ -58,27 +117,21 @@ def replay_central(
     paths = solution.paths
     flow_gbps = demands.rate_gbps[paths.path_demand] * solution.split
     admitted_gbps = paths.sum_by_demand(solution.flow_gbps)
-    is_admitted = admitted_gbps >= MIN_ADMITTED_FRACTION * estimate.rate_gbps
-    return max(
-        compute_delivered_total(paths, flow_gbps, capacity_gbps),
-        compute_delivered_total(paths, flow_gbps * is_admitted[paths.path_demand], capacity_gbps),
-    )
+    is_admitted = admitted_gbps >= MIN_ADMITTED_FRACTION * solution.demands.rate_gbps
+    choices = [flow_gbps]
+    if not is_admitted.all():
+        choices.append(flow_gbps * is_admitted[paths.path_demand])
+    return max((compute_deliveries(paths, each, capacity_gbps) for each in choices), key=np.sum)
 
 
-def _list_capacity_states(environment: Environment, cycle: int) -> list[tuple[FloatArray, float]]:
-    """Return the live capacities during ``cycle``, each with its fraction of the cycle."""
-    start_s, end_s = map(environment.settings.get_cycle_start, (cycle, cycle + 1))
-    fractions: dict[bytes, float] = {}
-    times_s = [*environment.list_change_times(start_s, end_s), end_s]
-    for since_s, until_s in itertools.pairwise(times_s):
-        key = environment.compute_conditions(since_s).capacity_gbps.tobytes()
-        fractions[key] = fractions.get(key, 0.0) + (until_s - since_s) / (end_s - start_s)
-    states: list[tuple[FloatArray, float]] = [
-        (np.frombuffer(key).copy(), fraction)
-        for key, fraction in sorted(fractions.items(), key=lambda item: -item[1])
-    ]
-    if remainder := states[MAX_CAPACITY_STATE_COUNT - 1 :]:
-        capacity_gbps = np.max([capacity_gbps for capacity_gbps, _ in remainder], axis=0)
-        merged_state = capacity_gbps, sum(fraction for _, fraction in remainder)
-        states[MAX_CAPACITY_STATE_COUNT - 1 :] = [merged_state]
-    return states
+def _list_capacities(environment: Environment, boundary_s: list[float]) -> list[FloatArray]:
+    """Return the live capacity in each segment."""
+    capacities = [environment.compute_conditions(each).capacity_gbps for each in boundary_s[:-1]]
+    total_s: dict[bytes, float] = defaultdict(float)
+    for capacity_gbps, duration_s in zip(capacities, np.diff(boundary_s), strict=True):
+        total_s[capacity_gbps.tobytes()] += duration_s
+    shortest = set(sorted(total_s, key=lambda key: -total_s[key])[MAX_CAPACITY_STATE_COUNT - 1 :])
+    if not shortest:
+        return capacities
+    merged_gbps = np.max([np.frombuffer(key) for key in shortest], axis=0)
+    return [merged_gbps if each.tobytes() in shortest else each for each in capacities]

@@ -11,9 +11,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.lab.evaluation.baselines import GAP_TOLERANCE
+from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.estimates import CycleEstimates
+from geltrun.lab.evaluation.estimates import Estimate
+from geltrun.lab.evaluation.forwarding import DELIVERED
 from geltrun.lab.evaluation.network_state import NetworkState
 from geltrun.lab.evaluation.replay import DROP_TOLERANCE
 from geltrun.lab.evaluation.trace import concatenate_tables
@@ -32,21 +33,24 @@ CAUSES = "unservable", "capacity", "share", "paths", "estimate", "lag", "outage"
 @dataclass(frozen=True, eq=False)
 class LossAnalysis:
     environment: Environment
-    summary: CycleSummary
+    # These five hold at the cycle's settled time.
     demands: Demands
-    observed_demands: Demands  # the true rates that this cycle's telemetry describes
-    estimates: CycleEstimates
-    tables: Sequence[PolicyTable]  # at the cycle's settled time
+    observed_demands: Demands  # the true rates that the latest telemetry describes
+    estimates: dict[int, Estimate]  # by slice
+    tables: Sequence[PolicyTable]
+    share: FloatArray
     planned_sites: Sequence[int]  # that installed a plan during the cycle
 
-    def compute_breakdown(self, optimum_gbps: float) -> dict[str, float]:
+    def compute_breakdown(self, summary: CycleSummary, rates: BaselineRates) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
-        environment, summary, demands = self.environment, self.summary, self.demands
-        conditions = environment.compute_conditions(environment.compute_settled_time(summary.cycle))
+        environment, demands = self.environment, self.demands
+        settled_at_s = environment.compute_settled_time(summary.cycle)
+        conditions = environment.compute_conditions(settled_at_s)
+        optimum_gbps = rates.optimum_gbps[rates.find_segment(settled_at_s)]
         offered_gbps = demands.to_dense(len(self.tables))
-        state = NetworkState(environment, conditions, offered_gbps, self.tables)
+        state = NetworkState(environment, conditions, demands, self.tables, self.share)
         state.advance_time(1.0, DROP_TOLERANCE)
-        settled_gbps = state.compute_pair_gigabits()[demands.source, demands.target]
+        settled_gbps = state.compute_pair_totals()[DELIVERED]
         loss = dict.fromkeys(CAUSES, 0.0)
         for sites, budget_gbps in self._list_budgets(conditions.capacity_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, sites))
@@ -60,8 +64,9 @@ class LossAnalysis:
                 loss[cause] += fraction * (installed - settled)
         loss["share"] = optimum_gbps - float(settled_gbps.sum()) - sum(loss.values())
         loss["unservable"] = summary.unservable_gbps
-        loss["capacity"] = summary.offered_gbps - summary.unservable_gbps - optimum_gbps
-        loss["rollout"] = float(settled_gbps.sum()) - summary.delivered_gbps
+        mean_optimum_gbps = rates.compute_mean_optimum()
+        loss["capacity"] = summary.offered_gbps - summary.unservable_gbps - mean_optimum_gbps
+        loss["rollout"] = summary.offered_gbps - summary.delivered_gbps - sum(loss.values())
         return loss
 
     def _list_budgets(self, capacity_gbps: FloatArray) -> list[tuple[list[int], FloatArray]]:
@@ -71,7 +76,7 @@ class LossAnalysis:
             return [(list(range(len(self.tables))), capacity_gbps)]
         return [
             (network.find_slice_sites(index), share * capacity_gbps)
-            for index, share in enumerate(self.environment.share)
+            for index, share in enumerate(self.share)
         ]
 
     def _solve_any_paths(
@@ -79,10 +84,8 @@ class LossAnalysis:
     ) -> float:
         if not self.environment.has_policer:
             return optimum_gbps
-        demands, topology = self.demands, self.environment.network.topology
-        own_demands = Demands(
-            demands.source[pairs], demands.target[pairs], demands.rate_gbps[pairs]
-        )
+        topology = self.environment.network.topology
+        own_demands = self.demands.select_pairs(pairs).merge_classes()
         solution = maximize_throughput(topology, budget_gbps, own_demands, None, GAP_TOLERANCE)
         return solution.upper_bound_gbps
 
@@ -90,8 +93,7 @@ class LossAnalysis:
         self, sites: list[int], offered_gbps: FloatArray, budget_gbps: FloatArray
     ) -> float:
         table = concatenate_tables([self.tables[site] for site in sites])
-        source = np.repeat(sites, [len(self.tables[site].endpoint) for site in sites]).astype(int)
-        rate_gbps = offered_gbps[source, table.endpoint]
+        rate_gbps = np.concatenate([self.tables[s].select_rates(offered_gbps[s]) for s in sites])
         problem = build_throughput_problem(table.paths, budget_gbps, rate_gbps)
         return float(solve_flows(problem, None, SolverSettings(GAP_TOLERANCE)).flow_gbps.sum())
 
@@ -108,9 +110,9 @@ class LossAnalysis:
         pair_slice = self.environment.network.site_slice[self.demands.source[pairs]]
         is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
         estimate_gbps = np.zeros(len(pairs))
-        for slice_index, rate_gbps in self.estimates.by_slice.items():
+        for slice_index, estimate in self.estimates.items():
             is_own = pair_slice == slice_index
-            estimate_gbps[is_own] = np.nan_to_num(rate_gbps[pairs[is_own]])
+            estimate_gbps[is_own] = np.nan_to_num(estimate.rate_gbps[pairs[is_own]])
         lag_gbps = np.abs(true_gbps - observed_gbps)
         lag_fraction = lag_gbps / (lag_gbps + np.abs(observed_gbps - estimate_gbps) + EPSILON_GBPS)
         weight = np.maximum(true_gbps - settled_gbps[pairs], 0.0) + EPSILON_GBPS

@@ -2,10 +2,13 @@
 
 import dataclasses
 import math
+from bisect import bisect_right
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
 
+from geltrun.lab.evaluation.drains import Drains, list_drain_changes
 from geltrun.lab.verification.faults import ROUTER_FAULTS, FaultInterval
 from geltrun.lab.verification.history import History
 from geltrun.model.arrays import BoolArray, FloatArray
@@ -20,6 +23,7 @@ FIRST_SECOND_S = 1.0  # node clock
 @dataclass(frozen=True, eq=False)
 class Conditions:
     capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
+    latency_ms: FloatArray  # [arc], of the live members
     is_first_second: BoolArray  # [arc], a member of the bundle has just failed
     is_down: BoolArray  # [site]
     is_rogue: BoolArray  # [slice]
@@ -30,10 +34,11 @@ class Environment:
     """All that a replay needs besides traffic and policies. It is small, for worker processes."""
 
     network: Network
-    share: FloatArray  # [slice, arc]
+    share: FloatArray  # [slice, arc], until a router logs its own
     settings: ClusterSettings
     faults: list[FaultInterval]  # and absences
     skew_s: float
+    drains: list[Drains]
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -41,7 +46,8 @@ class Environment:
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
         ]
-        return cls(history.network, share, history.manifest.settings, faults, history.skew_s)
+        settings, drains = history.manifest.settings, list_drain_changes(history)
+        return cls(history.network, share, settings, faults, history.skew_s, drains)
 
     @property
     def has_policer(self) -> bool:
@@ -59,14 +65,17 @@ class Environment:
 
     def list_change_times(self, start_s: float, end_s: float) -> list[float]:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
-        times_s = {start_s}
+        times_s = {start_s, *(each.since_s for each in self.drains)}
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
-    def compute_conditions(self, time_s: float) -> Conditions:
+    def get_drains(self, time_s: float) -> Drains:
+        return self.drains[bisect_right(self.drains, time_s, key=lambda each: each.since_s) - 1]
+
+    def compute_conditions(self, time_s: float, unused_links: Collection[int] = ()) -> Conditions:
         topology = self.network.topology
-        down_links = []
+        down_links = list(unused_links)
         is_first_second = np.zeros(topology.arc_count // 2, bool)
         is_down = np.zeros(topology.site_count, bool)
         for fault in self.faults:
@@ -79,7 +88,11 @@ class Environment:
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
         return Conditions(
-            capacity_gbps, np.repeat(is_first_second, 2), is_down, self.find_rogue_slices(time_s)
+            capacity_gbps,
+            topology.compute_arc_latency(down_links),
+            np.repeat(is_first_second, 2),
+            is_down,
+            self.find_rogue_slices(time_s),
         )
 
     def find_rogue_slices(self, time_s: float) -> BoolArray:

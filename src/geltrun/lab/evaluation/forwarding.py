@@ -6,10 +6,10 @@ exchanging rates hop by hop.
 """
 
 from collections.abc import Callable, Sequence
-from dataclasses import dataclass
 
 import numpy as np
 
+from geltrun.lab.dataplane.links import compute_pass_fraction
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_kernel
@@ -17,30 +17,30 @@ from geltrun.solver.compilation import compile_kernel
 MAX_SWEEP_COUNT = 100
 UNDAMPED_SWEEP_COUNT = 8  # congested arcs that feed each other can oscillate without damping
 
+# The rows of an output: the delivered Gbps, and the same times its propagation delay in ms.
+DELIVERED, DELAY = 0, 1
 
-@dataclass(frozen=True, eq=False)
+
 class PathFlows:
-    slice_index: int
-    paths: PathSet
-    flow_gbps: FloatArray  # [path]
-    output_index: IntArray  # [demand], int32, into delivered_gbps
-    delivered_gbps: FloatArray  # the output of forward_traffic
-    delay_gbps_ms: FloatArray  # [1], the output: delivered traffic times its propagation delay
+    def __init__(self, slice_index: int, paths: PathSet, flow_gbps: FloatArray) -> None:
+        self.slice_index = slice_index
+        self._paths = paths
+        self._flow_gbps = flow_gbps  # [path]
+        self.output = np.zeros((2, paths.demand_count))
 
     def forward_traffic(
         self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
-    ) -> None:
-        """Set the outputs and add to ``arriving_gbps``, which is [slice, arc]."""
-        self.delay_gbps_ms[0] = _forward_flows(
-            self.paths.demand_offset,
-            self.paths.path_offset,
-            self.paths.arc,
-            self.flow_gbps,
-            self.output_index,
+    ) -> float:
+        """Set the output, add to ``arriving_gbps[slice, arc]``, and return the delivered Gbps."""
+        return _forward_flows(
+            self._paths.demand_offset,
+            self._paths.path_offset,
+            self._paths.arc,
+            self._flow_gbps,
             pass_fraction[self.slice_index],
             latency_ms,
             arriving_gbps[self.slice_index],
-            self.delivered_gbps,
+            self.output,
         )
 
 
@@ -50,15 +50,14 @@ def _forward_flows(
     path_offset: IntArray,
     arc: IntArray,
     flow_gbps: FloatArray,
-    output_index: IntArray,
     pass_fraction: FloatArray,
     latency_ms: FloatArray,
     arriving_gbps: FloatArray,
-    delivered_gbps: FloatArray,
+    output: FloatArray,
 ) -> float:
-    delivered_gbps.fill(0.0)
-    delay_gbps_ms = 0.0
-    for demand in range(len(output_index)):
+    total_gbps = 0.0
+    for demand in range(len(demand_offset) - 1):
+        delivered_gbps = delay_gbps_ms = 0.0
         for path in range(demand_offset[demand], demand_offset[demand + 1]):
             rate_gbps, path_latency_ms = flow_gbps[path], 0.0
             if rate_gbps > 0:
@@ -66,16 +65,18 @@ def _forward_flows(
                     arriving_gbps[arc[hop]] += rate_gbps
                     rate_gbps *= pass_fraction[arc[hop]]
                     path_latency_ms += latency_ms[arc[hop]]
-                delivered_gbps[output_index[demand]] += rate_gbps
+                delivered_gbps += rate_gbps
                 delay_gbps_ms += rate_gbps * path_latency_ms
-    return delay_gbps_ms
+        output[DELIVERED, demand], output[DELAY, demand] = delivered_gbps, delay_gbps_ms
+        total_gbps += delivered_gbps
+    return total_gbps
 
 
 def settle_traffic(
     flows: Sequence[PathFlows],
     latency_ms: FloatArray,
     pass_fraction: FloatArray,
-    compute_pass_fraction: Callable[[FloatArray], FloatArray],
+    apply_links: Callable[[FloatArray], FloatArray],
     tolerance: float,
 ) -> FloatArray:
     """Iterate ``pass_fraction[slice, arc]`` in place. Return the traffic arriving at each arc."""
@@ -83,31 +84,23 @@ def settle_traffic(
         arriving_gbps = np.zeros_like(pass_fraction)
         for item in flows:
             item.forward_traffic(pass_fraction, latency_ms, arriving_gbps)
-        step = compute_pass_fraction(arriving_gbps) - pass_fraction
+        step = apply_links(arriving_gbps) - pass_fraction
         if np.vdot(np.abs(step), arriving_gbps) <= tolerance * arriving_gbps.sum():
             break
         pass_fraction += step if sweep < UNDAMPED_SWEEP_COUNT else step / 2
     return arriving_gbps
 
 
-def compute_fitting_fraction(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
-    """Return the fraction of ``load_gbps`` that fits ``limit_gbps``."""
-    fraction = np.ones_like(load_gbps)
-    np.divide(limit_gbps, load_gbps, out=fraction, where=load_gbps > limit_gbps)
-    return fraction
-
-
-def compute_delivered_total(
+def compute_deliveries(
     paths: PathSet, flow_gbps: FloatArray, capacity_gbps: FloatArray
-) -> float:
-    """Return the Gbps delivered if links drop their excess in proportion, with no policer."""
-    demands = np.arange(paths.demand_count, dtype=np.int32)
-    flows = PathFlows(0, paths, flow_gbps, demands, np.zeros(len(demands)), np.zeros(1))
+) -> FloatArray:
+    """Return each demand's Gbps if links drop their excess in proportion, with no policer."""
+    flows = PathFlows(0, paths, flow_gbps)
     settle_traffic(
         [flows],
         np.zeros_like(capacity_gbps),
         np.ones((1, len(capacity_gbps))),
-        lambda arriving_gbps: compute_fitting_fraction(arriving_gbps, capacity_gbps),
+        lambda arriving_gbps: compute_pass_fraction(arriving_gbps, capacity_gbps),
         tolerance=1e-8,
     )
-    return float(flows.delivered_gbps.sum())
+    return np.asarray(flows.output[DELIVERED])

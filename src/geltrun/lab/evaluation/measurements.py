@@ -2,10 +2,11 @@
 
 import itertools
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
+from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S, PROPAGATION_CYCLES
 from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, Environment
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.events import LinkLoadChanged
@@ -21,7 +22,10 @@ class CycleMeasurement:
     sample_load_gbps: FloatArray  # [arc]
     peak_utilization: FloatArray  # [arc], without the first second after a failure
     delivered_gbps: float = 0.0  # mean over the cycle
+    # The same without the dips that are shorter than a change takes to cross the emulated links.
+    sustained_gbps: float = 0.0
     healthy_policer_drop_gbps: float = 0.0
+    sites: set[int] = field(default_factory=set)  # whose log has a measurement
 
 
 def read_measurements(
@@ -43,7 +47,24 @@ def read_measurements(
         arcs = topology.find_outgoing_arcs(site)
         records = [_pad_record(e, len(arcs)) for e in events if isinstance(e, LinkLoadChanged)]
         _add_router_records(measurements, environment, arcs, records)
+        time_s = np.maximum.accumulate([record.time_s for record in records])
+        delivered_gbps = np.array([0.0, *(record.delivered_gbps for record in records)])
+        for cycle, measurement in measurements.items() if records else ():
+            measurement.sites.add(site)
+            measurement.sustained_gbps += _average_peaks(environment, cycle, time_s, delivered_gbps)
     return measurements
+
+
+def _average_peaks(
+    environment: Environment, cycle: int, time_s: FloatArray, rate_gbps: FloatArray
+) -> float:
+    """Return the mean of each propagation time's highest rate. Rate ``i`` ends at ``time_s[i]``."""
+    settings = environment.settings
+    propagation_s = MAX_STEP_INTERVAL_S * environment.network.max_segment_depth
+    window_count = int(max(1 / PROPAGATION_CYCLES, settings.cycle_s / propagation_s))
+    start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
+    indexes = np.searchsorted(time_s, np.linspace(start_s, end_s, window_count + 1), "right")
+    return float(np.mean([rate_gbps[i : j + 1].max() for i, j in itertools.pairwise(indexes)]))
 
 
 def _pad_record(record: LinkLoadChanged, arc_count: int) -> LinkLoadChanged:

@@ -20,8 +20,10 @@ import numpy as np
 import psutil
 from tqdm import tqdm
 
+from geltrun.lab.evaluation.changes import StateSelection
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult, StateSelection
+from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
+from geltrun.lab.evaluation.network_events import NetworkEvent, list_timeline_cycles, measure_events
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.evaluation.summary import RunSummary
 from geltrun.lab.verification.faults import CONTROLLER_FAULTS
@@ -43,7 +45,6 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.model.scenario import Scenario, TelemetryModel
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.table import write_table
 from geltrun.solver.paths import compute_distances
@@ -100,7 +101,7 @@ def compute_report(
     deployments = list(map(read_deployment, catalog.list_directories()))
     deployment = deployments[0]
     traffic, topology = scenario.traffic, find_largest_network(deployments).topology
-    check_count(run_directory.manifest_path, "cycles", cycle_count, 1, traffic.row_count)
+    check_count(run_directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
     if compute_digest(scenario.topology) != compute_digest(deployment.network.topology):
         raise InputError(f"the scenario and deployment in {run_directory.root} differ in topology")
     arc_latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
@@ -109,14 +110,14 @@ def compute_report(
     worker_count = options.worker_count or _choose_worker_count(len(traffic.source), cycle_count)
     evaluation = _Evaluation(scenario, deployments, options, worker_count)
     history = evaluation.read_history(run_directory)
-    mean_gbps = traffic.rate_gbps[:cycle_count].mean(axis=0, dtype=np.float64)
+    mean_gbps = scenario.compute_mean_rates(0, 0.0, history.manifest.cycle_count * scenario.cycle_s)
     return RunSummary(
         deployment.deployment_id,
         history,
         evaluation.read_reference(run_directory, history),
-        evaluation.evaluate_cycles(run_directory, history, pair_latency_ms, write_trace),
-        mean_demands=Demands(traffic.source, traffic.target, mean_gbps),
-        is_servable=np.isfinite(pair_latency_ms),
+        *evaluation.evaluate_cycles(run_directory, history, pair_latency_ms, write_trace),
+        mean_demands=traffic.build_demands(mean_gbps),
+        pair_latency_ms=pair_latency_ms,
     ).build_report()
 
 
@@ -181,7 +182,7 @@ class _Evaluation:
         history: History,
         pair_latency_ms: FloatArray,
         has_trace: bool,
-    ) -> RangeResult:
+    ) -> tuple[RangeResult, list[NetworkEvent]]:
         traffic, cycle_count = self.scenario.traffic, history.manifest.cycle_count
         arc_count = history.network.topology.arc_count
         shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
@@ -192,13 +193,16 @@ class _Evaluation:
         breakdown_cycles = {
             (2 * i + 1) * cycle_count // (2 * sample_count) for i in range(sample_count)
         }
+        row_count = self.scenario.rows_per_cycle
         max_length = max(MAX_RANGE_PAIR_CYCLES // max(len(traffic.source), 1), 1)
         length = min(math.ceil(cycle_count / RANGE_COUNT), max_length)
         timelines = [_Timeline(history, site) for site in history.states]
+        timeline_cycles = list_timeline_cycles(environment, history.end_s)
         jobs = []
         for start in range(0, cycle_count, length):
             cycles = range(start, min(start + length, cycle_count))
-            rate_gbps = traffic.rate_gbps[[max(start - 1, 0), *cycles]]
+            rows = range(cycles.start * row_count - 1, cycles.stop * row_count)
+            rate_gbps = traffic.rate_gbps.take(rows, axis=0, mode="clip")
             cycle_range = CycleRange(
                 directory,
                 environment,
@@ -207,13 +211,15 @@ class _Evaluation:
                 pair_latency_ms,
                 [timeline.select_states(cycles) for timeline in timelines],
                 breakdown_cycles,
+                timeline_cycles,
                 has_baselines=self.options.has_baselines,
                 has_trace=has_trace,
                 has_measurements=not history.manifest.is_simulated,
                 has_telemetry_lag=self.scenario.telemetry.model is TelemetryModel.COUNTERS,
             )
             jobs.append(cycle_range.evaluate_cycles)
-        return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
+        result = functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
+        return result, measure_events(environment, history.end_s, result.timelines)
 
     def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
         parallel = create_parallel(self.worker_count, return_as="generator")
@@ -243,7 +249,7 @@ class _Timeline:
         first = self._states[start - 1]
         return StateSelection(
             [msgspec.structs.replace(first, kind=first.lease_state), *self._states[start:stop]],
-            self._logged_states[start - 1].time_s,
+            [state.time_s for state in self._logged_states[start - 1 : stop]],
         )
 
 

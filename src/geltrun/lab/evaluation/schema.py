@@ -1,14 +1,15 @@
 """The content of ``report.json``. docs/report.md explains each key."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from geltrun.lab.evaluation.control_plane import Percentiles, Rollout, SliceStatus
+from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 @dataclass(frozen=True)
@@ -64,6 +65,22 @@ class LossBreakdown:
     lost_gbps: dict[str, float]  # by cause
 
 
+@dataclass(frozen=True)
+class ClassTraffic:
+    offered_gbps: float
+    throughput_vs_offered: float
+    latency_stretch: float
+
+
+@dataclass(frozen=True)
+class Activity:
+    """Means per cycle."""
+
+    replans_per_slice: float
+    plans_per_router: float
+    refits_per_router: float
+
+
 @dataclass(frozen=True, kw_only=True)
 class Report:
     format_version: int = FORMAT_VERSION
@@ -108,3 +125,11 @@ class Report:
     cycles: list[CycleSummary]
     slices: list[SliceStatus]
     link_peak_utilization: list[float]
+    # Format 1 lacks the keys below.
+    classes: dict[str, ClassTraffic] = field(default_factory=dict)
+    excluded_cycle_count: int | None = None
+    worst_of_all_cycles_vs_central: float | None = None
+    worst_of_all_cycles_vs_optimum: float | None = None
+    total_churn: float | None = None
+    activity: Activity | None = None
+    network_events: list[NetworkEvent] = field(default_factory=list)

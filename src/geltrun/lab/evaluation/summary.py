@@ -12,6 +12,7 @@ from geltrun.lab.evaluation import control_plane, schema
 from geltrun.lab.evaluation.breakdown import CAUSES
 from geltrun.lab.evaluation.control_plane import Percentiles, Rollout
 from geltrun.lab.evaluation.cycle_range import RangeResult
+from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
@@ -25,8 +26,10 @@ from geltrun.lab.verification.traffic import (
     find_worst_cycle,
 )
 from geltrun.lab.verification.verdict import Verdict
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.events import LogGap, PlanRefused
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
 
@@ -41,8 +44,13 @@ class RunSummary:
     history: History
     reference: History | None
     result: RangeResult
+    network_events: list[NetworkEvent]
     mean_demands: Demands
-    is_servable: BoolArray  # [pair]
+    pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
+
+    @property
+    def is_servable(self) -> BoolArray:
+        return np.isfinite(self.pair_latency_ms)
 
     def build_report(self) -> schema.Report:
         history, cycles = self.history, self._list_cycles()
@@ -50,7 +58,8 @@ class RunSummary:
         offered_gbps = fmean(c.offered_gbps for c in cycles)
         delivered_gbps = fmean(c.delivered_gbps for c in cycles)
         servable_gbps = float(self.mean_demands.rate_gbps @ self.is_servable)
-        worst_cycle = find_worst_cycle(cycles)
+        included_cycles = [cycle for cycle in cycles if cycle.are_controllers_up]
+        worst_cycle, worst_of_all = map(find_worst_cycle, (included_cycles, cycles))
         disagreements = [c.estimate_disagreement for c in cycles]
         slowest = sorted(rollouts, key=lambda rollout: -rollout.latency_s)
         return schema.Report(
@@ -63,10 +72,17 @@ class RunSummary:
             throughput_vs_central=_compare_throughput(cycles, [c.central_gbps for c in cycles]),
             worst_cycle_vs_central=worst_cycle[0] if worst_cycle else None,
             throughput_vs_optimum=_compare_throughput(cycles, [c.optimum_gbps for c in cycles]),
-            worst_cycle_vs_optimum=_find_worst_vs_optimum(cycles),
+            worst_cycle_vs_optimum=_find_worst_vs_optimum(included_cycles),
+            excluded_cycle_count=len(cycles) - len(included_cycles),
+            worst_of_all_cycles_vs_central=worst_of_all[0] if worst_of_all else None,
+            worst_of_all_cycles_vs_optimum=_find_worst_vs_optimum(cycles),
+            classes=self._summarize_classes(),
+            total_churn=_average_known([c.total_churn for c in cycles[1:] or cycles]),
+            activity=self._count_activity(len(rollouts)),
+            network_events=self.network_events,
             max_utilization=max(c.max_utilization for c in cycles),
             overloaded_cycle_count=sum(c.is_overloaded for c in cycles),
-            latency_stretch=self._compute_stretch(),
+            latency_stretch=self._compute_stretch(self.is_servable),
             cycle_latency_s=control_plane.compute_cycle_latency(history, rollouts),
             promises=self._check_promises(cycles),
             max_first_second_utilization=max(c.max_first_second_utilization for c in cycles),
@@ -117,21 +133,56 @@ class RunSummary:
         cycles = []
         for cycle, summary in self.result.cycles.items():
             start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
-            down_s = max((fault.compute_overlap(start_s, end_s) for fault in faults), default=0.0)
-            are_up = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s
-            cycles.append(dataclasses.replace(summary, are_controllers_up=are_up))
+            down_s = np.zeros(self.history.network.slice_count)
+            for fault in faults:
+                down_s[fault.target] += max(fault.compute_overlap(start_s, end_s), 0.0)
+            is_up, ratio = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s, None
+            if is_up.any() and cycle in self.result.slice_central_gbps:
+                ratio = compute_ratio(
+                    self.result.slice_delivered_gbps[cycle][is_up].sum(),
+                    self.result.slice_central_gbps[cycle][is_up].sum(),
+                )
+            cycles.append(
+                dataclasses.replace(
+                    summary, are_controllers_up=bool(is_up.all()), healthy_slices_vs_central=ratio
+                )
+            )
         return cycles
 
-    def _compute_stretch(self) -> float:
-        weights = self.result.shortest_delay_gbps_ms
-        delay = sum(c.latency_stretch * weights[c.cycle] for c in self.result.cycles.values())
-        return compute_ratio(delay, sum(weights.values()))
+    def _compute_stretch(self, is_selected: BoolArray) -> float:
+        pairs, result = is_selected & self.is_servable, self.result
+        shortest_gbps_ms = float(result.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
+        return compute_ratio(result.pair_delay_gbps_ms[pairs].sum(), shortest_gbps_ms)
+
+    def _summarize_classes(self) -> dict[str, schema.ClassTraffic]:
+        classes, pair_gbps = {}, self.result.pair_delivered_gbps
+        # The routers measure no classes, so a shortfall that they report is spread evenly.
+        total_gbps = fmean(cycle.delivered_gbps for cycle in self.result.cycles.values())
+        pair_gbps = pair_gbps * compute_ratio(total_gbps, pair_gbps.sum())
+        for index in np.unique(self.mean_demands.pair_class).tolist():
+            is_selected = self.mean_demands.pair_class == index
+            offered_gbps = float(self.mean_demands.rate_gbps @ is_selected)
+            classes[CLASS_NAMES[index]] = schema.ClassTraffic(
+                offered_gbps,
+                compute_ratio(pair_gbps @ is_selected, offered_gbps),
+                self._compute_stretch(is_selected),
+            )
+        return classes
+
+    def _count_activity(self, rollout_count: int) -> schema.Activity:
+        states, cycle_count = self.history.states, len(self.result.cycles)
+        kinds = Counter(state.kind for site_states in states.values() for state in site_states)
+        return schema.Activity(
+            rollout_count / (cycle_count * self.history.network.slice_count),
+            kinds[ForwardingKind.PLAN] / (cycle_count * len(states)),
+            kinds[ForwardingKind.REPAIR] / (cycle_count * len(states)),
+        )
 
     def _summarize_measurements(self) -> schema.MeasuredTraffic | None:
         cycles = self.result.measured_cycles.values()
         if not cycles:
             return None
-        replayed_gbps = sum(cycle.delivered_gbps for cycle in self.result.cycles.values())
+        replayed_gbps = sum(cycle.replayed_gbps for cycle in cycles)
         return schema.MeasuredTraffic(
             max(cycle.max_utilization for cycle in cycles),
             max(cycle.max_load_difference for cycle in cycles),
@@ -235,7 +286,7 @@ def _find_worst_vs_optimum(cycles: list[CycleSummary]) -> float | None:
         (
             compute_ratio(cycle.delivered_gbps, cycle.optimum_gbps)
             for cycle in cycles
-            if cycle.are_controllers_up and cycle.optimum_gbps is not None
+            if cycle.optimum_gbps is not None
         ),
         default=None,
     )

@@ -1,15 +1,18 @@
 """The trace: every change of every router's forwarding state, one file per cycle."""
 
 from collections.abc import Sequence
-from pathlib import Path
+from typing import Any
 
 import numpy as np
 
+from geltrun.lab.evaluation.changes import Change, Configuration, ShareChange, TableChange
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.replay import Change
-from geltrun.model.arrays import build_offsets
+from geltrun.model.arrays import FloatArray, build_offsets
+from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.topology import Topology
+from geltrun.storage.run_directory import RunDirectory
 
 
 def concatenate_tables(tables: Sequence[PolicyTable]) -> PolicyTable:
@@ -24,34 +27,66 @@ def concatenate_tables(tables: Sequence[PolicyTable]) -> PolicyTable:
             np.concatenate([table.paths.arc for table in tables]),
         ),
         np.concatenate([table.weight for table in tables]),
+        np.concatenate([table.policy_class for table in tables]),
     )
+
+
+def list_initial_changes(changes: Sequence[Change], configuration: Configuration) -> list[Change]:
+    """Return one entry per router and arc for ``changes``, which precede cycle 0."""
+    share = configuration.share
+    initial_shares = ShareChange(-np.inf, np.arange(share.shape[1]), share)
+    table_changes = [change for change in changes if isinstance(change, TableChange)]
+    return [*sorted(table_changes, key=lambda change: change.site), initial_shares]
 
 
 def write_cycle_trace(
-    trace_directory: Path, environment: Environment, cycle: int, changes: Sequence[Change]
+    directory: RunDirectory,
+    environment: Environment,
+    cycle: int,
+    changes: Sequence[Change],
+    has_classes: bool,
 ) -> None:
-    settings, topology = environment.settings, environment.network.topology
-    elapsed_s = np.array([change.state.time_s for change in changes], np.float64)
-    elapsed_s -= settings.get_cycle_start(cycle)
-    table = concatenate_tables([change.policies for change in changes])
-    # A policy without a positive weight has no valid segment list (RFC 9256, section 5.1). It
-    # forwards nothing, as if it were absent, and a reader would divide by its total weight.
-    is_valid = table.paths.sum_by_demand(table.weight.astype(np.float64)) > 0
-    paths = table.paths.select_demands(np.flatnonzero(is_valid))
-    first_hop = paths.path_offset[:-1]
-    headend = topology.arc_tail[paths.arc[first_hop]]
-    policy_count = np.array([len(change.policies.endpoint) for change in changes], np.int32)
+    def compute_offsets(selected: Sequence[Change]) -> FloatArray:
+        offset_s = [environment.settings.get_offset(cycle, change.time_s) for change in selected]
+        return np.array(offset_s, np.float64).clip(0)
+
+    topology = environment.network.topology
+    tables = [change for change in changes if isinstance(change, TableChange)]
+    shares = [ShareChange(0.0, np.zeros(0, np.int32), environment.share[:, :0])]
+    shares += [change for change in changes if isinstance(change, ShareChange)]
+    share_arc = np.concatenate([change.arcs for change in shares])
+    policy_count = np.array([len(change.policies.endpoint) for change in tables], np.int32)
     np.savez_compressed(
-        trace_directory / f"cycle-{cycle:05d}.npz",
-        change_time_s=np.maximum(elapsed_s, 0.0) * (settings.interval_s / settings.cycle_s),
-        change_site=np.array([change.site for change in changes], np.int32),
-        change_version=np.array([change.state.version for change in changes], np.int64),
-        change_kind=np.array([change.state.kind.value for change in changes], "U6"),
-        change_policy_offset=build_offsets(is_valid.astype(np.int32))[build_offsets(policy_count)],
-        policy_target=table.endpoint[is_valid],
-        policy_rate_limit_gbps=table.rate_limit_gbps[is_valid],
-        policy_path_offset=paths.demand_offset,
-        path_weight=table.weight[is_valid[table.paths.path_demand]],
-        path_site_offset=build_offsets(np.diff(paths.path_offset) + 1),
-        path_site=np.insert(topology.arc_head[paths.arc], first_hop, headend),
+        directory.trace_directory / f"cycle-{cycle:05d}.npz",
+        change_time_s=compute_offsets(tables),
+        change_site=np.array([change.site for change in tables], np.int32),
+        change_version=np.array([change.state.version for change in tables], np.int64),
+        change_kind=np.array([change.state.kind.value for change in tables], "U6"),
+        change_policy_offset=build_offsets(policy_count),
+        share_time_s=compute_offsets(shares).repeat([len(change.arcs) for change in shares]),
+        share_source=topology.arc_tail[share_arc],
+        share_target=topology.arc_head[share_arc],
+        share_fraction=np.concatenate([change.share.T for change in shares]),
+        **_describe_policies([change.policies for change in tables], topology, has_classes),
     )
+
+
+def _describe_policies(
+    tables: Sequence[PolicyTable], topology: Topology, has_classes: bool
+) -> dict[str, Any]:
+    table = concatenate_tables(tables)
+    paths, first_hop = table.paths, table.paths.path_offset[:-1]
+    headend = topology.arc_tail[paths.arc[first_hop]]
+    # A policy without a positive weight has no valid segment list (RFC 9256, section 5.1).
+    is_valid = paths.sum_by_demand(table.weight.astype(np.float64)) > 0
+    arrays: dict[str, Any] = {
+        "policy_target": table.endpoint,
+        "policy_rate_limit_gbps": np.where(is_valid, table.rate_limit_gbps, 0.0),
+        "policy_path_offset": paths.demand_offset,
+        "path_weight": table.weight,
+        "path_site_offset": build_offsets(np.diff(paths.path_offset) + 1),
+        "path_site": np.insert(topology.arc_head[paths.arc], first_hop, headend),
+    }
+    if has_classes:
+        arrays["policy_class"] = np.array(CLASS_NAMES)[table.policy_class]
+    return arrays

@@ -97,8 +97,10 @@ def find_faults(
 def _build_link_interval(
     fault: Fault, network: Network, settings: ClusterSettings, logs: NodeLogs
 ) -> FaultInterval:
-    start_s = settings.get_cycle_start(fault.start_cycle)
-    end_s = math.inf if fault.end_cycle is None else settings.get_cycle_start(fault.end_cycle)
+    start_s = settings.get_time(fault.start_cycle, fault.offset_s)
+    end_s = (
+        math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.offset_s)
+    )
     # A machine whose clock is ahead restores the link early, and routers then use it.
     earliest_end_s = max(start_s, end_s - settings.clock_error_s)
     for site in (

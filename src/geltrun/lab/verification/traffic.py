@@ -3,7 +3,7 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
+from geltrun.lab.verification.verdict import Verdict, build_verdict
 
 MAX_UTILIZATION = 1.05
 MAX_OVERLOADED_FRACTION = 0.001
@@ -39,6 +39,10 @@ class CycleSummary:
     pair_satisfaction_p1: float = 1.0
     starved_pair_count: int = 0
     estimate_disagreement: float | None = None
+    healthy_slices_vs_central: float | None = None  # of the slices whose controller was up
+    measured_gbps: float | None = None  # delivered, as router processes counted it
+    total_churn: float | None = None
+    min_pair_satisfaction: float | None = None
 
     @property
     def is_overloaded(self) -> bool:
@@ -57,12 +61,12 @@ def compute_ratio(value: float, reference: float) -> float:
 
 
 def find_worst_cycle(cycles: Sequence[CycleSummary]) -> tuple[float, int] | None:
-    """Return the lowest throughput over central with every controller up, and its cycle."""
+    """Return the lowest throughput over central, and its cycle."""
     return min(
         (
             (cycle.throughput_vs_central, cycle.cycle)
             for cycle in cycles
-            if cycle.are_controllers_up and cycle.throughput_vs_central is not None
+            if cycle.throughput_vs_central is not None
         ),
         default=None,
     )
@@ -90,14 +94,22 @@ def check_overload(cycles: Sequence[CycleSummary]) -> Verdict:
 
 
 def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
-    worst = find_worst_cycle(cycles)
-    if worst is None:
-        detail = "no cycle had both a central baseline and every controller up"
-        return Verdict(PromiseStatus.NOT_EXERCISED, detail)
-    ratios = [cycle.throughput_vs_central for cycle in cycles if cycle.are_controllers_up]
-    low_count = sum(ratio is not None and ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
-    evidence = (
-        f"worst {worst[0]:.1%} of central in cycle {worst[1]}; "
-        f"{low_count} of {len(ratios)} cycles below {MIN_THROUGHPUT_VS_CENTRAL:.0%}"
-    )
-    return build_verdict([evidence] if low_count else [], evidence, True)
+    """While a controller is down, the promise is judged on the other slices' traffic."""
+    included = [cycle for cycle in cycles if cycle.are_controllers_up]
+    excluded = [cycle for cycle in cycles if not cycle.are_controllers_up]
+    ratios = [ratio for c in included if (ratio := c.throughput_vs_central) is not None]
+    other_ratios = [ratio for c in excluded if (ratio := c.healthy_slices_vs_central) is not None]
+    details = ["no cycle had both a central baseline and every controller up"]
+    if worst := find_worst_cycle(included):
+        low_count = sum(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
+        details = [
+            f"worst {worst[0]:.1%} of central in cycle {worst[1]}",
+            f"{low_count} of {len(ratios)} cycles below {MIN_THROUGHPUT_VS_CENTRAL:.0%}",
+        ]
+    if excluded and (worst := find_worst_cycle(cycles)):
+        other_slices = f" (other slices at least {min(other_ratios):.1%})" if other_ratios else ""
+        details.append(f"{len(excluded)} excluded for a controller fault{other_slices}")
+        details.append(f"worst of all {worst[0]:.1%} in cycle {worst[1]}")
+    evidence, ratios = "; ".join(details), ratios + other_ratios
+    is_violated = any(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
+    return build_verdict([evidence] if is_violated else [], evidence, bool(ratios))

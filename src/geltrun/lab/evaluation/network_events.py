@@ -1,0 +1,210 @@
+"""What each failure, heal and drain costs, measured from the event. See docs/report.md.
+
+The *loss* is the optimum of the network as it is, less the delivered traffic. The *avoidable loss*
+of an event is the loss above its level before the event. Both count until the next event, and for
+one cycle at most.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import dijkstra
+
+from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
+from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.replay import CycleReplay
+from geltrun.lab.verification.faults import ROUTER_FAULTS
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.scenario import FaultKind
+
+STOPPED_FRACTION = 0.9  # of the peak avoidable loss
+SETTLED_FRACTION = 0.005  # of the settled throughput
+LEVEL_CYCLE_FRACTION = 1 / 30  # the levels before an event and at its end are medians over this
+SIMULTANEOUS_CYCLE_FRACTION = 1e-3  # changes this close to the first one form one event
+# What the floor assumes of the hardware.
+MIN_DETECTION_S = 0.03  # three missed BFD packets at 10 ms
+MIN_FSYNC_S = 0.002
+
+
+@dataclass(frozen=True)
+class Floor:
+    """The least that detection, propagation, round trips and fsync allow."""
+
+    gigabits: float
+    repair_s: float  # until the headends of nine tenths of the dropped traffic can know
+    replan_s: float  # until every slice can have shrunk, then grown, its routers' allowances
+
+
+@dataclass(frozen=True)
+class NetworkEvent:
+    """Durations are on the node clock. One that had not ended within ``window_s`` is None."""
+
+    changes: list[str]
+    cycle: int
+    offset_s: float  # scenario seconds
+    window_s: float
+    lost_gigabits: float
+    avoidable_gigabits: float
+    peak_avoidable_gbps: float
+    repair_s: float | None  # until nine tenths of that peak have stopped for good
+    settled_s: float | None
+    floor: Floor
+
+
+@dataclass(frozen=True, eq=False)
+class LossTimeline:
+    start_s: FloatArray  # [interval]
+    delivered_gbps: FloatArray  # [interval]
+    loss_gbps: FloatArray  # [interval]
+    site_drop_gbps: dict[float, FloatArray]  # as in CycleReplay
+
+    @classmethod
+    def from_replay(cls, replay: CycleReplay, baselines: BaselineRates) -> "LossTimeline":
+        start_s = replay.boundary_s[:-1]
+        segment = np.searchsorted(baselines.boundary_s, start_s, "right") - 1
+        delivered_gbps = np.array([rates.delivered for rates in replay.rates])
+        loss_gbps = np.array(baselines.undrained_optimum_gbps)[segment] - delivered_gbps
+        return cls(start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps)
+
+    @classmethod
+    def from_parts(cls, parts: list["LossTimeline"]) -> "LossTimeline":
+        return cls(
+            np.concatenate([part.start_s for part in parts]),
+            np.concatenate([part.delivered_gbps for part in parts]),
+            np.concatenate([part.loss_gbps for part in parts]),
+            {time_s: drop for part in parts for time_s, drop in part.site_drop_gbps.items()},
+        )
+
+    def compute_overlap(self, start_s: float, end_s: float) -> FloatArray:
+        """Return the seconds of each interval that lie between the two times."""
+        return np.diff(np.append(self.start_s, math.inf).clip(start_s, end_s))
+
+
+def list_network_changes(environment: Environment, end_s: float) -> dict[float, list[str]]:
+    """Return what changed at the time of each event of a run that ends at ``end_s``."""
+    events: dict[float, list[str]] = defaultdict(list)
+    settings, event_at_s = environment.settings, -math.inf
+    for time_s, description in sorted(_describe_changes(environment), key=lambda item: item[0]):
+        if settings.epoch_s <= time_s < end_s:
+            if time_s > event_at_s + SIMULTANEOUS_CYCLE_FRACTION * settings.cycle_s:
+                event_at_s = time_s
+            events[event_at_s].append(description)
+    return events
+
+
+def list_timeline_cycles(environment: Environment, end_s: float) -> set[int]:
+    """Return the cycles whose ``LossTimeline`` the events need."""
+    cycles = map(environment.settings.get_cycle, list_network_changes(environment, end_s))
+    return {cycle + step for cycle in cycles for step in (-1, 0, 1)}
+
+
+def measure_events(
+    environment: Environment, end_s: float, timelines: Mapping[int, LossTimeline]
+) -> list[NetworkEvent]:
+    if not timelines:
+        return []
+    timeline = LossTimeline.from_parts(list(timelines.values()))
+    changes = list_network_changes(environment, end_s)
+    return [
+        _measure_event(environment, timeline, changes[time_s], time_s, next_time_s)
+        for time_s, next_time_s in zip(changes, [*list(changes)[1:], end_s], strict=True)
+    ]
+
+
+def _describe_changes(environment: Environment) -> Iterator[tuple[float, str]]:
+    topology = environment.network.topology
+    for fault in environment.faults:
+        if fault.kind is FaultKind.LINK_DOWN and fault.origin != "migration":
+            target = f"link {topology.get_link_name(fault.target)}"
+        elif fault.kind in ROUTER_FAULTS and fault.origin != "migration":
+            target = f"site {topology.site_names[fault.target]}"
+        else:
+            continue
+        yield from ((fault.start_s, f"fail {target}"), (fault.end_s, f"heal {target}"))
+    for old, new in zip(environment.drains, environment.drains[1:], strict=False):
+        for verb, first, second in ("drain", new, old), ("undrain", old, new):
+            for link in sorted(first.links - second.links):
+                yield new.since_s, f"{verb} link {topology.get_link_name(link)}"
+            for site in sorted(first.sites - second.sites):
+                yield new.since_s, f"{verb} site {topology.site_names[site]}"
+
+
+def _measure_event(
+    environment: Environment,
+    timeline: LossTimeline,
+    changes: list[str],
+    time_s: float,
+    next_time_s: float,
+) -> NetworkEvent:
+    settings, loss_gbps = environment.settings, timeline.loss_gbps
+    end_s = min(next_time_s, time_s + settings.cycle_s)
+    level_s = LEVEL_CYCLE_FRACTION * settings.cycle_s
+    duration_s = timeline.compute_overlap(time_s, end_s)
+    before_s = timeline.compute_overlap(time_s - level_s, time_s)
+    final_s = timeline.compute_overlap(max(end_s - level_s, time_s), end_s)
+    settled_gbps = _compute_median(timeline.delivered_gbps, final_s)
+    avoidable_gbps = np.maximum(loss_gbps - max(_compute_median(loss_gbps, before_s), 0.0), 0.0)
+    peak_gbps = float(avoidable_gbps[duration_s > 0].max())
+
+    def measure_duration(is_unfinished: BoolArray) -> float | None:
+        stop = np.flatnonzero(is_unfinished & (duration_s > 0)).max(initial=-1) + 1
+        return float(duration_s[:stop].sum()) if duration_s[stop:].any() else None
+
+    # The optimum does not resolve a smaller loss.
+    stopped_gbps = max((1 - STOPPED_FRACTION) * peak_gbps, GAP_TOLERANCE * settled_gbps)
+    deviation_gbps = np.abs(loss_gbps - _compute_median(loss_gbps, final_s))
+    cycle = settings.get_cycle(time_s + 1e-5)  # a cycle's start must not round into the one before
+    return NetworkEvent(
+        changes,
+        cycle,
+        offset_s=max(round(settings.get_offset(cycle, time_s), 3), 0.0),
+        window_s=end_s - time_s,
+        lost_gigabits=float(np.maximum(loss_gbps, 0.0) @ duration_s),
+        avoidable_gigabits=float(avoidable_gbps @ duration_s),
+        peak_avoidable_gbps=peak_gbps,
+        repair_s=measure_duration(avoidable_gbps > stopped_gbps),
+        settled_s=measure_duration(deviation_gbps > SETTLED_FRACTION * settled_gbps),
+        floor=_compute_floor(environment, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
+    )
+
+
+def _compute_median(value: FloatArray, weight: FloatArray) -> float:
+    return _compute_quantile(value, weight, 0.5)
+
+
+def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float) -> float:
+    """Return 0 if no value has a weight."""
+    if not weight.any():
+        return 0.0
+    return float(np.quantile(value, fraction, weights=weight, method="inverted_cdf"))
+
+
+def _compute_floor(
+    environment: Environment, time_s: float, site_drop_gbps: FloatArray, peak_gbps: float
+) -> Floor:
+    network, topology = environment.network, environment.network.topology
+    before, after = (
+        environment.compute_conditions(each, environment.get_drains(each).links)
+        for each in (math.nextafter(time_s, -math.inf), time_s)
+    )
+    is_live = after.capacity_gbps > 0
+    ends = topology.arc_tail[is_live], topology.arc_head[is_live]
+    graph = csr_array((after.latency_ms[is_live] / 1000, ends), (topology.site_count,) * 2)
+    distance_s = np.nan_to_num(dijkstra(graph), posinf=np.nan)
+    witnesses = topology.arc_tail[before.capacity_gbps != after.capacity_gbps]
+    known_at_s = np.nan_to_num(np.fmin.reduce(distance_s[witnesses], initial=np.nan))
+    known_at_s += MIN_DETECTION_S
+    replan_s = 0.0
+    for sites in map(network.find_slice_sites, range(network.slice_count)):
+        # For a controller at each site: one round trip to shrink, and one way to grow.
+        delay_s = np.fmax.reduce(distance_s[np.ix_(sites, sites)], axis=1, initial=0.0)
+        finished_at_s = known_at_s[sites] + 3 * delay_s + 2 * MIN_FSYNC_S
+        replan_s = max(replan_s, min(finished_at_s[~after.is_down[sites]].tolist(), default=0.0))
+    drop_gbps = np.where(site_drop_gbps > 1e-6, site_drop_gbps, 0.0)
+    drop_gbps *= min(peak_gbps / (drop_gbps.sum() or 1.0), 1.0)
+    repair_s = _compute_quantile(known_at_s, drop_gbps, STOPPED_FRACTION)
+    return Floor(float(drop_gbps @ known_at_s), repair_s, replan_s)
