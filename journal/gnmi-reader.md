@@ -16,6 +16,8 @@ The reader hands the estimator the integral of the accepted rates, so the estima
 stay within 1%, or 5% for cached counters.
 
 The cost is three Gets instead of one at the start, at every tenth read, and whenever one of a
-router's rates halves or doubles. A router that caches keeps its forecast for the first two windows,
+router's rates halves or doubles. Even with steady rates, a read of `backbone` takes 184 ms of the
+controller's CPU instead of 102 (`python -m benchmarks.integration`, one run each on a shared machine).
+A router that caches keeps its forecast for the first two windows,
 and a pair that stops keeps its estimate for at least 30 s. A cache older than 30 s looks like an idle
 pair; it is logged, not corrected.

@@ -14,7 +14,8 @@ process with a router's modules (70.5 MiB), one run each:
 
 We built it on `tornado.web` first, then dropped that layer: three paths need no routing. Tornado has
 no limit on connections, so a subclass keeps ours (32, for 30 s each). Handshakes now run on the event
-loop and not in a thread.
+loop and not in a thread. The largest hub of `backbone` then peaks at 92 MiB, and at 106 MiB with
+100,000 flows (`python -m benchmarks.router_memory`).
 
 Importing `cryptography.x509` for the expiry metric cost 11.5 MiB, so a node reads its certificate
 from a TLS handshake with itself.

@@ -50,17 +50,19 @@ class _CheckedCacheFile(IndexDataCacheFile):  # type: ignore[misc]  # numba has 
 def enable_cache(dispatcher: Any) -> Any:
     """Do what ``cache=True`` does, and return ``dispatcher``."""
     function_cache = FunctionCache(dispatcher.py_func)
+    packages = "geltrun.solver", dispatcher.py_func.__module__.rpartition(".")[0]
+    digests = [_hash_sources(package) for package in packages if package]
     function_cache._cache_file = _CheckedCacheFile(
         function_cache.cache_path,
         function_cache._impl.filename_base,
-        (function_cache._impl.locator.get_source_stamp(), _hash_solver_sources()),
+        (function_cache._impl.locator.get_source_stamp(), *digests),
     )
     dispatcher._cache = function_cache
     return dispatcher
 
 
 @cache
-def _hash_solver_sources() -> bytes:
-    paths = files("geltrun.solver").iterdir()
+def _hash_sources(package: str) -> bytes:
+    paths = files(package).iterdir()
     sources = sorted(path.read_bytes() for path in paths if path.name.endswith(".py"))
     return hashlib.sha256(b"\0".join(sources)).digest()

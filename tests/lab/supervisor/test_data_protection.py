@@ -6,6 +6,7 @@ import resource
 import shutil
 import subprocess
 import sys
+from contextlib import suppress
 from dataclasses import replace
 
 import grpc
@@ -197,10 +198,9 @@ def test_a_failed_write_keeps_the_earlier_output(root, command):
 )
 def test_a_killed_command_leaves_no_worker(root, commands):
     def has_busy_worker():
-        return any(sum(child.cpu_times()) > 0.5 for child in parent.children() if is_worker(child))
-
-    def is_worker(child):
-        return "LokyProcess" in " ".join(child.cmdline())
+        with suppress(psutil.NoSuchProcess):  # joblib also starts short-lived children
+            workers = [each for each in parent.children() if "LokyProcess" in str(each.cmdline())]
+            return any(sum(worker.cpu_times()) > 0.5 for worker in workers)
 
     for command in commands[:-1]:
         assert run_command(*command.split()) == 0
