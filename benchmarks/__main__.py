@@ -23,6 +23,7 @@ class Arguments(NamedTuple):
 
 
 BENCHMARKS = {
+    "classes": Arguments("", "demo --faults links"),
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
     "fault_schedules": Arguments("", "--schedules 20 --workers 1"),

@@ -5,7 +5,7 @@ import textwrap
 from tabulate import tabulate
 
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.evaluation.schema import ClassTraffic, Report
 from geltrun.lab.verification.traffic import compute_ratio
 from geltrun.lab.verification.verdict import PromiseStatus
 
@@ -49,6 +49,17 @@ def _describe_new_faults(report: Report, cycle: int) -> str:
     return textwrap.shorten(", ".join(f"{fault.kind} {fault.target}" for fault in faults), 60)
 
 
+def _describe_class(traffic: ClassTraffic) -> str:
+    fractions = {
+        "of offered": traffic.throughput_vs_offered,
+        "of the optimum": traffic.throughput_vs_optimum,
+        "within its latency bound": traffic.within_latency_bound,
+    }
+    return ", ".join(
+        f"{value:.3%} {label}" for label, value in fractions.items() if value is not None
+    )
+
+
 def _list_totals(report: Report) -> list[tuple[str, str]]:
     throughput = f"{report.throughput_vs_offered:.2%} of offered"
     if report.throughput_vs_central is not None:
@@ -59,6 +70,11 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
         ("throughput", throughput),
         ("latency stretch", f"{report.latency_stretch:.3f} x the lowest-latency paths"),
         ("cycle latency", f"p50 {latency.p50:.3f} s, p99 {latency.p99:.3f} s"),
+    ]
+    rows += [
+        (name, _describe_class(traffic))
+        for name, traffic in report.classes.items()
+        if report.cycles[0].classes
     ]
     if report.network_events:
         worst = max(report.network_events, key=lambda event: event.avoidable_gigabits)

@@ -61,6 +61,10 @@ def select_classes(traffic_class: ClassArray, index: IntArray | BoolArray | slic
     return NO_CLASSES if traffic_class is NO_CLASSES else traffic_class[index]
 
 
+def get_class_name(traffic_class: ClassArray, index: int | np.intp) -> ClassName:
+    return NO_CLASSES if traffic_class is NO_CLASSES else CLASS_NAMES[int(traffic_class[index])]
+
+
 def fill_classes(traffic_class: ClassArray, length: int) -> IntArray:
     """Return ``traffic_class``, or ``length`` times ``DEFAULT`` for ``NO_CLASSES``."""
     if traffic_class is NO_CLASSES:

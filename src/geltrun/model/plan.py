@@ -11,12 +11,12 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import (
-    CLASS_NAMES,
     NO_CLASSES,
     ClassArray,
     ClassName,
     TrafficClass,
     fill_classes,
+    get_class_name,
 )
 from geltrun.model.paths import PathSet
 
@@ -63,7 +63,7 @@ class PolicyTable:
         return fill_classes(self.traffic_class, len(self.endpoint))
 
     def get_class_name(self, policy: int | np.intp) -> ClassName:
-        return CLASS_NAMES[self.policy_class[policy]] if self.has_classes else NO_CLASSES
+        return get_class_name(self.traffic_class, policy)
 
     def select_rates(self, rate: _Rates) -> _Rates:
         """Return each policy's part of ``rate[site]`` or ``rate[class, site]``."""

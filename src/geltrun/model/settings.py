@@ -41,11 +41,6 @@ class ClusterSettings:
     cycle_s: Interval = 300.0
     interval_s: Interval = 300.0
     clock_error_s: Seconds = 1.0  # the largest tolerated offset of a node clock from true time
-    # Send traffic above a rate limit at low priority instead of dropping it at the headend. It
-    # recovers traffic that a slice's share cannot carry, but offers links more than 105%, which
-    # breaks the overload promise. Enable it where every link has strict priority queues.
-    # See journal/scavenger-class.md.
-    has_scavenger_class: bool = False
     # Controllers read every router's counters over gNMI instead of their replayer's feed. It is off
     # because the reads then lack the scenario's noise, losses and history. Enable it to exercise
     # the read path of a real network. See journal/gnmi-and-bgp.md.

@@ -93,6 +93,12 @@ class Demands(Pairs):
         selected = self.select_pairs(self.pair_class == traffic_class)
         return replace(selected, traffic_class=NO_CLASSES)
 
+    def split_by_class(self, merged: "Demands") -> FloatArray:
+        """Return ``rate_gbps[class, pair]`` for the pairs of ``merged``, which has no classes."""
+        rate_gbps = np.zeros((CLASS_COUNT, len(merged.source)))
+        rate_gbps[self.pair_class, match_pairs(self.source, self.target, merged)] = self.rate_gbps
+        return rate_gbps
+
     def merge_classes(self) -> "Demands":
         """Return the sum of the classes, as a matrix without classes."""
         if not self.has_classes:

@@ -34,6 +34,8 @@ def limit_by_priority(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArr
 
     Each class gets what the classes before it leave.
     """
+    if len(load_gbps) == 1:
+        return np.minimum(load_gbps, limit_gbps)
     left_gbps = np.maximum(limit_gbps - (load_gbps.cumsum(axis=0) - load_gbps), 0.0)
     is_conforming = load_gbps.sum(axis=0) <= limit_gbps * (1 + POLICER_TOLERANCE)
     return np.where(is_conforming, load_gbps, np.minimum(load_gbps, left_gbps))

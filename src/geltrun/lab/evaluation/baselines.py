@@ -3,23 +3,30 @@
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
+from geltrun.lab.dataplane.links import limit_by_priority
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.estimates import Replan
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands
-from geltrun.solver.throughput import ThroughputSolution, maximize_throughput
+from geltrun.model.traffic import Demands, match_pairs
+from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
 
 GAP_TOLERANCE = 2e-4
 # A cycle with more states of live capacity gives the baselines its highest capacities in the rest.
 MAX_CAPACITY_STATE_COUNT = 16
 MIN_ADMITTED_FRACTION = 1e-3  # below it, the linear program has rejected a demand
+# The central baseline gives up a class only for ten times as much of the next one.
+CLASS_VALUE = np.array([100.0, 10.0, 1.0])
+# Interactive traffic is compared with its optimum to 1e-4.
+CLASS_GAP_TOLERANCE = 1e-5
 
 
 @dataclass(frozen=True, eq=False)
@@ -28,6 +35,9 @@ class BaselineRates:
     optimum_gbps: list[float]  # [segment]
     undrained_optimum_gbps: list[float]  # [segment], without the drained links
     central_gbps: list[FloatArray]  # [segment][slice]
+    class_gbps: list[FloatArray] = field(
+        default_factory=list
+    )  # [segment][central or optimum, class]
 
     def find_segment(self, time_s: float) -> int:
         return bisect_right(self.boundary_s, time_s) - 1
@@ -38,17 +48,23 @@ class BaselineRates:
     def compute_mean_central(self) -> FloatArray:
         return np.asarray(np.average(self.central_gbps, axis=0, weights=np.diff(self.boundary_s)))
 
+    def compute_class_means(self, traffic_class: int) -> tuple[float, float]:
+        """Return what the central baseline and the optimum carry of one class."""
+        mean_gbps = np.average(self.class_gbps, axis=0, weights=np.diff(self.boundary_s))
+        return float(mean_gbps[0, traffic_class]), float(mean_gbps[1, traffic_class])
+
 
 class _Optimum:
     """Each solve is warm-started from the one before, and skipped if its input is the same."""
 
-    def __init__(self, topology: Topology) -> None:
+    def __init__(self, topology: Topology, gap_tolerance: float = GAP_TOLERANCE) -> None:
+        self._gap_tolerance = gap_tolerance
         self._topology = topology
         self._solution: ThroughputSolution | None = None
         self._capacity_gbps: FloatArray = np.zeros(0)
 
     def compute_bound(
-        self, capacity_gbps: FloatArray, demands: Demands, first_start: ThroughputSolution
+        self, capacity_gbps: FloatArray, demands: Demands, first_start: ThroughputSolution | None
     ) -> float:
         if not (
             self._solution
@@ -57,7 +73,11 @@ class _Optimum:
         ):
             self._capacity_gbps = capacity_gbps
             self._solution = maximize_throughput(
-                self._topology, capacity_gbps, demands, self._solution or first_start, GAP_TOLERANCE
+                self._topology,
+                capacity_gbps,
+                demands,
+                self._solution or first_start,
+                self._gap_tolerance,
             )
         return self._solution.upper_bound_gbps
 
@@ -69,6 +89,9 @@ class Baselines:
         self._environment = environment
         self._topology = environment.network.topology
         self._optimum, self._undrained_optimum = _Optimum(self._topology), _Optimum(self._topology)
+        self._class_optima = [
+            _Optimum(self._topology, CLASS_GAP_TOLERANCE) for _ in range(TrafficClass.BULK)
+        ]
         # A start from the optimum would give the central baseline knowledge of true demand.
         self._central: ThroughputSolution | None = None
 
@@ -79,19 +102,24 @@ class Baselines:
         rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [], [])
         capacities_gbps, planned_input = _list_capacities(environment, rates.boundary_s), None
         for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
-            demands = traffic.rows[traffic.find_row(time_s)].merge_classes()
+            row = traffic.rows[traffic.find_row(time_s)]
+            demands = row.merge_classes()
             index = bisect_right(replan_times_s, time_s) - 1
             if planned_input != (index, capacity_gbps.tobytes()):
                 planned_input = index, capacity_gbps.tobytes()
                 plans = [self._solve_central(capacity_gbps, c) for c in replans[index].candidates]
             self._central, central_gbps = max(
-                ((plan, replay_central(plan, demands, capacity_gbps)) for plan in plans),
+                ((plan, replay_central(plan, row, capacity_gbps)) for plan in plans),
                 key=lambda item: item[1].sum(),
             )
-            pair_slice = network.site_slice[demands.source]
+            pair_slice = network.site_slice[row.source]
             rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
             bound_gbps = self._optimum.compute_bound(capacity_gbps, demands, self._central)
             rates.optimum_gbps.append(bound_gbps)
+            if row.has_classes:
+                class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
+                class_optimum_gbps = self._divide_optimum(capacity_gbps, row, bound_gbps)
+                rates.class_gbps.append(np.array([class_central_gbps, class_optimum_gbps]))
             if drained_links := environment.get_drains(time_s).links:
                 conditions = environment.compute_conditions(time_s, drained_links)
                 bound_gbps = self._undrained_optimum.compute_bound(
@@ -100,9 +128,27 @@ class Baselines:
             rates.undrained_optimum_gbps.append(bound_gbps)
         return rates
 
+    def _divide_optimum(
+        self, capacity_gbps: FloatArray, demands: Demands, optimum_gbps: float
+    ) -> FloatArray:
+        """Return what each class adds to the optimum of the classes above it."""
+        bounds_gbps = [0.0]
+        for index, optimum in enumerate(self._class_optima):
+            selected = demands.build_demands(demands.rate_gbps * (demands.pair_class <= index))
+            bounds_gbps.append(
+                optimum.compute_bound(capacity_gbps, selected.merge_classes(), self._central)
+            )
+        return np.diff([*bounds_gbps, optimum_gbps]).clip(0)
+
     def _solve_central(self, capacity_gbps: FloatArray, estimate: Demands) -> ThroughputSolution:
+        merged, tiers, gap_tolerance = estimate.merge_classes(), None, GAP_TOLERANCE
+        if estimate.has_classes:
+            tiers = Tiers(estimate.split_by_class(merged).T.copy(), CLASS_VALUE)
+            # The gap is relative to the total value, so the same error in Gbps is a smaller gap.
+            weight = estimate.rate_gbps + EPSILON_GBPS
+            gap_tolerance /= np.average(CLASS_VALUE[estimate.pair_class], weights=weight)
         return maximize_throughput(
-            self._topology, capacity_gbps, estimate.merge_classes(), self._central, GAP_TOLERANCE
+            self._topology, capacity_gbps, merged, self._central, gap_tolerance, tiers=tiers
         )
 
 
@@ -114,14 +160,21 @@ def replay_central(
     The program defines no split for a demand that it rejects. Routing such demands congests links
     that others need, and dropping them wastes spare capacity, so the better result counts.
     """
-    paths = solution.paths
-    flow_gbps = demands.rate_gbps[paths.path_demand] * solution.split
-    admitted_gbps = paths.sum_by_demand(solution.flow_gbps)
-    is_admitted = admitted_gbps >= MIN_ADMITTED_FRACTION * solution.demands.rate_gbps
+    site_pair = match_pairs(demands.source, demands.target, solution.demands)
+    paths = solution.paths.select_demands(site_pair) if demands.has_classes else solution.paths
+    split = solution.split[select_rows(solution.paths.demand_offset, site_pair)[1]]
+    flow_gbps = demands.rate_gbps[paths.path_demand] * split
+    tier_gbps = solution.flows.problem.tier_gbps.T
+    admitted_gbps = limit_by_priority(tier_gbps, solution.paths.sum_by_demand(solution.flow_gbps))
+    tier = demands.pair_class if demands.has_classes else 0
+    is_admitted = (admitted_gbps >= MIN_ADMITTED_FRACTION * tier_gbps)[tier, site_pair]
     choices = [flow_gbps]
     if not is_admitted.all():
         choices.append(flow_gbps * is_admitted[paths.path_demand])
-    return max((compute_deliveries(paths, each, capacity_gbps) for each in choices), key=np.sum)
+    return max(
+        (compute_deliveries(paths, each, capacity_gbps, demands.traffic_class) for each in choices),
+        key=np.sum,
+    )
 
 
 def _list_capacities(environment: Environment, boundary_s: list[float]) -> list[FloatArray]:

@@ -19,6 +19,7 @@ from geltrun.lab.evaluation.changes import (
     read_changes,
 )
 from geltrun.lab.evaluation.churn import compute_churn
+from geltrun.lab.evaluation.classes import measure_classes
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.estimates import CycleEstimates, read_estimates
 from geltrun.lab.evaluation.measurements import read_measurements
@@ -113,11 +114,15 @@ class CycleRange:
             self._add_churn(result, traffic, configuration, changes)
             disagreement = estimates[cycle].compute_disagreement(traffic.boundary_s[0])
             result.update_cycle(cycle, estimate_disagreement=disagreement)
+            rates = None
             if self.has_baselines:
                 replans = list(estimates[cycle].list_replans(traffic, environment.settings))
                 rates = baselines.compute_rates(traffic, replans)
                 self._add_baselines(result, cycle, rates, replays[cycle])
-            if self.has_baselines and cycle in self.breakdown_cycles:
+            if self.traffic.has_classes:
+                pairs = traffic.compute_mean(), np.isfinite(self.pair_latency_ms)
+                result.update_cycle(cycle, classes=measure_classes(*pairs, replays[cycle], rates))
+            if rates and cycle in self.breakdown_cycles:
                 analysis = self._prepare_analysis(traffic, estimates[cycle], configuration, changes)
                 result.loss_gbps[cycle] = analysis.compute_breakdown(result.cycles[cycle], rates)
             configuration = configuration.apply_changes(changes)

@@ -1,42 +1,57 @@
 """The steady state of the fluid data plane: what links drop, and what reaches the endpoints.
 
-Each arc passes a fraction of each slice's arriving traffic. What arrives depends on the fractions
-upstream, so they are a fixed point, found by iteration. Router processes reach the same one by
-exchanging rates hop by hop.
+Each arc passes a fraction of the arriving traffic of each slice and class. What arrives depends on
+the fractions upstream, so they are a fixed point, found by iteration. Router processes reach the
+same one by exchanging rates hop by hop. Without classes, the class axis has length 1.
 """
 
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.lab.dataplane.links import compute_pass_fraction
+from geltrun.lab.dataplane.links import compute_pass_fraction, limit_by_priority
 from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_kernel
 
 MAX_SWEEP_COUNT = 100
 UNDAMPED_SWEEP_COUNT = 8  # congested arcs that feed each other can oscillate without damping
 
-# The rows of an output: the delivered Gbps, and the same times its propagation delay in ms.
-DELIVERED, DELAY = 0, 1
+# The rows of an output: the delivered Gbps, the same times its propagation delay in ms, and, only
+# with classes, the Gbps delivered above the latency bound.
+DELIVERED, DELAY, ABOVE_BOUND = 0, 1, 2
+
+
+class FlowClasses(NamedTuple):
+    traffic_class: IntArray  # [demand], int8
+    max_latency_ms: FloatArray  # [demand]
+
+
+NO_FLOW_CLASSES = FlowClasses(np.zeros(0, np.int8), np.zeros(0))
 
 
 class PathFlows:
-    def __init__(self, slice_index: int, paths: PathSet, flow_gbps: FloatArray) -> None:
+    def __init__(
+        self, slice_index: int, paths: PathSet, flow_gbps: FloatArray, classes: FlowClasses
+    ) -> None:
         self.slice_index = slice_index
         self._paths = paths
         self._flow_gbps = flow_gbps  # [path]
-        self.output = np.zeros((2, paths.demand_count))
+        self._classes = classes
+        self.output = np.zeros((2 if classes is NO_FLOW_CLASSES else 3, paths.demand_count))
 
     def forward_traffic(
         self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
     ) -> float:
-        """Set the output, add to ``arriving_gbps[slice, arc]``, and return the delivered Gbps."""
+        """Set the output, add to ``arriving_gbps``, and return the delivered Gbps."""
         return _forward_flows(
             self._paths.demand_offset,
             self._paths.path_offset,
             self._paths.arc,
             self._flow_gbps,
+            *self._classes,
             pass_fraction[self.slice_index],
             latency_ms,
             arriving_gbps[self.slice_index],
@@ -50,23 +65,30 @@ def _forward_flows(
     path_offset: IntArray,
     arc: IntArray,
     flow_gbps: FloatArray,
+    traffic_class: IntArray,
+    max_latency_ms: FloatArray,
     pass_fraction: FloatArray,
     latency_ms: FloatArray,
     arriving_gbps: FloatArray,
     output: FloatArray,
 ) -> float:
-    total_gbps = 0.0
+    total_gbps, has_classes = 0.0, len(traffic_class) > 0
     for demand in range(len(demand_offset) - 1):
-        delivered_gbps = delay_gbps_ms = 0.0
+        delivered_gbps = delay_gbps_ms = above_bound_gbps = 0.0
+        queue = traffic_class[demand] if has_classes else 0
         for path in range(demand_offset[demand], demand_offset[demand + 1]):
             rate_gbps, path_latency_ms = flow_gbps[path], 0.0
             if rate_gbps > 0:
                 for hop in range(path_offset[path], path_offset[path + 1]):
-                    arriving_gbps[arc[hop]] += rate_gbps
-                    rate_gbps *= pass_fraction[arc[hop]]
+                    arriving_gbps[queue, arc[hop]] += rate_gbps
+                    rate_gbps *= pass_fraction[queue, arc[hop]]
                     path_latency_ms += latency_ms[arc[hop]]
                 delivered_gbps += rate_gbps
                 delay_gbps_ms += rate_gbps * path_latency_ms
+                if has_classes and path_latency_ms > max_latency_ms[demand]:
+                    above_bound_gbps += rate_gbps
+        if has_classes:
+            output[ABOVE_BOUND, demand] = above_bound_gbps
         output[DELIVERED, demand], output[DELAY, demand] = delivered_gbps, delay_gbps_ms
         total_gbps += delivered_gbps
     return total_gbps
@@ -79,7 +101,7 @@ def settle_traffic(
     apply_links: Callable[[FloatArray], FloatArray],
     tolerance: float,
 ) -> FloatArray:
-    """Iterate ``pass_fraction[slice, arc]`` in place. Return the traffic arriving at each arc."""
+    """Iterate ``pass_fraction[slice, class, arc]`` in place, and return the arriving traffic."""
     for sweep in range(MAX_SWEEP_COUNT):
         arriving_gbps = np.zeros_like(pass_fraction)
         for item in flows:
@@ -92,15 +114,27 @@ def settle_traffic(
 
 
 def compute_deliveries(
-    paths: PathSet, flow_gbps: FloatArray, capacity_gbps: FloatArray
+    paths: PathSet,
+    flow_gbps: FloatArray,
+    capacity_gbps: FloatArray,
+    traffic_class: ClassArray = NO_CLASSES,
 ) -> FloatArray:
-    """Return each demand's Gbps if links drop their excess in proportion, with no policer."""
-    flows = PathFlows(0, paths, flow_gbps)
+    """Return each demand's Gbps if links drop their excess, lowest class first, with no policer."""
+    classes, class_count = NO_FLOW_CLASSES, 1
+    if traffic_class is not NO_CLASSES:
+        classes = FlowClasses(traffic_class, np.full(paths.demand_count, np.inf))
+        class_count = CLASS_COUNT
+    flows = PathFlows(0, paths, flow_gbps, classes)
+
+    def apply_links(arriving_gbps: FloatArray) -> FloatArray:
+        passed_gbps = limit_by_priority(arriving_gbps[0], capacity_gbps)
+        return compute_pass_fraction(arriving_gbps, passed_gbps)
+
     settle_traffic(
         [flows],
         np.zeros_like(capacity_gbps),
-        np.ones((1, len(capacity_gbps))),
-        lambda arriving_gbps: compute_pass_fraction(arriving_gbps, capacity_gbps),
+        np.ones((1, class_count, len(capacity_gbps))),
+        apply_links,
         tolerance=1e-8,
     )
     return np.asarray(flows.output[DELIVERED])

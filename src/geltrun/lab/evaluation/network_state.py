@@ -3,19 +3,33 @@
 import itertools
 from collections.abc import Sequence
 from dataclasses import dataclass
+from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.lab.dataplane.links import compute_pass_fraction, police_load
+from geltrun.lab.dataplane.links import (
+    compute_pass_fraction,
+    limit_by_priority,
+    police_load,
+    schedule_by_priority,
+)
 from geltrun.lab.evaluation.arc_loads import ADMITTED, LIMIT, ArcLoads
 from geltrun.lab.evaluation.conditions import Conditions, Environment
-from geltrun.lab.evaluation.forwarding import PathFlows, settle_traffic
+from geltrun.lab.evaluation.forwarding import (
+    NO_FLOW_CLASSES,
+    FlowClasses,
+    PathFlows,
+    settle_traffic,
+)
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import NO_CLASSES
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.traffic import Demands
 from geltrun.solver.compilation import compile_in_place
+from geltrun.solver.paths import compute_distances
+
+LATENCY_TOLERANCE_MS = 1e-6
 
 
 class Rates(NamedTuple):
@@ -68,15 +82,16 @@ class NetworkState:
         self._max_limit_gbps = float(conditions.capacity_gbps.sum())
         self._headends: dict[int, _Headend] = {}
         self._changed_sites: set[int] = set()
-        self._pass_fraction = np.ones(share.shape) * self._is_live
+        shape = len(share), CLASS_COUNT if demands.has_classes else 1, share.shape[1]
+        self._pass_fraction = np.ones(shape) * self._is_live
         self._congested_slices: set[int] = set()  # whose traffic a live link may drop
-        self._arriving_gbps = np.zeros(share.shape)  # 0 for the other slices
-        self._unused_gbps = np.zeros(share.shape)
+        self._arriving_gbps = np.zeros(shape)  # 0 for the other slices
+        self._unused_gbps = np.zeros(shape)
         self._site_admitted_gbps = np.zeros(len(tables))
         self.site_drop_gbps = np.zeros(len(tables))  # by source, of admitted traffic
         self._elapsed_s = 0.0
         self._counted_until_s = [0.0] * len(tables)  # by source, in _pair_totals
-        self._pair_totals = np.zeros((2, len(demands.source)))
+        self._pair_totals = np.zeros((3 if demands.has_classes else 2, len(demands.source)))
         self._policy_totals: dict[int, FloatArray] = {}  # by source, not yet in _pair_totals
         for site, table in enumerate(tables):
             self.set_table(site, table)
@@ -102,7 +117,9 @@ class NetworkState:
             flow_gbps,
         )
         self.loads.add_flows(slice_index, table.paths, flow_gbps, 1.0)
-        flows = PathFlows(slice_index, table.paths, flow_gbps[ADMITTED])
+        flows = PathFlows(
+            slice_index, table.paths, flow_gbps[ADMITTED], self._classify_flows(site, table)
+        )
         self._headends[site] = _Headend(table, mapping, flow_gbps, flows)
         self._changed_sites.add(site)
 
@@ -125,6 +142,23 @@ class NetworkState:
         for headend in self._headends.values():
             headend.flows.forward_traffic(self._pass_fraction, latency_ms, arriving_gbps)
         return np.asarray(arriving_gbps.sum(axis=0))
+
+    @cached_property
+    def _max_latency_ms(self) -> FloatArray:
+        """[source, target], the bound of interactive traffic."""
+        network = self._environment.network
+        ends = np.indices((network.topology.site_count,) * 2)
+        arc_latency_ms = np.where(self._is_live, self.conditions.latency_ms, np.inf)
+        lowest_ms = compute_distances(network.topology, arc_latency_ms, *ends.reshape(2, -1))
+        bound_ms = network.compute_latency_bound(lowest_ms) + LATENCY_TOLERANCE_MS
+        return bound_ms.reshape(ends.shape[1:])
+
+    def _classify_flows(self, site: int, table: PolicyTable) -> FlowClasses:
+        if not self._demands.has_classes:
+            return NO_FLOW_CLASSES
+        is_bounded = table.policy_class == TrafficClass.INTERACTIVE
+        bound_ms = np.where(is_bounded, self._max_latency_ms[site, table.endpoint], np.inf)
+        return FlowClasses(table.policy_class, bound_ms)
 
     def _map_pairs(self, site: int, table: PolicyTable) -> _PairMapping:
         own = self._demands.select_pairs(slice(*self._pair_offset[site : site + 2]))
@@ -192,9 +226,10 @@ class NetworkState:
         return police_load(arriving_gbps, self.loads.share, self.conditions.capacity_gbps)
 
     def _compute_pass_fraction(self, arriving_gbps: FloatArray) -> FloatArray:
-        policed_gbps = self._police_arrivals(arriving_gbps)
-        fraction = compute_pass_fraction(policed_gbps.sum(axis=0), self.conditions.capacity_gbps)
-        return compute_pass_fraction(arriving_gbps, policed_gbps) * (fraction * self._is_live)
+        policed_gbps = self._police_arrivals(arriving_gbps.sum(axis=1))
+        queued_gbps = limit_by_priority(arriving_gbps.swapaxes(0, 1), policed_gbps)
+        passed_gbps = schedule_by_priority(queued_gbps, self.conditions.capacity_gbps)
+        return compute_pass_fraction(arriving_gbps, passed_gbps.swapaxes(0, 1)) * self._is_live
 
     def _compute_rates(self) -> Rates:
         admitted_gbps = float(self._site_admitted_gbps.sum())
@@ -206,10 +241,11 @@ class NetworkState:
         )
         if not self._congested_slices:
             return rates
-        arriving_gbps, is_rogue = self._arriving_gbps, self.conditions.is_rogue
+        arriving_gbps, is_rogue = self._arriving_gbps.sum(axis=1), self.conditions.is_rogue
         is_counted = self._is_live & ~self.conditions.is_first_second
         policer_drop_gbps = (arriving_gbps - self._police_arrivals(arriving_gbps)) @ is_counted
-        congestion_drop_gbps = (arriving_gbps * (1 - self._pass_fraction)) @ is_counted
+        drop_gbps = self._arriving_gbps * (1 - self._pass_fraction)
+        congestion_drop_gbps = drop_gbps.sum(axis=1) @ is_counted
         return rates._replace(
             healthy_policer_drop=policer_drop_gbps[~is_rogue].sum(),
             rogue_policer_drop=policer_drop_gbps[is_rogue].sum(),

@@ -10,7 +10,7 @@ import numpy as np
 
 from geltrun.lab.evaluation.changes import Change, Configuration, TableChange
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.forwarding import DELAY, DELIVERED
+from geltrun.lab.evaluation.forwarding import ABOVE_BOUND, DELAY, DELIVERED
 from geltrun.lab.evaluation.network_state import NetworkState, Rates
 from geltrun.model.arrays import FloatArray
 from geltrun.model.traffic import Demands
@@ -55,6 +55,7 @@ class CycleReplay:
     rates: list[Rates] = field(default_factory=list)  # [interval]
     # By the start of each segment: [site], the traffic that links drop of each source.
     site_drop_gbps: dict[float, FloatArray] = field(default_factory=dict)
+    above_bound_gbps: float = 0.0  # interactive traffic delivered above its latency bound
     max_first_second_utilization: float = 0.0
     max_share_excess: float = 0.0
     max_total_excess: float = 0.0
@@ -123,6 +124,7 @@ def _record_segment(replay: CycleReplay, state: NetworkState) -> None:
     pair_mean = state.compute_pair_totals() / (replay.boundary_s[-1] - replay.boundary_s[0])
     replay.pair_delivered_gbps += pair_mean[DELIVERED]
     replay.pair_delay_gbps_ms += pair_mean[DELAY]
+    replay.above_bound_gbps += float(pair_mean[ABOVE_BOUND:].sum())
     loads, is_exempt = state.loads, state.conditions.is_first_second
     utilization = loads.compute_peak_utilization()
     replay.max_first_second_utilization = float(

@@ -6,6 +6,7 @@ from geltrun.lab.evaluation.control_plane import Percentiles, Rollout, SliceStat
 from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict
+from geltrun.model.classes import NO_CLASSES, ClassName
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 
@@ -18,6 +19,7 @@ class PairTraffic:
     target: str
     offered_gbps: float
     delivered_gbps: float
+    traffic_class: ClassName = NO_CLASSES
 
 
 @dataclass(frozen=True)
@@ -70,6 +72,10 @@ class ClassTraffic:
     offered_gbps: float
     throughput_vs_offered: float
     latency_stretch: float
+    throughput_vs_central: float | None = None
+    throughput_vs_optimum: float | None = None
+    within_latency_bound: float | None = None
+    min_pair_satisfaction: float | None = None
 
 
 @dataclass(frozen=True)

@@ -10,6 +10,7 @@ import numpy as np
 
 from geltrun.lab.evaluation import control_plane, schema
 from geltrun.lab.evaluation.breakdown import CAUSES
+from geltrun.lab.evaluation.classes import add_cycle_totals
 from geltrun.lab.evaluation.control_plane import Percentiles, Rollout
 from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.network_events import NetworkEvent
@@ -27,7 +28,7 @@ from geltrun.lab.verification.traffic import (
 )
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.classes import CLASS_NAMES
+from geltrun.model.classes import CLASS_NAMES, get_class_name
 from geltrun.model.events import LogGap, PlanRefused
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
@@ -167,6 +168,9 @@ class RunSummary:
                 compute_ratio(pair_gbps @ is_selected, offered_gbps),
                 self._compute_stretch(is_selected),
             )
+        if cycles := [cycle.classes for cycle in self.result.cycles.values() if cycle.classes]:
+            for name, traffic in classes.items():
+                classes[name] = add_cycle_totals(traffic, [cycle[name] for cycle in cycles])
         return classes
 
     def _count_activity(self, rollout_count: int) -> schema.Activity:
@@ -225,6 +229,7 @@ class RunSummary:
                 site_names[demands.target[pair]],
                 float(demands.rate_gbps[pair]),
                 float(delivered_gbps[pair]),
+                get_class_name(demands.traffic_class, pair),
             )
             for pair in pairs
         ]

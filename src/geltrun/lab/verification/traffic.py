@@ -12,6 +12,16 @@ UTILIZATION_TOLERANCE = 1e-6  # routers log their measurements in single precisi
 
 
 @dataclass(frozen=True)
+class ClassCycle:
+    offered_gbps: float
+    delivered_gbps: float
+    above_bound_gbps: float | None  # delivered above the latency bound, if the class has one
+    min_pair_satisfaction: float
+    central_gbps: float | None
+    optimum_gbps: float | None
+
+
+@dataclass(frozen=True)
 class CycleSummary:
     """One cycle of the report. Rates are means over the cycle; see docs/report.md."""
 
@@ -43,6 +53,7 @@ class CycleSummary:
     measured_gbps: float | None = None  # delivered, as router processes counted it
     total_churn: float | None = None
     min_pair_satisfaction: float | None = None
+    classes: dict[str, ClassCycle] | None = None
 
     @property
     def is_overloaded(self) -> bool:

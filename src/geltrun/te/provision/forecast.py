@@ -5,8 +5,8 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.classes import CLASS_COUNT, TrafficClass
-from geltrun.model.traffic import Demands, TrafficSeries, match_pairs
+from geltrun.model.classes import TrafficClass
+from geltrun.model.traffic import Demands, TrafficSeries
 
 PEAK_ROW_FRACTION = 0.15
 # Every pair is assumed to have made one further log change of this size, for short histories.
@@ -31,10 +31,7 @@ def compute_forecast(history: TrafficSeries) -> Demands:
 
 def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatArray:
     """Return ``fraction[class, pair]`` of each pair of ``forecast``, which has no classes."""
-    demands = compute_forecast(history)
-    rate_gbps = np.zeros((CLASS_COUNT, len(forecast.source)))
-    pair = match_pairs(demands.source, demands.target, forecast)
-    rate_gbps[demands.pair_class, pair] = demands.rate_gbps
+    rate_gbps = compute_forecast(history).split_by_class(forecast)
     rate_gbps[TrafficClass.DEFAULT, ~rate_gbps.any(axis=0)] = 1.0
     return np.asarray(rate_gbps / rate_gbps.sum(axis=0))
 

@@ -1,0 +1,143 @@
+"""Traffic classes (15% interactive, 45% default, 40% bulk) against the same run without them."""
+
+import argparse
+import sys
+from collections.abc import Sequence
+from dataclasses import replace
+from itertools import product
+
+import numpy as np
+from joblib import Parallel, delayed
+from tabulate import tabulate
+
+from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
+from benchmarks.throughput import get_provisioning_workload
+from benchmarks.workloads import build_workload
+from geltrun.lab.evaluation.report import EvaluationOptions
+from geltrun.lab.evaluation.schema import Report
+from geltrun.lab.generator.classes import assign_classes
+from geltrun.lab.verification.verdict import PromiseStatus
+from geltrun.model.deployment import Deployment
+from geltrun.model.scenario import Fault, FaultKind, Scenario
+from geltrun.model.settings import LEASE_CYCLES
+
+DEFAULT_WORKLOADS = (
+    "peak",
+    "peak-1.3",
+    "heavy-drift-1.3",
+    "site-surge-1.3",
+    "region-shift-1.3",
+    "slice-shift-1.3",
+    "longhaul",
+)
+FAULT_KINDS = "none", "links", "controllers"
+CYCLE_COUNT = LEASE_CYCLES + 2
+FAILURE_OFFSET_S = 140.0
+GROUP_BUNDLE_COUNT = 3
+
+
+def list_link_faults(scenario: Scenario) -> list[Fault]:
+    """Fail the largest bundle, the one with the most capacity times latency, and then a group.
+
+    The group is a conduit: the longest bundles of the site that has the most.
+    """
+    topology = scenario.topology
+    bundle_gbps, latency_ms = topology.compute_arc_capacity()[::2], topology.arc_latency_ms[::2]
+    hub_bundles = topology.find_outgoing_arcs(int(np.bincount(topology.arc_tail).argmax())) // 2
+    group = hub_bundles[np.argsort(-latency_ms[hub_bundles])][:-1][:GROUP_BUNDLE_COUNT]
+    failures = [bundle_gbps.argmax()], [(bundle_gbps * latency_ms).argmax()], group
+    return [
+        Fault(FaultKind.LINK_DOWN, int(link), 2 * index, 2 * index + 1, offset_s=FAILURE_OFFSET_S)
+        for index, bundles in enumerate(failures)
+        for link in np.flatnonzero(np.isin(topology.link_bundle, bundles))
+    ]
+
+
+def list_faults(scenario: Scenario, fault_kind: str) -> list[Fault]:
+    if fault_kind == "controllers":
+        return [Fault(FaultKind.CONTROLLER_KILL, index, 1) for index in range(scenario.slice_count)]
+    return list_link_faults(scenario) if fault_kind == "links" else list(scenario.faults)
+
+
+def provision_workload(name: str, seed: int, has_classes: bool, worker_count: int) -> Deployment:
+    scenario = build_workload(name, seed, 1)
+    return provision_scenario(assign_classes(scenario) if has_classes else scenario, worker_count)
+
+
+def run_case(
+    name: str, seed: int, fault_kind: str, deployment: Deployment, worker_count: int
+) -> Report:
+    has_classes = deployment.network.has_classes
+    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
+    scenario = replace(scenario, faults=tuple(list_faults(scenario, fault_kind)))
+    options = EvaluationOptions(has_classes, breakdown_cycle_count=0, worker_count=worker_count)
+    report = simulate_and_evaluate(
+        assign_classes(scenario) if has_classes else scenario, deployment, options
+    )
+    figures = describe_classes(report) if has_classes else {"total": report.throughput_vs_offered}
+    print(name, seed, fault_kind, *figures.values(), sep=" | ", file=sys.stderr)
+    return report
+
+
+def describe_classes(report: Report) -> dict[str, str]:
+    """If controllers were down, the figures by class are of those cycles only."""
+    cycles = [cycle for cycle in report.cycles if not cycle.are_controllers_up] or report.cycles
+
+    def compute_ratio(name: str, numerator: str, denominator: str) -> float:
+        rows = [vars(cycle.classes[name]) for cycle in cycles]
+        return sum(row[numerator] for row in rows) / sum(row[denominator] for row in rows)
+
+    above_bound = compute_ratio("interactive", "above_bound_gbps", "delivered_gbps")
+    violated = [
+        name
+        for name, verdict in report.promises.items()
+        if verdict.status is PromiseStatus.VIOLATED
+    ]
+    return {
+        **{
+            f"{name}, of optimum": f"{compute_ratio(name, 'delivered_gbps', 'optimum_gbps'):.3%}"
+            for name in report.classes
+        },
+        "within bound": f"{1 - above_bound:.3%}",
+        "worst bulk pair": f"{report.classes['bulk'].min_pair_satisfaction:.1%}",
+        "violated": ", ".join(violated) or "none",
+        "total, of offered": f"{report.throughput_vs_offered:.2%}",
+    }
+
+
+def main(argv: Sequence[str] | None = None) -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workloads", nargs="*", default=DEFAULT_WORKLOADS)
+    parser.add_argument("--faults", nargs="+", choices=FAULT_KINDS, default=FAULT_KINDS)
+    parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent runs")
+    parser.add_argument("--workers", type=int, default=1, help="processes per run")
+    arguments = parser.parse_args(argv)
+    seed, parallel = arguments.seed, Parallel(arguments.jobs, batch_size=1)
+    networks = {name: get_provisioning_workload(name) for name in arguments.workloads}
+    keys = list(product(dict.fromkeys(networks.values()), (True, False)))
+    results = parallel(
+        delayed(provision_workload)(name, seed, has_classes, arguments.workers)
+        for name, has_classes in keys
+    )
+    deployments = dict(zip(keys, results, strict=True))
+    cases = list(product(arguments.workloads, arguments.faults))
+    reports = parallel(
+        delayed(run_case)(name, seed, kind, deployments[networks[name], flag], arguments.workers)
+        for (name, kind), flag in product(cases, (True, False))
+    )
+    rows = [
+        {
+            "workload": name,
+            "faults": kind,
+            **describe_classes(report),
+            "without classes": f"{reference.throughput_vs_offered:.2%}",
+            "cycle time ratio": f"{report.cycle_latency_s.p50 / reference.cycle_latency_s.p50:.2f}",
+        }
+        for (name, kind), report, reference in zip(cases, reports[::2], reports[1::2], strict=True)
+    ]
+    print(tabulate(rows, "keys", "github", disable_numparse=True))
+
+
+if __name__ == "__main__":
+    main()
