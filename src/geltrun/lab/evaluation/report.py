@@ -52,7 +52,7 @@ from geltrun.storage.deployment import read_deployment, read_manifest, read_netw
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.te.provision.workers import create_parallel
+from geltrun.te.parallel import create_parallel
 
 # Ranges do not depend on the number of workers, so neither do the baselines' warm starts.
 RANGE_COUNT = 48

@@ -22,7 +22,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
-from geltrun.te.provision.workers import create_parallel
+from geltrun.te.parallel import create_parallel
 
 
 @dataclass(frozen=True, eq=False)
