@@ -1,4 +1,4 @@
-# The scavenger class is a switch, off by default
+# The scavenger class was a switch, and is now an experiment
 
 ## Problem
 
@@ -32,3 +32,11 @@ from other slices. That was not tried.
 
 Off by default. Scavenger traffic counts in `max_utilization`: leaving it out would have kept promise 3 "held"
 by changing its measure, and a link without strict priority queues would suffer the whole overload.
+
+## Removed with traffic classes
+
+The switch could only be used by giving up promise 3, and with classes it would rank the excess of interactive
+traffic below bulk. Its gain came from capacity that another slice held and did not use, which dynamic shares now
+move without overload. Its queues in the forwarder and the replay became the classes' priority queues.
+`experiments/scavenger_class.py` keeps the idea as a replay of safe plans: on `demo` (seed 101, static shares) it
+delivers 99.14% instead of 98.00% of the offered traffic, and offers the worst link 109% instead of 94%.

@@ -4,7 +4,7 @@ from geltrun.model.limits import MAX_LINK_COUNT
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 from geltrun.model.segments import FIRST_ADJACENCY_LABEL
-from geltrun.protocols.bgp.sr_policy import build_attributes, encode_policies
+from geltrun.protocols.bgp.sr_policy import build_attributes, decode_headend, encode_policies
 
 
 def test_a_policy_has_the_layout_of_rfc_9830():
@@ -24,6 +24,14 @@ def test_a_policy_has_the_layout_of_rfc_9830():
         "01 06 00 00 186a00ff"  # type A: label 100000, TC 0, S 0, TTL 255
         "01 06 00 00 186a30ff"
     )
+
+
+def test_each_class_of_an_endpoint_is_a_policy_of_its_own_color():
+    paths = PathSet.from_lists([[[0]], [[0]], [[1]]])
+    table = PolicyTable.from_flows(np.int32([2, 2, 2]), paths, np.ones(3), np.int8([0, 1, 2]))
+    nlris = encode_policies(5, table)
+    assert [int.from_bytes(nlri[5:9]) for nlri in nlris] == [200, 100, 50]
+    assert set(map(decode_headend, nlris)) == {5}
 
 
 def test_every_adjacency_label_is_unreserved_and_has_20_bits():
