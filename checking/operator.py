@@ -77,6 +77,7 @@ class OperatedWorld(CheckedWorld):
     def start_nodes(self) -> None:
         self._operations: dict[IntentKey, list[_Operation]] = {}
         self._copy_holders: dict[IntentRecord, set[int]] = defaultdict(set)  # at any time
+        self._running_count = 0
         super().start_nodes()
         self._follow_routers()
 
@@ -98,6 +99,7 @@ class OperatedWorld(CheckedWorld):
 
         def record_outcome(error: Exception | None) -> None:
             outcomes.append(error)
+            self._running_count -= 1
             for operation in operations.values():
                 operation.confirmed_at_s = inf if error else self.scheduler.now_s
 
@@ -105,16 +107,39 @@ class OperatedWorld(CheckedWorld):
         operations = {key: _Operation(value, self.scheduler.now_s) for key, value in values.items()}
         for key, operation in operations.items():
             self._operations.setdefault(key, []).append(operation)
+        self._running_count += 1
         CommandRunner(self, command, record_outcome, unreachable_sites)
         return outcomes
 
-    def check_confirmed(self) -> int:
-        """Call this after recovery. Return the number of confirmed operations."""
+    def finish_commands(self) -> None:
+        while self._running_count:
+            self.run_until(self.scheduler.now_s + 0.1)
+
+    def run_until_recovered(self, max_cycle_count: int) -> int:
+        """First check and end the freezes: a frozen router without a plan stays on its safe one."""
+        self.finish_commands()
+        freezes = [key for key in self._operations if key.kind is IntentKind.FREEZE]
+        if freezes:
+            self.run_until(self.scheduler.now_s + self.settings.cycle_s + FOLLOW_INTERVAL_S)
+            self.check_confirmed(freezes)
+        for key in freezes:
+            version = Version(int(self.scheduler.now_s * 1000))
+            self.start_command(
+                set_flag(self._topology.site_count, key, False, version), {key: False}
+            )
+        self.finish_commands()
+        return super().run_until_recovered(max_cycle_count)
+
+    def check_confirmed(self, keys: Collection[IntentKey] = ()) -> int:
+        """Check ``keys``, or all, after the faults. Return the number of confirmed operations."""
         confirmed_count = 0
-        for key, operations in self._operations.items():
+        for key in keys or self._operations:
+            operations = self._operations[key]
             starts_s = [each.started_at_s for each in operations if each.confirmed_at_s < inf]
             since_s = max(starts_s, default=inf) - 2 * self.settings.clock_error_s
             allowed = {each.value for each in operations if each.confirmed_at_s >= since_s}
+            if key == SHARE_MODE_KEY and len(starts_s) < len(operations):
+                allowed.add(ShareMode.TRANSITION)
             values = self._collect_values(key)
             is_followed = len(values) == 1 and (values <= allowed or not starts_s)
             self._check_invariant(is_followed, "confirmed", key, "is", values, "after", operations)

@@ -32,6 +32,7 @@ class RecordSaved(Event, frozen=True):
 
 class MigrationStepApplied(Event, frozen=True):
     deployment_id: str  # the router's active deployment after the step
+    other_id: str = ""  # the second one that it has loaded, if any
 
 
 class IntentChanged(Event, frozen=True):

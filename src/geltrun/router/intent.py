@@ -78,7 +78,7 @@ class IntentReplica:
                     logger.error("admitting no traffic until %s loads: %s", selection, error)
                 self.is_behind, self.load_at_s = True, now_s + RETRY_DELAY_S
                 return config
-            self._log(events.MigrationStepApplied(now_s, config.deployment_id))
+            self._log(events.MigrationStepApplied(now_s, selection.active_id, selection.other_id))
         self.is_behind, self.load_at_s = False, math.inf
         return config
 
