@@ -6,6 +6,7 @@ from pathlib import Path
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
+from geltrun.lab.generator.dynamics import add_transfers, divide_cycles
 from geltrun.lab.generator.presets import PRESETS, generate_scenario
 from geltrun.lab.generator.traffic import HEAVY_DRIFT, ORDINARY_DRIFT
 from geltrun.model.formatting import format_number
@@ -27,6 +28,18 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         help="multiply the traffic, but not the history or the capacity",
     )
     add("--hold-peak", action="store_true", help="keep every cycle at the daily peak")
+    add(
+        "--rows-per-cycle",
+        type=parse_count,
+        metavar="N",
+        help="let traffic fluctuate inside each cycle; 10 gives rows of 30 s",
+    )
+    add(
+        "--on-off",
+        type=parse_positive_number,
+        metavar="FRACTION",
+        help="switch this fraction of the pairs on and off every 1 to 6 minutes",
+    )
     add("--heavy-drift", action="store_true", help="move the traffic further from the history")
     add(
         "--classes",
@@ -54,6 +67,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         drift=HEAVY_DRIFT if arguments.heavy_drift else ORDINARY_DRIFT,
         hold_peak=arguments.hold_peak,
     )
+    if arguments.rows_per_cycle:
+        scenario = divide_cycles(scenario, arguments.rows_per_cycle)
+    if arguments.on_off:
+        scenario = add_transfers(scenario, arguments.on_off)
     if arguments.classes:
         scenario = assign_classes(scenario, arguments.classes)
     write_scenario(scenario, arguments.scenario_directory)

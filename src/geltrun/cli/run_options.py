@@ -10,7 +10,6 @@ from pathlib import Path
 from geltrun.cli.argument_types import parse_count, parse_port
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.generator.presets import generate_scenario
-from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
@@ -165,7 +164,7 @@ def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> D
         )
         return provision_deployment(scenario.topology, scenario.history, settings)
     deployment = read_deployment(deployment_directory)
-    if compute_digest(deployment.network.topology) != compute_digest(scenario.topology):
+    if not scenario.topology.is_same_network(deployment.network.topology):
         raise InputError(
             f"{deployment_directory} was provisioned for another topology than the scenario's"
         )

@@ -13,6 +13,7 @@ import numpy as np
 from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 
 
@@ -146,6 +147,10 @@ class Topology:
         if group_name not in self.group_links:
             raise InputError(f"shared-risk group {group_name!r} is not in the topology")
         return self.group_links[group_name]
+
+    def is_same_network(self, other: "Topology") -> bool:
+        """Shared-risk groups may differ, because they change no site or link."""
+        return compute_digest(replace(self, risk_groups=other.risk_groups)) == compute_digest(other)
 
     def get_site_index(self, site_name: str) -> int:
         if site_name not in self.site_names:

@@ -36,7 +36,6 @@ from geltrun.lab.verification.node_logs import (
     summarize_router_log,
 )
 from geltrun.model.arrays import FloatArray, resize_with_zeros
-from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import DemandEstimated, Event, LinkLoadChanged
@@ -102,7 +101,7 @@ def compute_report(
     deployment = deployments[0]
     traffic, topology = scenario.traffic, find_largest_network(deployments).topology
     check_count(run_directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
-    if compute_digest(scenario.topology) != compute_digest(deployment.network.topology):
+    if not scenario.topology.is_same_network(deployment.network.topology):
         raise InputError(f"the scenario and deployment in {run_directory.root} differ in topology")
     arc_latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
     pair_latency_ms = compute_distances(topology, arc_latency_ms, traffic.source, traffic.target)

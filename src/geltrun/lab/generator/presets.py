@@ -5,6 +5,7 @@ from dataclasses import dataclass, field, replace
 import numpy as np
 
 from geltrun.lab.generator.network import NetworkShape, generate_topology
+from geltrun.lab.generator.risk_groups import add_risk_groups
 from geltrun.lab.generator.sites import generate_sites
 from geltrun.lab.generator.traffic import (
     ORDINARY_DRIFT,
@@ -100,6 +101,7 @@ def generate_scenario(
         planned_matrix, definition.peak_gbps / float(planned_matrix.rate_gbps.sum())
     )
     topology = generate_topology(network_rng, sites, planned_matrix, definition.shape)
+    topology = add_risk_groups(topology)
     history, traffic = generate_traffic(
         traffic_rng, matrix, sites.longitude, definition.peak_gbps, settings
     )

@@ -127,8 +127,9 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
     )
     settings["latency_bound"] = _parse_latency_bound(path, settings.pop("classes", {}))
     faults = [
-        _parse_fault(f"{path}, event {number}", table, topology, slice_count, cycle_s)
+        fault
         for number, table in enumerate(settings.pop("events", []), start=1)
+        for fault in _parse_event(f"{path}, event {number}", table, topology, slice_count, cycle_s)
     ]
     if slice_count > topology.site_count:
         logger.warning("%s: slice_count is %d; using one slice per site", path, slice_count)
@@ -162,17 +163,23 @@ def _has_effect(fault: Fault, slice_count: int) -> bool:
     return fault.kind.role is Role.ROUTER or fault.end_cycle != fault.start_cycle
 
 
-def _parse_fault(
+def _parse_event(
     location: str, table: dict[str, Any], topology: Topology, slice_count: int, cycle_s: float
-) -> Fault:
+) -> list[Fault]:
+    """An event on a shared-risk group is one fault per link."""
     if table.get("kind") not in SCHEDULABLE_FAULTS:
         kinds = ", ".join(SCHEDULABLE_FAULTS)
         raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
     kind = FaultKind(table["kind"])
-    target_key = _get_target_key(kind)
+    target_key = (
+        "srlg" if kind is FaultKind.LINK_DOWN and "srlg" in table else _get_target_key(kind)
+    )
     target_types = {
         "slice": _build_integer_type(0, slice_count - 1),
-        "link": _build_integer_type(0, topology.link_count - 1),
+        "link": str
+        if isinstance(table.get("link"), str)
+        else _build_integer_type(0, topology.link_count - 1),
+        "srlg": str,
         "site": str,
     }
     types = {
@@ -188,24 +195,32 @@ def _parse_fault(
     for key in (target_key, "start_cycle"):
         if key not in values:
             raise InputError(f"{location}: {kind} requires the key {key}")
-    target, start_cycle, end_cycle = (
-        values[target_key],
-        values["start_cycle"],
-        values.get("end_cycle"),
-    )
+    start_cycle, end_cycle = values["start_cycle"], values.get("end_cycle")
     if end_cycle is not None and end_cycle < start_cycle:
         raise InputError(
             f"{location}: end_cycle is {end_cycle}; expected at least start_cycle, {start_cycle}"
         )
-    if target_key == "site":
-        target = normalize_cell(target)
-        if target not in topology.site_names:
-            raise InputError(f"{location}: site is {target!r}; expected a site of the topology")
-        target = topology.get_site_index(target)
     whole_cycles, offset_s = divmod(values.get("offset_s", 0.0), cycle_s)
     start_cycle += int(whole_cycles)
     end_cycle = None if end_cycle is None else end_cycle + int(whole_cycles)
-    return Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False), offset_s)
+    return [
+        Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False), offset_s)
+        for target in _find_targets(location, topology, target_key, values[target_key])
+    ]
+
+
+def _find_targets(location: str, topology: Topology, key: str, value: int | str) -> list[int]:
+    if isinstance(value, int):
+        return [value]
+    name = normalize_cell(value)
+    if key == "site" and name not in topology.site_names:
+        raise InputError(f"{location}: site is {name!r}; expected a site of the topology")
+    try:
+        if key == "srlg":
+            return list(topology.get_group_links(name))
+        return [topology.get_site_index(name) if key == "site" else topology.get_link_index(name)]
+    except InputError as error:
+        raise InputError(f"{location}: {error}") from error
 
 
 def _get_target_key(kind: FaultKind) -> str:
