@@ -26,6 +26,7 @@ BENCHMARKS = {
     "classes": Arguments("", "demo --faults links"),
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
+    "failure_loss": Arguments("", "demo --count 1"),
     "fault_schedules": Arguments("", "--schedules 20 --workers 1"),
     "faults": Arguments("", "--workload demo --workers 1"),
     "inspection": Arguments("{run}", "{run} --repeats 1"),

@@ -1,7 +1,8 @@
 """Provision, simulate and evaluate a scenario in a temporary directory."""
 
 import tempfile
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from pathlib import Path
 
 from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
@@ -29,14 +30,25 @@ def provision_scenario(scenario: Scenario, worker_count: int | None) -> Deployme
 
 
 def simulate_and_evaluate(
+    scenario: Scenario, deployment: Deployment, options: EvaluationOptions, *arguments, **keywords
+) -> Report:
+    """The other arguments are those of ``simulate_in_directory``."""
+    with simulate_in_directory(
+        scenario, deployment, options.worker_count, *arguments, **keywords
+    ) as directory:
+        return compute_report(directory, write_trace=False, options=options)
+
+
+@contextmanager
+def simulate_in_directory(
     scenario: Scenario,
     deployment: Deployment,
-    options: EvaluationOptions,
+    worker_count: int | None,
     cycle_count: int | None = None,
     with_reference: bool = False,
     create_environment: Callable[[int], Environment] = lambda slice_index: Environment(),
     share_mode: ShareMode = ShareMode.DYNAMIC,
-) -> Report:
+) -> Iterator[RunDirectory]:
     interval_s = scenario.cycle_s
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
         directory = RunDirectory(Path(root))
@@ -49,7 +61,7 @@ def simulate_and_evaluate(
             cycle_count or scenario.cycle_count,
             directory,
             with_reference=with_reference,
-            worker_count=options.worker_count,
+            worker_count=worker_count,
             create_environment=create_environment,
         )
-        return compute_report(directory, write_trace=False, options=options)
+        yield directory

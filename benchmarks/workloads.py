@@ -59,6 +59,7 @@ class SyntheticWorkload:
     shift: Shift | None = None
     telemetry: TelemetryModel = TelemetryModel.COUNTERS
     has_bundle_failures: bool = False
+    has_controllers: bool = True  # otherwise all are down, and routers use their safe plans
     hold_peak: bool = True
     cycle_count: int = 12
 
@@ -69,6 +70,9 @@ class SyntheticWorkload:
             self.preset, seed, self.cycle_count, self.load, drift=drift, hold_peak=self.hold_peak
         )
         faults = self._build_faults(rng, scenario.topology) if self.has_bundle_failures else ()
+        if not self.has_controllers:
+            slices = range(scenario.slice_count)
+            faults += tuple(Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in slices)
         return replace(scenario, telemetry=TelemetrySettings(self.telemetry), faults=faults)
 
     def _build_drift(
@@ -240,6 +244,8 @@ WORKLOADS: dict[str, Workload] = {
         if model is not TelemetryModel.COUNTERS
     },
     "bundle-failures": SyntheticWorkload(has_bundle_failures=True),
+    "safe-plans": SyntheticWorkload(has_controllers=False),
+    "long-outage": SyntheticWorkload(has_controllers=False, hold_peak=False, cycle_count=48),
     "longhaul": SyntheticWorkload("longhaul"),
     "longhaul-failures": SyntheticWorkload("longhaul", has_bundle_failures=True),
     "growth": SyntheticWorkload("growth"),
