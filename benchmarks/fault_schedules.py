@@ -49,10 +49,6 @@ def check_schedule(
     except Exception as error:
         error.add_note(f"seed {seed}")
         raise
-    if schedule.world.has_unwitnessed_restore:
-        counts["schedules with an unwitnessed restore"] = 1
-        counts["violations after an unwitnessed restore"] = len(violations)
-        violations = [f"{violation} (after an unwitnessed restore)" for violation in violations]
     if is_verbose:
         print(schedule.world.format_history())
     counts["events checked"] = schedule.world.event_count

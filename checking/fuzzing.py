@@ -25,6 +25,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
@@ -33,6 +34,8 @@ MAX_OUTAGE_CYCLES = 8
 MAX_RECOVERY_CYCLES = 2
 # A deposed instance may be on standby for this long when the other one stops.
 MAX_STANDBY_CYCLES = 6
+# Two tolerated errors on each side of a comparison, and the delay of the response.
+MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_RESPONSE_DELAY_S
 
 
 class RandomEnvironment(Environment):
@@ -53,6 +56,7 @@ class RandomEnvironment(Environment):
                 "late_read": 1.0,
                 "empty_disk": 0.6,  # per crash; a store also reports a corrupt disk as empty
                 "restored_disk": 0.6,  # per crash
+                "power_loss": 1.0,  # per crash
                 "clock_error": 8.0,
             }.items()
         }
@@ -61,6 +65,8 @@ class RandomEnvironment(Environment):
         self.fault_count: Counter[str] = Counter()
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
         self.full_disks: list[NodeId] = []
+        self.clock_faults_s: dict[NodeId, float] = {}
+        self.restored_machines: set[Machine] = set()  # at their next crash
         self.backups: dict[Machine, bytes | None] = {}
 
     def draw_duration(self) -> float:
@@ -98,18 +104,25 @@ class RandomEnvironment(Environment):
         return self._draw_fault("crash_between_steps")
 
     def draw_surviving_record(self, machine: Machine) -> bytes | None:
+        if machine in self.restored_machines:
+            self.restored_machines.remove(machine)
+            return self.backups[machine]
         if self._draw_fault("empty_disk"):
             return None
         if machine in self.backups and self._draw_fault("restored_disk"):
             return self.backups[machine]
         return machine.record
 
+    def draw_power_loss(self, node: NodeId) -> bool:
+        return self._draw_fault("power_loss")
+
     def draw_restart_delay(self, node: NodeId) -> float:
         return 0.0 if self.is_healed else self.draw_duration()
 
     def draw_clock_offset(self, node: NodeId) -> float:
         fraction = self._generator.choice([-1.0, 1.0, self._generator.uniform(-1, 1)])
-        return fraction * SETTINGS.clock_error_s * self._draw_fault("clock_error")
+        error_s = fraction * SETTINGS.clock_error_s * self._draw_fault("clock_error")
+        return error_s + self.clock_faults_s.get(node, 0.0)
 
     def _draw_fault(self, kind: str) -> bool:
         if self.is_healed or self._generator.random() >= self._probabilities[kind]:
@@ -143,6 +156,9 @@ class FaultSchedule:
             "crash": self._crash_process,
             "backup": self._take_backups,
             "pause": self._pause_controller,
+            "snapshot_restore": self._restore_snapshot,
+            "router_pause": self._pause_router,
+            "wrong_clock": self._set_wrong_clock,
             "partition": self._start_partition,
             "full_disk": self._fill_disk,
             "link_failure": self._fail_link,
@@ -205,6 +221,45 @@ class FaultSchedule:
     def _take_backups(self) -> None:
         machines = [*self.world.machines.values(), *self._spares.values()]
         self.environment.backups = {machine: machine.record for machine in machines}
+
+    def _restore_snapshot(self) -> Action:
+        """Restore many nodes at once, and so a router together with its witnesses."""
+
+        def restore_nodes() -> None:
+            for process in [*self.world.routers.values(), *self._list_controllers()]:
+                if self._generator.random() < 0.6:
+                    self.environment.restored_machines.add(process.machine)
+                    self.world.crash_process(process)
+
+        self._take_backups()
+        return restore_nodes
+
+    def _pause_router(self) -> Action | None:
+        """Its timers are late, by a fraction of a second or by more than a lease."""
+        if not (routers := [each for each in self.world.routers.values() if not each.is_paused]):
+            return None
+        set_paused = partial(self.world.set_router_paused, self._generator.choice(routers))
+        set_paused(True)
+        return partial(set_paused, False)
+
+    def _set_wrong_clock(self) -> Action | None:
+        """Step a router's clock, or restart the router with a wrong one."""
+
+        def step_clock(step_s: float) -> None:
+            faults_s[node] = faults_s.get(node, 0.0) + step_s
+            if router := self.world.routers.get(node.index):
+                router.step_clock(step_s)
+
+        generator, faults_s = self._generator, self.environment.clock_faults_s
+        node = generator.choice(self._list_router_machines(self._choose_slice())).node
+        if faults_s.get(node):
+            return None
+        if node.index in self.world.routers and generator.random() < 0.5:
+            self.world.crash_process(self.world.routers[node.index])
+        size_s = MIN_DETECTED_CLOCK_FAULT_S + generator.uniform(0, generator.choice([5, 100, 1e4]))
+        step_s = generator.choice([-size_s, size_s])
+        step_clock(step_s)
+        return partial(step_clock, -step_s)
 
     def _pause_controller(self) -> Action | None:
         if not (processes := self._list_controllers()):

@@ -12,11 +12,12 @@ lease       A plan of cycle t holds until cycle t + 4, and the safe plan from th
 quiescence  A router is sent a bounded number of plans per cycle.
 liveness    Once the faults have ended, every router soon holds a full lease of the current cycle.
 
-No router is exempt from any invariant. ``has_unwitnessed_restore`` records that a router resumed
-from a backup without an acknowledged plan, because no neighbour that it could reach remembered a
-later write. A violation after that is reported apart.
+No router and no schedule is exempt. A paused router's last policies count until they expire in its
+data plane, and its second for a repair starts when it resumes. A router with a wrong clock or an
+unverified store may fall back late, but only while it holds no more than its bridge.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -32,7 +33,7 @@ from geltrun.lab.simulation.world import World
 from geltrun.model import events
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 
@@ -40,6 +41,7 @@ TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
 MAX_PLANS_PER_CYCLE = 60
+_NO_PAUSE = (-math.inf, -math.inf)
 
 
 class InvariantError(Exception):
@@ -55,7 +57,6 @@ class _RouterFacts:
     election_id: int = 0
     accepted_version: int = 0
     acknowledged_version: int = 0
-    has_store: bool = True
 
 
 class CheckedWorld(World):
@@ -75,9 +76,8 @@ class CheckedWorld(World):
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
         self._checked_states: dict[int, tuple[PolicyTable, Allowance]] = {}
         self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
-        self.has_unwitnessed_restore = False
-        self._restored_sites: set[int] = set()  # that have not written since
-        self._acknowledged_versions: Counter[int] = Counter()  # by site, on any disk
+        self._pauses_s: dict[int, tuple[float, float]] = {}  # by site, the last (start, end)
+        self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
         self._failed_at_s: dict[int, float] = {}  # by link
         self._topology = deployment.network.topology
         super().__init__(
@@ -113,6 +113,25 @@ class CheckedWorld(World):
         detail = f"routers {stale_sites} have no full lease {max_cycle_count} cycles after healing"
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
+    def set_router_paused(self, router: RouterProcess, is_paused: bool) -> None:
+        if not router.is_alive:
+            return
+        now_s, site = self.scheduler.now_s, router.node.index
+        start_s, end_s = self._pauses_s.get(site, (now_s, now_s))
+        start_s = now_s if end_s + REPAIR_DEADLINE_S <= now_s else start_s
+        self._pauses_s[site] = start_s, math.inf if is_paused else now_s
+        router.set_paused(is_paused)
+        self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
+
+    def stop_router(self, site: int) -> None:
+        self._pauses_s.pop(site, None)
+        super().stop_router(site)
+
+    def get_allowance(self, router: RouterProcess) -> Allowance:
+        """Return what the router's data plane admits, whether or not its timers have run."""
+        has_expired = router.read_clock() >= router.core.forwarding.expires_at_s
+        return NO_ALLOWANCE if has_expired else router.core.allowance
+
     def format_history(self) -> str:
         """Return one line per logged event, with its true time and its scalar fields."""
         lines = []
@@ -141,7 +160,6 @@ class CheckedWorld(World):
                 self._check_invariant(
                     key in self._plan_facts, "durability", event, "was never accepted"
                 )
-                self._acknowledged_versions[event.headend] = event.version
                 facts = self._plan_facts[key]
                 facts.acknowledged_version = max(facts.acknowledged_version, event.version)
                 self._check_invariant(
@@ -150,7 +168,6 @@ class CheckedWorld(World):
             case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
-                    self._restored_sites.add(event.target)
                 if event.kind is FaultKind.LINK_DOWN:
                     self._failed_at_s[event.target] = self.scheduler.now_s
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
@@ -170,9 +187,8 @@ class CheckedWorld(World):
             self._check_invariant(
                 event.version >= facts.acknowledged_version, "durability", *details
             )
-            facts.accepted_version, facts.has_store = event.version, event.has_store
+            facts.accepted_version = event.version
             return
-        self._restored_sites.discard(node.index)
         self._check_invariant(event.election_id >= facts.election_id, "fencing", *details)
         facts.election_id = event.election_id
         if isinstance(event, events.PlanAccepted):
@@ -186,30 +202,39 @@ class CheckedWorld(World):
     def _check_state(self) -> None:
         self.event_count += 1
         for site, router in self.routers.items():
-            if site in self._restored_sites and router.synchronizer.is_synchronized:
-                is_behind = router.status.version < self._acknowledged_versions[site]
-                self.has_unwitnessed_restore |= is_behind and self._facts[site].has_store
-            self._check_lease(router)
+            step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
+            if step_count != router.step_count or self.scheduler.now_s >= due_at_s:
+                self._checked_steps[router] = router.step_count, self._check_lease(router)
             state = router.core.policies, router.core.allowance
             if self._checked_states.get(site) != state:
                 self._checked_states[site] = state
                 self._check_share(router.slice_index)
                 self._check_limits(router)
 
-    def _check_lease(self, router: RouterProcess) -> None:
-        status = router.status
-        remaining_s = status.safe_at_s - self.scheduler.now_s
-        error_s = remaining_s if status.kind is ForwardingKind.SAFE else -remaining_s
-        self._check_invariant(
-            error_s <= self.settings.clock_error_s + TIMER_TOLERANCE_S, "lease", status
-        )
+    def _check_lease(self, router: RouterProcess) -> float:
+        """Return the time until which the check holds without a step of the router."""
+        status, now_s = router.status, self.scheduler.now_s
+        tolerance_s = self.settings.clock_error_s + TIMER_TOLERANCE_S
+        if status.kind is ForwardingKind.SAFE:
+            is_valid = status.safe_at_s - now_s <= tolerance_s or not router.core.is_trusted
+            self._check_invariant(is_valid, "lease", status)
+            return math.inf
+        if now_s - status.safe_at_s > tolerance_s:
+            allowance = self.get_allowance(router)
+            is_confined = status.kind is ForwardingKind.BRIDGE or not allowance.fraction.any()
+            is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
+            is_paused = self._pauses_s.get(router.node.index, _NO_PAUSE)[1] >= now_s
+            is_excused = is_paused or is_clock_behind or not router.core.accepts_requests
+            self._check_invariant(is_confined and is_excused, "lease", status)
+        return status.safe_at_s
 
     def _check_share(self, slice_index: int) -> None:
         sites = self.routers.keys() & self.slice_sites[slice_index]
         routers = [self.routers[site] for site in sites]
         total = np.zeros(self._topology.arc_count)
         for router in routers:
-            total[router.core.allowance.arc] += router.core.allowance.fraction
+            allowance = self.get_allowance(router)
+            total[allowance.arc] += allowance.fraction
         share = self.deployment.share[slice_index]
         arc = int((total - share).argmax())
         if total[arc] > share[arc] + TOLERANCE:
@@ -226,6 +251,9 @@ class CheckedWorld(World):
         if policies.paths.path_count == 0:
             return
         settled_at_s = self.scheduler.now_s - REPAIR_DEADLINE_S
+        pause_start_s, pause_end_s = self._pauses_s.get(router.node.index, _NO_PAUSE)
+        if pause_end_s > settled_at_s:
+            settled_at_s = pause_start_s - REPAIR_DEADLINE_S
         failed_links = [
             link for link in self.link_layer.failed_links if self._failed_at_s[link] <= settled_at_s
         ]

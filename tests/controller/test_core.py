@@ -234,9 +234,7 @@ def test_solver_failure_renews_no_lease(monkeypatch):
 
 
 @pytest.mark.parametrize("offset_s", [-700.0, 400.0])
-def test_router_with_a_wrong_clock_is_left_out_without_overload(monkeypatch, offset_s):
-    # The lease invariant assumes a correct clock; the share invariant stays on.
-    monkeypatch.setattr(CheckedWorld, "_check_lease", lambda *_: None)
+def test_router_with_a_wrong_clock_is_left_out_without_overload(offset_s):
     world = start_world()
     run_cycles(world, 1)
     world.environment.clock_offsets_s[LAST_ROUTER] = offset_s
@@ -260,8 +258,7 @@ def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migratio
 
 
 @pytest.mark.parametrize("cycle_count", range(3))
-def test_restarted_controller_reserves_the_plan_of_a_wrong_clock(monkeypatch, cycle_count):
-    monkeypatch.setattr(CheckedWorld, "_check_lease", lambda *_: None)
+def test_restarted_controller_reserves_the_plan_of_a_wrong_clock(cycle_count):
     world = start_world()
     run_cycles(world, cycle_count)
     world.environment.clock_offsets_s[LAST_ROUTER] = -20 * SETTINGS.cycle_s

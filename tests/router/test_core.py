@@ -23,7 +23,9 @@ LARGE_MEMBER_DOWN = LinkAdvertisement(origin=0, sequence=1, down_links=(1,))
 
 
 def start_router(record=INITIAL_RECORD, now_s=0.0):
-    return Router(CONFIG, ClusterSettings(), record, lambda event: None, now_s, 1, now_s == 0)
+    return Router(
+        CONFIG, ClusterSettings(), record, lambda event: None, now_s, 1, now_s == 0, has_marker=True
+    )
 
 
 def send_request(router, request, now_s=0.0, is_durable=True):
@@ -136,6 +138,8 @@ def test_corrected_clock_step_holds_the_bridge_only_until_the_lease_ends():
 
 def test_router_without_a_store_is_empty_for_one_lease():
     router = start_router(record=None, now_s=310.0)
+    for neighbour in 0, 1:
+        router.receive_response(neighbour, LinkStateUpdate(), 310.0)
     assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)
     router.advance(1500.0)
     assert router.get_status().kind is ForwardingKind.SAFE
@@ -192,11 +196,11 @@ def test_write_after_a_late_witness_survives_a_restart(witnessed_sequence):
     assert restarted.get_status().election_id == FENCE.election_id
 
 
-def test_witness_remembers_a_neighbour_across_its_own_restart():
+def test_witness_vouches_for_no_sequence_from_its_own_store():
     router = start_router()
     router.synchronizer.record_sequences(0, LinkStateUpdate(record_sequence=77))
     restarted = start_router(router.begin_request(FENCE, 0.0).record, now_s=100.0)
-    assert restarted.synchronizer.build_update(0).witnessed_sequence == 77
+    assert restarted.synchronizer.build_update(0, 100.0).witnessed_sequence == 0
 
 
 @pytest.mark.parametrize("record", [None, INITIAL_RECORD])

@@ -34,12 +34,10 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import RouterReply
 from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
-from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 
 # Left out of the planner's share, so that rounding errors never withhold part of its allowances.
 ROUNDING_MARGIN = 1e-12
-# How late a router's bridge timer may fire, as a fraction of the tolerated clock error.
-TIMER_LATENESS = 0.25
 
 
 @dataclass(frozen=True, eq=False)

@@ -28,14 +28,19 @@ class LinkAdvertisement:
 Advertisement = LinkAdvertisement | IntentRecord
 
 
+# The record sequence of a router that is synchronized, but has not verified its store.
+UNVERIFIED_SEQUENCE = 1
+
+
 @dataclass(frozen=True)
 class LinkStateUpdate:
     """From a router to a neighbour. The sequences are those of the routers' durable records."""
 
     advertisements: tuple[Advertisement, ...] = ()
-    record_sequence: int = 1  # the sender's; 0 until it is synchronized
+    record_sequence: int = UNVERIFIED_SEQUENCE  # the sender's; 0 until it is synchronized
     witnessed_sequence: int = 0  # the highest that the sender has heard from the receiver
     needs_confirmation: bool = False  # the sender waits for an update in return
+    clock_s: float | None = None  # the sender's; None from version 0.2
 
     @property
     def is_synchronized(self) -> bool:

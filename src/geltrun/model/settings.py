@@ -19,6 +19,8 @@ from geltrun.model.shares import ShareMode
 LEASE_CYCLES = 4
 # Of a cycle. Routers leave a plan about two clock errors before it expires.
 MAX_CLOCK_ERROR_FRACTION = 0.05
+# How late a router may leave an expired plan, as a fraction of the tolerated clock error.
+TIMER_LATENESS = 0.25
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
 # However much a run compresses its cycles, messages and solves take real time.
 MIN_REACTION_SCALE = 0.05

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import suppress
 
@@ -72,7 +73,7 @@ class Adjacency:
     async def _run_synchronizations(self, client: ForwardingClient) -> None:
         while True:
             await self._needs_synchronization.wait()
-            update = self._synchronizer.build_update(self._neighbour)
+            update = self._synchronizer.build_update(self._neighbour, time.time())
             try:
                 response = await client.synchronize_database(
                     update, self._synchronizer.database.topology
@@ -96,7 +97,9 @@ class Adjacency:
             while True:
                 self._advertisements_changed.clear()
                 advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
-                yield self._synchronizer.build_update(self._neighbour, advertisements.values())
+                yield self._synchronizer.build_update(
+                    self._neighbour, time.time(), advertisements.values()
+                )
                 with suppress(TimeoutError):
                     async with asyncio.timeout(hello_interval_s):
                         await self._advertisements_changed.wait()

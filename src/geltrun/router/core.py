@@ -3,12 +3,13 @@
 The record in force is durable: a request takes effect only in ``finish_request``, after its write.
 
 The parts, each with its invariants: ``sequencer`` (the order of requests, writes and replies),
-``lease`` (the record), ``forwarding`` (the policies), ``synchronization`` (the neighbours) and
-``intent`` (the operator's records).
+``lease`` (the record), ``forwarding`` (the policies), ``synchronization`` (the neighbours),
+``recovery`` (whether the store is current) and ``intent`` (the operator's records).
 ``controller.reservations`` proves that the allowances of a slice's routers fit its share.
 """
 
 import logging
+import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 
@@ -19,7 +20,6 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import IntentWrite, OperationalState
-from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import (
     Advertisement,
     Fence,
@@ -31,6 +31,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.plan import (
     Allowance,
+    ForwardingKind,
     Plan,
     PolicyTable,
 )
@@ -38,9 +39,11 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.router import migration
+from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
+from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.agent import ShareConditions
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_plan
@@ -73,10 +76,12 @@ class Router:
         boot_nonce: int,
         is_first_start: bool = False,
         load_config: LoadConfig = refuse_migration,
+        has_marker: bool = False,
     ) -> None:
         """``record`` is empty if the store was lost. ``boot_nonce`` differs at every start.
 
         ``is_first_start`` means before cycle 0, when there is no plan or failure to catch up on.
+        ``has_marker`` means that the write marker names ``record``.
         """
         self.config = config
         self._settings = settings
@@ -87,28 +92,40 @@ class Router:
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_policer_share: FloatArray = np.zeros(0)
         self._logged_down_links: frozenset[int] = frozenset()
-        self._is_store_lost = self._has_begun_write = self._must_erase = False
-        self._record = self._recover_record(record)
-        self.synchronizer = Synchronizer(
-            self.forwarding_config.network.topology,
-            config.site,
-            self._record.witnessed_sequences,
-            is_first_start,
-        )
+        self._must_erase = False
+        self._step_s = 0.0  # of the clock, since the last write began
+        topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
+        # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
+        self._is_first_start = is_first_start and not (stored and stored.plan)
+        self.synchronizer = Synchronizer(topology, config.site, settings, self._is_first_start)
+        has_marker |= self._is_first_start or not self.synchronizer.bundles
+        self._recovery = Recovery(config.site, settings, stored, has_marker, now_s)
         self.synchronizer.merge_advertisements(self._record.list_intent())
         self._database = self.synchronizer.database
         self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
         self._follow_intent()
-        self.synchronizer.advertise_record(self._record, now_s)
-        self.forwarding = Forwarding(
-            self.config, settings, log, self._database.link_state, self.is_trusted
-        )
-        self.forwarding.start_lease(self._record, now_s)
+        self.synchronizer.record_sequence = self._recovery.announced_sequence
+        self.synchronizer.advance(now_s)
+        self.forwarding = Forwarding(self.config, settings, log, self._database.link_state)
+        self.forwarding.start_lease(self._record, self.is_trusted, now_s)
+        self._was_synchronized = self.synchronizer.is_synchronized
 
     @property
     def is_trusted(self) -> bool:
-        """Whether the router relies on its store, clock and link state."""
+        """Whether the router relies on its store, clock and link state, and so admits traffic."""
+        return self._is_caught_up and self._recovery.state is StoreState.CURRENT
+
+    @property
+    def accepts_requests(self) -> bool:
+        return self.synchronizer.is_synchronized and self.synchronizer.is_clock_confirmed
+
+    @property
+    def _is_caught_up(self) -> bool:
         return self.synchronizer.is_synchronized and not self._intent.is_behind
+
+    @property
+    def _record(self) -> RouterRecord:
+        return self._recovery.record
 
     @property
     def policies(self) -> PolicyTable:
@@ -120,6 +137,8 @@ class Router:
 
     def begin_unsolicited_write(self) -> PendingWrite | None:
         """Return a write that no request waits for, if one is due."""
+        if self._recovery.state is StoreState.LOST and not self._was_synchronized:
+            return None  # The record holds times of a clock that may be wrong.
         must_erase, self._must_erase = self._must_erase, False
         if self._intent.is_save_due(self._now_s) or must_erase:
             return self._build_write(None, self._record)
@@ -138,12 +157,9 @@ class Router:
             return self._refuse_request(request, error.refusal, str(error))
         if next_record is self._record:
             return self._build_reply(request)
-        self._has_begun_write = True
-        last_sequence = max(next_record.sequence, self.synchronizer.confirmed_sequence)
-        next_record = replace(
-            next_record,
-            sequence=min(max(last_sequence + 1, int(now_s * 1000)), MAX_SEQUENCE),
-            witnessed_sequences=dict(self.synchronizer.witnessed_sequences),
+        self._step_s, self._is_first_start = 0.0, False
+        next_record = self._recovery.begin_write(
+            next_record, self.synchronizer.confirmed_sequence, now_s
         )
         return self._build_write(request, next_record)
 
@@ -155,7 +171,7 @@ class Router:
             return self._refuse_request(request, Refusal.STORE_FAILED, "the store write failed")
         if isinstance(request, Fence) and request.election_id > self._record.election_id:
             self._log(events.FenceAccepted(now_s, request.election_id))
-        self._record = pending.next_record
+        self._recovery.finish_write(pending.next_record)
         if isinstance(request, Plan):
             self._start_lease(request)
         self._merge_link_state()
@@ -180,7 +196,7 @@ class Router:
         database, intent = self._database, self._database.intent
         mode = intent.share_mode or self._settings.share_mode
         return ShareConditions(
-            self.config, database.link_state, mode, self.is_trusted, intent.frozen_slices
+            self.config, database.link_state, mode, self._is_caught_up, intent.frozen_slices
         )
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
@@ -203,22 +219,18 @@ class Router:
         self.advance(now_s)
         self.synchronizer.record_sequences(neighbour, response)
         self.synchronizer.record_response(neighbour, response, now_s)
-        is_behind = (
-            response.witnessed_sequence > self._record.sequence and not self._has_begun_write
-        )
-        if is_behind and not self._is_store_lost:
-            logger.error("erasing the store: router-%d has witnessed a later write", neighbour)
-            self._record, self._must_erase = self._recover_record(None), True
-            self.forwarding.start_lease(self._record, now_s)
-            self._intent.record_restart()
-        if is_behind:
-            sequence = max(self._record.sequence, response.witnessed_sequence)
-            self._record = replace(self._record, sequence=sequence)
+        sequence = response.witnessed_sequence
+        if self._recovery.is_rolled_back(sequence):
+            self._erase_store(f"router-{neighbour} has witnessed a later write")
+        self._recovery.record_witness(neighbour, sequence, self.synchronizer.bundles, now_s)
         self._merge_link_state(response.advertisements)
 
     def record_clock_step(self, step_s: float) -> None:
         """Call this before passing a reading of the stepped clock."""
+        self._step_s += step_s
         self.forwarding.record_clock_step(step_s)
+        self._recovery.record_clock_step(step_s)
+        self.synchronizer.doubt_clock()
 
     def record_pause(self, now_s: float) -> None:
         self.synchronizer.desynchronize()
@@ -229,28 +241,35 @@ class Router:
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
         self.forwarding.advance(now_s)
-        if now_s >= min(self.synchronizer.timeout_at_s, self._intent.load_at_s):
+        if self._is_first_start:
+            self._check_first_start()
+        synchronize_at_s = min(self.synchronizer.get_next_deadline(), self._intent.load_at_s)
+        if now_s >= min(synchronize_at_s, self._get_recovery_deadline()):
             self._merge_link_state()
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
         return min(
             self.forwarding.get_next_deadline(),
-            self.synchronizer.timeout_at_s,
+            self.synchronizer.get_next_deadline(),
+            self._get_recovery_deadline(),
             self._intent.get_next_deadline(self._now_s),
         )
 
     def get_status(self) -> RouterStatus:
-        record, plan = self._record, self._record.plan
+        record, plan, kind = self._record, self._record.plan, self.forwarding.kind
+        safe_at_s = plan.safe_at_s if plan else record.empty_until_s or 0.0
+        if self._recovery.state is not StoreState.CURRENT:
+            plan, kind, safe_at_s = None, ForwardingKind.EMPTY, self._recovery.ends_at_s
         return RouterStatus(
             site=self.config.site,
             deployment_id=self.config.deployment_id,
             boot_nonce=self._boot_nonce,
             election_id=record.election_id,
             version=record.version,
-            kind=self.forwarding.kind,
+            kind=kind,
             bridge_at_s=plan.bridge_at_s if plan else 0.0,
-            safe_at_s=plan.safe_at_s if plan else record.empty_until_s or 0.0,
+            safe_at_s=safe_at_s,
             advertisements=tuple(self._database.advertisements.values()),
             clock_s=self._now_s,
             granted_units=self.shares.granted_units,
@@ -297,20 +316,48 @@ class Router:
         self._intent.log_changes(self._now_s)
         return self.config is not previous
 
-    def _recover_record(self, content: bytes | None) -> RouterRecord:
+    def _decode_record(self, content: bytes | None) -> RouterRecord | None:
         record = decode_value(content, RouterRecord) if content else None
         if record and record.site == self.config.site:
             digest = compute_digest(record.plan) if record.plan else ""
             self._log(events.RouterStarted(self._now_s, True, record.version, digest))
             return record
         self._log(events.RouterStarted(self._now_s, has_store=False, version=0, digest=""))
-        self._is_store_lost = True
-        return RouterRecord(
-            self.config.site,
-            empty_until_s=self._settings.compute_lease_bound(self._now_s),
-            # Above any sequence that the lost store held, on any tolerated clock.
-            sequence=max(int((self._now_s + 2 * self._settings.clock_error_s) * 1000), 1),
-        )
+        return None
+
+    def _erase_store(self, reason: str) -> None:
+        logger.error("erasing the store: %s", reason)
+        self._log(events.RouterStarted(self._now_s, has_store=False, version=0, digest=""))
+        self._recovery.discard_record(self._now_s)
+        self._must_erase = True
+        self.forwarding.start_lease(self._record, self.is_trusted, self._now_s)
+        self._intent.record_restart()
+
+    def _check_first_start(self) -> None:
+        """With a clock that is far behind, a start with an empty disk looks like a first start."""
+        latest_s = max(self._now_s, self._settings.epoch_s) + 2 * self._settings.clock_error_s
+        if self.synchronizer.latest_clock_s > latest_s + MAX_RESPONSE_DELAY_S or self._step_s > 0:
+            self._is_first_start = self._was_synchronized = False
+            self.synchronizer.desynchronize()
+            self.synchronizer.doubt_clock()
+            self._erase_store("the clock was behind when the store was initialized")
+
+    def _get_recovery_deadline(self) -> float:
+        return self._recovery.ends_at_s if self._was_synchronized else math.inf
+
+    def _advance_recovery(self) -> None:
+        """No lease is counted on the clock of the start until the neighbours have confirmed it."""
+        if self.synchronizer.is_synchronized and not self._was_synchronized:
+            self._was_synchronized = True
+            if self.synchronizer.was_clock_doubted:
+                self._recovery.restart_timer(self._now_s)
+                self.forwarding.start_lease(self._record, False, self._now_s)
+            if self._recovery.state is not StoreState.CURRENT:
+                # Only those neighbours may know of a migration that the store has missed.
+                self.synchronizer.interrupt_pending()
+                self.synchronizer.advance(self._now_s)
+        if self._was_synchronized:
+            self._recovery.advance(self._now_s)
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:
         """Return the record after ``request``: the current object if nothing is to be written."""
@@ -363,7 +410,7 @@ class Router:
                 compute_digest(plan.routing.policies.paths),
             )
         )
-        self.forwarding.start_lease(self._record, self._now_s)
+        self.forwarding.start_lease(self._record, self.is_trusted, self._now_s, self._step_s)
 
     def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
@@ -393,7 +440,9 @@ class Router:
         synchronizer.merge_advertisements(advertisements)
         if self._follow_intent():
             self.forwarding.set_config(self.config)
-        synchronizer.advertise_record(self._record, self._now_s)
+        synchronizer.advance(self._now_s)
+        self._advance_recovery()
+        synchronizer.record_sequence = self._recovery.announced_sequence
         for link in sorted(synchronizer.down_links ^ self._logged_down_links):
             self._log(events.LinkStatusChanged(self._now_s, link, link in self._logged_down_links))
         self._logged_down_links = synchronizer.down_links

@@ -10,6 +10,7 @@ Invariants:
 """
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
@@ -18,7 +19,7 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
-from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.settings import TIMER_LATENESS, ClusterSettings, Mode
 from geltrun.model.shares import decode_granted_share
 from geltrun.router import migration
 from geltrun.router.headend import fit_policies
@@ -41,13 +42,11 @@ class Forwarding:
         settings: ClusterSettings,
         log: events.EventSink,
         link_state: LinkState,
-        is_trusted: bool,
     ) -> None:
         self._config = config
         self._settings = settings
         self._log = log
         self._link_state = link_state
-        self._is_trusted = is_trusted
         site_count = migration.build_forwarding_config(config).network.topology.site_count
         self._offered_gbps: FloatArray = np.zeros(site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
@@ -65,12 +64,17 @@ class Forwarding:
         kind, end_s = self._get_lease_state()
         return end_s if kind is ForwardingKind.PLAN else math.inf
 
-    def start_lease(self, record: RouterRecord, now_s: float) -> None:
-        """Forward by a record that was just recovered, or that holds a new plan."""
-        self._record, self._now_s = record, now_s
+    def start_lease(
+        self, record: RouterRecord, is_trusted: bool, now_s: float, step_s: float = 0.0
+    ) -> None:
+        """Forward by a record that was just recovered, or that holds a new plan.
+
+        ``step_s`` is how far the clock has stepped since that plan was validated.
+        """
+        self._record, self._is_trusted, self._now_s = record, is_trusted, now_s
         # The latest clock reading during the current lease, so that an ended lease stays ended.
         self._lease_clock_s = now_s
-        self._hold_bridge_until_s = -math.inf
+        self._total_step_s = step_s or None  # of the clock, during the current lease
         self.kind = self._get_lease_state()[0]
         self._refit_policies(self.kind)
 
@@ -83,7 +87,7 @@ class Forwarding:
         self._refit_policies(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
 
     def set_link_state(self, link_state: LinkState, is_trusted: bool, now_s: float) -> None:
-        self._now_s = now_s
+        self._set_time(now_s)
         if (link_state, is_trusted) != (self._link_state, self._is_trusted):
             self._link_state, self._is_trusted = link_state, is_trusted
             self._refit_policies(ForwardingKind.REPAIR)
@@ -102,13 +106,12 @@ class Forwarding:
 
     def record_clock_step(self, step_s: float) -> None:
         """Hold the bridge, which is safe at any time, until the lease has ended on both clocks."""
-        if plan := self.get_leased_plan():
-            safe_at_s = max(plan.safe_at_s, self._hold_bridge_until_s)
-            self._hold_bridge_until_s = max(plan.safe_at_s, safe_at_s + step_s)
+        if self.get_leased_plan():
+            self._total_step_s = (self._total_step_s or 0.0) + step_s
             self._lease_clock_s += min(step_s, 0.0)
 
     def advance(self, now_s: float) -> None:
-        self._now_s = now_s
+        self._set_time(now_s)
         self._lease_clock_s = max(self._lease_clock_s, now_s)
         is_pooling_due = now_s >= self._pool_at_s
         if is_pooling_due:
@@ -145,9 +148,21 @@ class Forwarding:
             return frozenset()
         return self._link_state.drained_sites - {self._config.site}
 
+    def _set_time(self, now_s: float) -> None:
+        """If the bridge timer is late, log that the data plane has already expired the policies."""
+        expires_at_s = self.expires_at_s
+        if self._now_s < expires_at_s < now_s - TIMER_LATENESS * self._settings.clock_error_s:
+            limit_gbps = np.zeros_like(self.policies.rate_limit_gbps)
+            self.policies = replace(self.policies, rate_limit_gbps=limit_gbps)
+            kind, version = ForwardingKind.REPAIR, self._record.version
+            self._log(events.ForwardingChanged(expires_at_s, kind, version, self.policies))
+        self._now_s = now_s
+
     def _get_lease_state(self) -> tuple[ForwardingKind, float]:
-        if self._lease_clock_s < self._hold_bridge_until_s:
-            return ForwardingKind.BRIDGE, self._hold_bridge_until_s
+        if self._total_step_s is not None and (plan := self._record.plan):
+            safe_at_s = plan.safe_at_s + max(self._total_step_s, 0.0)
+            if self._lease_clock_s < safe_at_s:
+                return ForwardingKind.BRIDGE, safe_at_s
         return self._record.get_lease_state(self._lease_clock_s)
 
     def _refit_policies(self, kind: ForwardingKind) -> None:

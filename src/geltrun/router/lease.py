@@ -14,10 +14,10 @@ A lease only moves forward, until the next plan starts a new one::
 """
 
 import math
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, replace
 
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
-from geltrun.model.messages import Fence, Refusal
+from geltrun.model.messages import UNVERIFIED_SEQUENCE, Fence, Refusal
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
@@ -35,8 +35,9 @@ class RouterRecord:
     drained_links: frozenset[int] = frozenset()  # these two are for version 0.2.0
     is_site_drained: bool = False
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
-    sequence: int = 1
-    witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
+    sequence: int = UNVERIFIED_SEQUENCE + 1
+    is_verified: bool = True  # this and the next: see ``router.recovery``
+    quarantined_until_s: float = -math.inf
     intent: tuple[IntentRecord, ...] = ()
 
     @property

@@ -31,7 +31,8 @@ from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
-from geltrun.storage.store import Store, StoreError
+from geltrun.storage.store import StoreError
+from geltrun.storage.write_marker import MarkedStore
 
 logger = logging.getLogger(__name__)
 
@@ -43,7 +44,7 @@ class RouterRuntime:
         self,
         config: RouterConfig,
         settings: ClusterSettings,
-        store: Store,
+        store: MarkedStore,
         log: EventLogWriter,
         data_plane: DataPlane,
         load_config: LoadConfig = refuse_migration,
@@ -63,6 +64,7 @@ class RouterRuntime:
             secrets.randbits(63),
             is_first_start,
             load_config,
+            store.is_current,
         )
         self._sequencer = Sequencer(self._core, settings, log.append, reading)
         self._synchronizer = self._core.synchronizer
@@ -145,7 +147,7 @@ class RouterRuntime:
         self._synchronizer.record_sequences(neighbour, update)
         self._core.receive_advertisements(update.advertisements, now_s)
         self._publish_changes(now_s)
-        return self._synchronizer.build_update(neighbour)
+        return self._synchronizer.build_update(neighbour, self._read_clock())
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Yield the status at each change, with only the advertisements that are new."""

@@ -53,7 +53,7 @@ class Output:
 class _HeldReply:
     reply: RouterReply
     send_reply: SendReply
-    timeout_at_s: float
+    sequence: int  # of the record that a witness must confirm
 
 
 class Sequencer:
@@ -74,7 +74,9 @@ class Sequencer:
         self._clock_monitor = ClockMonitor(settings.clock_error_s, reading)
         self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
         self._write: tuple[PendingWrite, SendReply | None] | None = None
-        self._held_replies: deque[_HeldReply] = deque()
+        # Without a live neighbour no reply is sent, and the oldest are dropped.
+        self._held_replies: deque[_HeldReply] = deque(maxlen=2 * MAX_QUEUED_REQUESTS)
+        self._overdue_at_s = math.inf
         self._pushed_status: RouterStatus | None = None
 
     def observe_clock(self, reading: ClockReading) -> float:
@@ -138,7 +140,7 @@ class Sequencer:
         return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
-        deadlines_s = [each.timeout_at_s for each in self._held_replies]
+        deadlines_s = [self._overdue_at_s]
         if self.share_agent:
             deadlines_s.append(
                 -math.inf if self._envelopes else self.share_agent.get_next_deadline()
@@ -155,7 +157,7 @@ class Sequencer:
         """Process the queue up to the first request that needs a write."""
         if pending := self._router.begin_unsolicited_write():
             return pending, None
-        while self._requests and self._router.synchronizer.is_synchronized:
+        while self._requests and self._router.accepts_requests:
             send_reply = next(iter(self._requests))
             outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
             if isinstance(outcome, PendingWrite):
@@ -164,15 +166,19 @@ class Sequencer:
         return None
 
     def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
-        self._held_replies.append(_HeldReply(reply, send_reply, now_s + CONFIRMATION_TIMEOUT_S))
+        sequence = self._router.synchronizer.record_sequence
+        self._held_replies.append(_HeldReply(reply, send_reply, sequence))
+        self._overdue_at_s = min(self._overdue_at_s, now_s + CONFIRMATION_TIMEOUT_S)
 
     def _release_replies(self, now_s: float) -> None:
-        while self._held_replies and self._is_releasable(self._held_replies[0], now_s):
+        synchronizer = self._router.synchronizer
+        while self._held_replies and synchronizer.is_witnessed(self._held_replies[0].sequence):
             held = self._held_replies.popleft()
             held.send_reply(held.reply)
-
-    def _is_releasable(self, held: _HeldReply, now_s: float) -> bool:
-        return now_s >= held.timeout_at_s or not self._router.synchronizer.awaits_confirmation
+        if self._held_replies and now_s >= self._overdue_at_s:
+            synchronizer.announce_to_all()
+        if not self._held_replies or now_s >= self._overdue_at_s:
+            self._overdue_at_s = math.inf
 
     def _take_status(self) -> RouterStatus | None:
         if not self._router.synchronizer.is_synchronized:

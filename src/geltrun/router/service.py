@@ -49,6 +49,7 @@ from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
+from geltrun.storage.write_marker import MarkedStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -67,7 +68,7 @@ async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -
             catalog.write_selection(context.node, selection)
         return next_config
 
-    store = SqliteStore(context.store_path)
+    store = MarkedStore(SqliteStore(context.store_path), context.store_path)
     data_plane = build_data_plane(context, build_forwarding_config(config))
     runtime = RouterRuntime(
         config, context.settings, store, context.event_log, data_plane, load_config

@@ -1,13 +1,17 @@
 """Protocol bugs that the checks must detect. Each function plants one with a ``MonkeyPatch``."""
 
+import math
 from dataclasses import replace
 
 from geltrun.controller.election import Election
 from geltrun.controller.reservations import ReservationTable
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.plan import ForwardingKind
+from geltrun.router.clock import ClockComparison
 from geltrun.router.core import Router
+from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
+from geltrun.router.recovery import Recovery, StoreState
 
 WRITE_BACK_DELAY_S = 5.0
 
@@ -43,6 +47,12 @@ def omit_fencing(monkeypatch):
 
 
 def start_safe_after_disk_loss(monkeypatch):
+    def discard_and_trust(recovery, now_s):
+        discard_record(recovery, now_s)
+        recovery.state = StoreState.CURRENT
+
+    discard_record = Recovery.discard_record
+    monkeypatch.setattr(Recovery, "discard_record", discard_and_trust)
     get_lease_state = RouterRecord.get_lease_state
     monkeypatch.setattr(
         RouterRecord,
@@ -74,12 +84,28 @@ def ignore_missing_reports(monkeypatch):
 
 
 def trust_restored_store(monkeypatch):
-    receive_response = Router.receive_response
+    trust_store_unless_contradicted(monkeypatch)
+    monkeypatch.setattr(Recovery, "is_rolled_back", lambda *_: False)
 
-    def receive_without_sequence(router, neighbour, response, now_s):
-        receive_response(router, neighbour, replace(response, witnessed_sequence=0), now_s)
 
-    monkeypatch.setattr(Router, "receive_response", receive_without_sequence)
+def trust_store_unless_contradicted(monkeypatch):
+    def initialize_with_marker(recovery, site, settings, record, has_marker, now_s):
+        initialize(recovery, site, settings, record, True, now_s)
+
+    initialize = Recovery.__init__
+    monkeypatch.setattr(Recovery, "__init__", initialize_with_marker)
+
+
+def trust_clock_at_start(monkeypatch):
+    monkeypatch.setattr(ClockComparison, "is_outvoted", False)
+
+
+def omit_clock_step_report(monkeypatch):
+    monkeypatch.setattr(Router, "record_clock_step", lambda *_: None)
+
+
+def omit_policy_expiry(monkeypatch):
+    monkeypatch.setattr(Forwarding, "expires_at_s", math.inf)
 
 
 def omit_quorum(monkeypatch):
@@ -100,5 +126,9 @@ BROKEN_INVARIANTS = {
     release_before_acknowledgment: "share",
     ignore_missing_reports: "share",
     trust_restored_store: "share",
+    trust_store_unless_contradicted: "share",
+    trust_clock_at_start: "lease",
+    omit_clock_step_report: "lease",
+    omit_policy_expiry: "lease",
     omit_quorum: "share",
 }

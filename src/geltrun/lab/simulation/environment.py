@@ -15,6 +15,7 @@ class Machine:
     node: NodeId
     log: EventSink
     record: bytes | None  # the content of the disk
+    marked_record: bytes | None = None  # what the write marker names; lost with the power
 
 
 @dataclass(frozen=True)
@@ -56,6 +57,10 @@ class Environment:
     def draw_surviving_record(self, machine: Machine) -> bytes | None:
         """Return what the disk of a crashed node holds at its restart."""
         return machine.record
+
+    def draw_power_loss(self, node: NodeId) -> bool:
+        """Return whether the machine of a crashed node restarts too."""
+        return False
 
     def draw_restart_delay(self, node: NodeId) -> float:
         return 0.0

@@ -4,14 +4,14 @@ An adjacency is a reliable, ordered stream between two running routers that shar
 loses the messages in flight when it breaks, and begins with the whole database.
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Callable
 from functools import partial
 from typing import Protocol
 
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.router.lease import RouterRecord
 from geltrun.router.synchronization import Synchronizer
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
@@ -23,9 +23,14 @@ class LinkStateSpeaker(Protocol):
 
     synchronizer: Synchronizer
 
+    def read_clock(self) -> float: ...
+
+    def run_step(self, step: Callable[[float], object]) -> None:
+        """Call ``step`` with the router's clock, as soon as the router is not paused."""
+
     def set_down_links(self, own_down_links: list[int]) -> None: ...
 
-    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None: ...
+    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None: ...
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None: ...
 
@@ -117,16 +122,20 @@ class LinkLayer:
         self, sender: int, receiver: int, advertisements: list[Advertisement] | None = None
     ) -> None:
         def deliver_update() -> None:
-            self._speakers[receiver].synchronizer.record_sequences(sender, update)
-            self._speakers[receiver].receive_advertisements(update.advertisements)
+            self._speakers[receiver].receive_update(sender, update)
 
-        update = self._speakers[sender].synchronizer.build_update(receiver, advertisements)
+        speaker = self._speakers[sender]
+        update = speaker.synchronizer.build_update(receiver, speaker.read_clock(), advertisements)
         self._transmit_message(sender, receiver, deliver_update)
 
     def _start_synchronization(self, site: int, neighbour: int) -> None:
-        def send_response() -> None:
-            response = self._speakers[neighbour].synchronizer.build_update(site)
-            self._transmit_message(neighbour, site, partial(deliver_response, response))
+        def deliver_request() -> None:
+            self._speakers[neighbour].run_step(send_response)
+
+        def send_response(now_s: float) -> None:
+            response = self._speakers[neighbour].synchronizer.build_update(site, now_s)
+            if self._adjacencies.get((site, neighbour)) is adjacency:
+                self._transmit_message(neighbour, site, partial(deliver_response, response))
 
         def deliver_response(response: LinkStateUpdate) -> None:
             del self._open_synchronizations[site, neighbour]
@@ -136,7 +145,7 @@ class LinkLayer:
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
             self._open_synchronizations[site, neighbour] = adjacency
             self._send_update(site, neighbour)
-            self._transmit_message(site, neighbour, send_response)
+            self._transmit_message(site, neighbour, deliver_request)
 
     def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
         def deliver_unless_broken() -> None:
@@ -154,24 +163,33 @@ class TransitSpeaker:
         self, site: int, synchronizer: Synchronizer, link_layer: LinkLayer, scheduler: Scheduler
     ) -> None:
         self.synchronizer = synchronizer
-        self._record = RouterRecord(site)
+        self._site = site
+        self._timer_s = math.inf
         self._link_layer = link_layer
         self._scheduler = scheduler
+
+    def read_clock(self) -> float:
+        return self._scheduler.now_s
+
+    def run_step(self, step: Callable[[float], object]) -> None:
+        step(self.read_clock())
 
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.synchronizer.set_failed_links(own_down_links)
         self._send_updates()
 
-    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
-        self.synchronizer.merge_advertisements(advertisements)
+    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
+        self.synchronizer.record_sequences(neighbour, update)
+        self.synchronizer.merge_advertisements(update.advertisements)
         self._send_updates()
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
         self.synchronizer.record_response(neighbour, response, self._scheduler.now_s)
-        self.receive_advertisements(response.advertisements)
-        if not self.synchronizer.is_synchronized:
-            self._scheduler.call_at(self.synchronizer.timeout_at_s, self._send_updates)
+        self.receive_update(neighbour, response)
 
     def _send_updates(self) -> None:
-        self.synchronizer.advertise_record(self._record, self._scheduler.now_s)
-        self._link_layer.send_updates(self._record.site, self)
+        self.synchronizer.advance(self._scheduler.now_s)
+        self._link_layer.send_updates(self._site, self)
+        if (deadline_s := self.synchronizer.get_next_deadline()) not in (self._timer_s, math.inf):
+            self._timer_s = deadline_s
+            self._scheduler.call_at(deadline_s, self._send_updates)

@@ -8,33 +8,36 @@ from __future__ import annotations
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
-from typing import TYPE_CHECKING
+from typing import Protocol
 
 from geltrun.controller.core import BuildController
 from geltrun.controller.read_schedule import Read, ReadSchedule
-from geltrun.lab.simulation.environment import Machine, WriteOutcome
+from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
+from geltrun.lab.simulation.flooding import LinkLayer
+from geltrun.lab.simulation.scheduler import Action, Scheduler
+from geltrun.lab.simulation.share_network import ShareNetwork
 from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
-    Advertisement,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
     RouterStatus,
 )
+from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
 from geltrun.router.shares.agent import ShareAgent
 from geltrun.storage.store import StoreError
-
-if TYPE_CHECKING:
-    from geltrun.lab.simulation.world import World
 
 # One input of a core. Its argument is the node's clock.
 Step = Callable[[float], object]
@@ -47,12 +50,37 @@ class _CrashError(BaseException):
     """Unwinds a core from the middle of a step. A core cannot catch it."""
 
 
+class ProcessHost(Protocol):
+    """What a process uses of its ``World``."""
+
+    deployment: Deployment
+    settings: ClusterSettings
+    environment: Environment
+    scheduler: Scheduler
+    link_layer: LinkLayer
+    share_network: ShareNetwork | None
+    feeds: dict[int, TelemetryFeed]
+    machines: dict[NodeId, Machine]
+    routers: dict[int, RouterProcess]
+    controllers: dict[int, list[ControllerProcess]]
+    partitioned_slices: set[int]
+
+    def create_nonce(self, node: NodeId) -> int: ...
+
+    def load_router_config(self, site: int, selection: Selection) -> RouterConfig: ...
+
+    def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None: ...
+
+    def crash_process(self, process: Process) -> None: ...
+
+
 class Process(ABC):
-    def __init__(self, world: World, machine: Machine) -> None:
+    def __init__(self, world: ProcessHost, machine: Machine) -> None:
         self.world = world
         self.machine = machine
         self.node = machine.node
         self.is_alive = True
+        self.step_count = 0
         self._clock_offset_s = world.environment.draw_clock_offset(self.node)
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time
@@ -60,6 +88,10 @@ class Process(ABC):
 
     def read_clock(self) -> float:
         return self.world.scheduler.now_s + self._clock_offset_s
+
+    @property
+    def is_paused(self) -> bool:
+        return self._paused_steps is not None
 
     def step_clock(self, step_s: float) -> None:
         self._clock_offset_s += step_s
@@ -72,6 +104,7 @@ class Process(ABC):
         if self._paused_steps is not None:
             self._paused_steps.append(step)
         elif self.is_alive:
+            self.step_count += 1
             try:
                 self._set_timer(self._execute_step(step, self.read_clock()))
                 if self.world.environment.draw_crash(self.node):
@@ -109,14 +142,14 @@ class Process(ABC):
     def _complete_write(self, record: bytes, outcome: WriteOutcome) -> bool:
         """Return whether the write call reports that ``record`` is durable."""
         if outcome.is_stored:
-            self.machine.record = record
+            self.machine.record = self.machine.marked_record = record
         if outcome.crashes:
             raise _CrashError
         return outcome.is_reported
 
 
 class RouterProcess(Process):
-    def __init__(self, world: World, machine: Machine, is_first_start: bool) -> None:
+    def __init__(self, world: ProcessHost, machine: Machine, is_first_start: bool) -> None:
         super().__init__(world, machine)
         config = world.deployment.build_router_config(self.node.index)
         boot_nonce, now_s = world.create_nonce(self.node), self.read_clock()
@@ -129,6 +162,7 @@ class RouterProcess(Process):
             boot_nonce,
             is_first_start,
             partial(world.load_router_config, config.site),
+            has_marker=machine.record == machine.marked_record,
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
@@ -153,8 +187,13 @@ class RouterProcess(Process):
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.run_step(partial(self.core.set_down_links, own_down_links))
 
-    def receive_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
-        self.run_step(partial(self.core.receive_advertisements, advertisements))
+    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
+        def apply_update(now_s: float) -> None:
+            self.synchronizer.record_sequences(neighbour, update)
+            if update.advertisements:
+                self.core.receive_advertisements(update.advertisements, now_s)
+
+        self.run_step(apply_update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
         self.run_step(partial(self.core.receive_response, neighbour, response))
@@ -164,6 +203,11 @@ class RouterProcess(Process):
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self.run_step(partial(self.sequencer.receive_reading, reading_gbps))
+
+    def set_paused(self, is_paused: bool) -> None:
+        if is_paused:
+            self.run_step(lambda _: None)  # the last reading of the clocks
+        super().set_paused(is_paused)
 
     def push_status(self, now_s: float) -> None:
         self.sequencer.request_status()
@@ -204,7 +248,7 @@ class RouterProcess(Process):
 class ControllerProcess(Process):
     """Also its core's ``Store``. A write takes no virtual time, because the core blocks on it."""
 
-    def __init__(self, world: World, machine: Machine) -> None:
+    def __init__(self, world: ProcessHost, machine: Machine) -> None:
         super().__init__(world, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
         self._read_schedule = ReadSchedule(world.settings)

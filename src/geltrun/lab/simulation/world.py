@@ -79,7 +79,7 @@ class World:
             self._control_delay_s |= compute_control_delays(network.topology, sites)
             for node in NodeId(Role.CONTROLLER, index), *(NodeId(Role.ROUTER, s) for s in sites):
                 record = self.build_initial_record(node)
-                self.machines[node] = Machine(node, open_log(str(node)), record)
+                self.machines[node] = Machine(node, open_log(str(node)), record, record)
 
     def get_cycle(self) -> int:
         # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
@@ -140,6 +140,8 @@ class World:
         """Stop ``process``, and start it again after the environment's restart delay."""
         node, record = process.node, process.machine.record
         process.machine.record = self.environment.draw_surviving_record(process.machine)
+        if self.environment.draw_power_loss(node):
+            process.machine.marked_record = None
         start_process: Action
         if isinstance(process, ControllerProcess):
             self.stop_controller(process)
@@ -186,7 +188,9 @@ class World:
     def _create_speaker(self, site: int, is_first_start: bool = False) -> LinkStateSpeaker:
         machine = self.machines.get(NodeId(Role.ROUTER, site))
         if machine is None:
-            synchronizer = Synchronizer(self.deployment.network.topology, site, {}, is_first_start)
+            synchronizer = Synchronizer(
+                self.deployment.network.topology, site, self.settings, is_first_start
+            )
             if self.share_network:
                 config = self.deployment.build_router_config(site)
                 return TransitShareSpeaker(config, synchronizer, self.share_network, is_first_start)

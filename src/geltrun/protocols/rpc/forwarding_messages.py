@@ -76,6 +76,7 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
         record_sequence=update.record_sequence,
         witnessed_sequence=update.witnessed_sequence,
         needs_confirmation=update.needs_confirmation,
+        clock_s=update.clock_s,
     )
 
 
@@ -95,7 +96,9 @@ def decode_link_state(
         *map(decode_advertisement, message.advertisements),
         *decode_intent(message.intent),
     )
-    return LinkStateUpdate(advertisements, *sequences, message.needs_confirmation)
+    return LinkStateUpdate(
+        advertisements, *sequences, message.needs_confirmation, message.clock_s or None
+    )
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:
