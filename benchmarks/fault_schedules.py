@@ -3,6 +3,7 @@
 import argparse
 import logging
 import sys
+import traceback
 from collections import Counter
 from collections.abc import Iterable, Sequence
 
@@ -46,9 +47,8 @@ def check_schedule(
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
     except InvariantError as error:
         violations.append(f"seed {seed}: {error}")
-    except Exception as error:
-        error.add_note(f"seed {seed}")
-        raise
+    except Exception:  # noqa: BLE001 (a node's exception is a finding, and ends no other schedule)
+        violations.append(f"seed {seed}: {traceback.format_exc(limit=-3)}")
     if is_verbose:
         print(schedule.world.format_history())
     counts["events checked"] = schedule.world.event_count
@@ -83,6 +83,14 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--real-planner", action="store_true", help="on the demo network")
     parser.add_argument("--operator", action="store_true", help="also drain, freeze and migrate")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
+    parser.add_argument(
+        "--shard",
+        type=int,
+        nargs=2,
+        default=(0, 1),
+        metavar=("INDEX", "COUNT"),
+        help="run only one of COUNT consecutive ranges of the seeds",
+    )
     parser.add_argument("--workers", type=int, default=-1)
     arguments = parser.parse_args(argv)
     if arguments.exhaustive:
@@ -95,6 +103,10 @@ def main(argv: Sequence[str] | None = None) -> None:
             joblib.delayed(check_schedule)(schedule_type, seed, network, arguments.schedules == 1)
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
         ]
+    index, shard_count = arguments.shard
+    if not 0 <= index < shard_count:
+        parser.error(f"the shard index is {index}; expected 0 to {shard_count - 1}")
+    jobs = jobs[len(jobs) * index // shard_count : len(jobs) * (index + 1) // shard_count]
     outcomes = joblib.Parallel(arguments.workers if jobs[1:] else 1, return_as="generator")(jobs)
     if print_outcomes(tqdm(outcomes, total=len(jobs), delay=3, mininterval=10, leave=False)):
         sys.exit(1)
