@@ -158,6 +158,7 @@ def test_restarted_router_admits_traffic_once_its_neighbours_have_responded():
     assert not router.policies.rate_limit_gbps.any()
     router.receive_response(1, LinkStateUpdate(), 100.0)
     assert compute_digest(router.policies) == compute_digest(ROUTING.policies)
+    assert compute_hub_limit(router) > 0.44 * 100
 
 
 def test_routers_that_all_restart_together_resume_their_plans_after_the_timeout():
@@ -228,7 +229,7 @@ def test_settled_policies_do_not_depend_on_the_order_of_inputs():
     second.set_offered(np.full(4, 999.0), 2.0)
     second.set_offered(offered_gbps, 4.0)
     second.advance(second.get_next_deadline())
-    assert first.policies.rate_limit_gbps[0] > 799
+    assert first.policies.rate_limit_gbps[0] >= 800
     assert compute_digest(first.policies) == compute_digest(second.policies)
 
 
