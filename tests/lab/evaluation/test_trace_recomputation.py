@@ -8,9 +8,11 @@ import numpy as np
 import pytest
 
 from geltrun.lab.evaluation.report import EvaluationOptions, evaluate_run
+from geltrun.lab.generator.dynamics import divide_cycles
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import ShareMode
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.run_directory import RunDirectory
@@ -53,6 +55,7 @@ def forward_flows(flows, capacity_gbps):
 @pytest.fixture(scope="module")
 def scenario_and_deployment():
     scenario = replace(generate_scenario("demo", cycle_count=3, load=1.6), faults=())
+    scenario = divide_cycles(scenario, 2)
     settings = ProvisionSettings(scenario.slice_count, scenario.paths_per_demand)
     return scenario, provision_deployment(scenario.topology, scenario.history, settings)
 
@@ -62,18 +65,21 @@ def test_the_trace_reproduces_the_report(tmp_path, scenario_and_deployment, mode
     (scenario, deployment), directory = scenario_and_deployment, RunDirectory(tmp_path)
     write_scenario(scenario, directory.scenario_directory)
     write_deployment(deployment, directory.deployment_directory)
-    simulate_scenario(scenario, deployment, ClusterSettings(mode), 3, directory, worker_count=1)
+    settings = ClusterSettings(mode, share_mode=ShareMode.DYNAMIC)
+    simulate_scenario(scenario, deployment, settings, 3, directory, worker_count=1)
     report = evaluate_run(directory, True, EvaluationOptions(has_baselines=False))
 
     topology, traffic = scenario.topology, scenario.traffic
     arcs = zip(topology.arc_tail, topology.arc_head, strict=True)
     capacity_gbps = dict(zip(arcs, topology.compute_arc_capacity(), strict=True))
     tables, gigabits, max_utilization = {}, 0.0, 0.0
-    for cycle, row in enumerate(traffic.rate_gbps.tolist()):
-        offered_gbps = dict(zip(zip(traffic.source, traffic.target, strict=True), row, strict=True))
-        changes = [(0, None, []), *list_changes(tmp_path / "trace" / f"cycle-{cycle:05d}.npz")]
+    pairs = list(zip(traffic.source, traffic.target, strict=True))
+    rows = [dict(zip(pairs, row, strict=True)) for row in traffic.rate_gbps.tolist()]
+    for cycle in range(3):
+        changes = list_changes(tmp_path / "trace" / f"cycle-{cycle:05d}.npz")
+        changes = sorted([(0, None, []), (150, None, []), *changes], key=lambda change: change[0])
         for (time_s, site, table), (next_time_s, *_) in itertools.pairwise([*changes, (300,)]):
-            tables[site] = table
+            tables[site], offered_gbps = table, rows[2 * cycle + int(time_s >= 150)]
             if next_time_s > time_s:
                 flows = [
                     (float(min(offered_gbps[source, target], limit_gbps) * split), sites)

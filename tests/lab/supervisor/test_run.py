@@ -2,7 +2,9 @@ import json
 import os
 import shutil
 import signal
+from dataclasses import replace
 
+import numpy as np
 import psutil
 import pytest
 
@@ -13,12 +15,15 @@ from geltrun.model.events import (
     ControllerStarted,
     FaultChanged,
     ForwardingChanged,
+    LinkStatusChanged,
     PlanAccepted,
     RouterStarted,
 )
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_process_ids, start_command, wait_until
 
 
@@ -60,6 +65,31 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
     for router, expected in (("router-1", [True, True]), ("router-4", [True, False])):
         assert [event.has_store for event in list_events(output, router, RouterStarted)] == expected
     assert read_process_ids(output) == {}
+
+
+def test_traffic_and_faults_change_inside_a_cycle(write_ring_scenario, tmp_path):
+    path, output = write_ring_scenario(6), tmp_path / "output"
+    scenario = read_scenario(path)
+    rate_gbps = scenario.traffic.rate_gbps * np.resize([0.2, 0.4], (6, 1))
+    traffic = replace(scenario.traffic, rate_gbps=rate_gbps, interval_s=150)
+    faults = (
+        Fault(FaultKind.LINK_DOWN, 0, 1, offset_s=75),
+        Fault(FaultKind.CONTROLLER_KILL, 0, 2, offset_s=225),
+    )
+    write_scenario(replace(scenario, traffic=traffic, faults=faults, rows_per_cycle=2), path)
+    with start_command("run", path, "--output", output, "--cycle-seconds", 4) as run:
+        text = run.communicate()[0]
+    assert run.returncode in (0, 1), text
+    report = json.loads((output / "report.json").read_text())
+    assert [each["start_cycle"] for each in report["faults"]] == pytest.approx(
+        [1.25, 2.75], abs=0.1
+    )
+    assert report["measured"]["delivered_vs_replay"] == pytest.approx(1, abs=0.15), text
+    settings = RunDirectory(output).read_manifest().settings
+    statuses = [
+        each for each in list_events(output, "router-0", LinkStatusChanged) if each.link == 0
+    ]
+    assert settings.get_offset(1, statuses[-1].time_s) == pytest.approx(75, abs=30)
 
 
 @pytest.mark.parametrize("signal_number", [signal.SIGINT, signal.SIGKILL])
