@@ -12,9 +12,9 @@ from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
 from benchmarks.data_plane import RouterHistory
-from geltrun.lab.dataplane.links import POLICER_TOLERANCE
 from geltrun.model.events import ControllerStarted, PlanAcknowledged
 from geltrun.model.plan import PolicyTable
+from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology

@@ -42,7 +42,7 @@ def count_correct_answers(snapshot):
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
     inspection_options.add_directory_argument(parser)
-    parser.set_defaults(live=True, cycle=None, timeout=None)
+    parser.set_defaults(live=True, cycle=None, time=None, timeout=None)
     arguments = parser.parse_args()
     cluster = inspection_options.read_cluster(arguments)
     print(dict(count_correct_answers(inspection_options.take_snapshot(cluster, arguments))))

@@ -57,7 +57,7 @@ def test_the_process_reads_on_request():
         await asyncio.sleep(settings.get_time(last_cycle, offset_s) - time.time())
         return feed.read(first_cycle, last_cycle, offset_s)
 
-    runtime = ControllerRuntime(core, settings, {}, SimpleNamespace(read=read_feed))
+    runtime = ControllerRuntime(core, settings, {}, SimpleNamespace(read=read_feed), [].append)
     with suppress(TimeoutError):
         asyncio.run(asyncio.wait_for(runtime.run(), 4))
     assert core.read_times_s == pytest.approx([0, 100, 110, 300], abs=40)

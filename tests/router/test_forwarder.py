@@ -4,8 +4,8 @@ import numpy as np
 import pytest
 
 from geltrun.lab.dataplane.counters import ByteCounters
-from geltrun.lab.dataplane.links import police_load
 from geltrun.model.classes import TrafficClass
+from geltrun.model.policer import police_load
 from geltrun.model.settings import Mode
 from tests.router.fluid_network import FluidNetwork
 from tests.topologies import build_topology

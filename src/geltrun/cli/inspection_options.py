@@ -1,4 +1,4 @@
-"""The options that ``status``, ``show`` and ``web`` have in common."""
+"""The options of the commands that read a cluster's state."""
 
 import argparse
 import asyncio
@@ -8,11 +8,13 @@ from pathlib import Path
 import msgspec
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.lab.evaluation.recording import find_last_cycle, read_snapshot
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
+from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.polling import open_poller
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.tables import format_view
+from geltrun.ops.inspection.times import TIME_FORMATS
 from geltrun.storage.run_directory import RunDirectory
 
 
@@ -25,14 +27,43 @@ def add_source_arguments(parser: argparse.ArgumentParser) -> None:
         help="read the end of this cycle from the logs (default for a finished run: the last)",
     )
     origin.add_argument(
-        "--live", action="store_true", help="poll the nodes even if the directory has a report"
+        "--time", metavar="TIME", help=f"read this instant from the logs: {TIME_FORMATS} ago"
     )
+    origin.add_argument("--live", action="store_true", help="poll the nodes even if they stopped")
     parser.add_argument(
         "--timeout",
         type=parse_positive_number,
         metavar="S",
         help="after which a node is unreachable (default: 2 s, plus 1 s per 250 nodes)",
     )
+
+
+def add_period_arguments(parser: argparse.ArgumentParser) -> None:
+    start = parser.add_mutually_exclusive_group()
+    start.add_argument("--cycle", type=parse_index, metavar="N", help="only this cycle")
+    start.add_argument("--time", metavar="TIME", help="only the cycle of this instant")
+    start.add_argument("--since", metavar="TIME", help=f"from this instant: {TIME_FORMATS} ago")
+    parser.add_argument("--until", metavar="TIME", help="up to this instant")
+
+
+def has_period(arguments: argparse.Namespace) -> bool:
+    return any(vars(arguments)[name] is not None for name in ("cycle", "time", "since", "until"))
+
+
+def choose_period(recording: Recording, arguments: argparse.Namespace) -> tuple[float, float]:
+    """Return the start and the end on the node clock, clipped to the logs."""
+    settings, end_s = recording.settings, recording.history.end_s
+    since_s, until_s = settings.epoch_s, end_s
+    if arguments.cycle is not None or arguments.time is not None:
+        cycle = settings.get_cycle(choose_time(recording, arguments))
+        since_s, until_s = settings.get_cycle_start(cycle), settings.get_cycle_start(cycle + 1)
+    if arguments.since is not None:
+        since_s = max(since_s, recording.calendar.parse_time(arguments.since, end_s))
+    if arguments.until is not None:
+        until_s = min(until_s, recording.calendar.parse_time(arguments.until, end_s))
+    if since_s >= min(until_s, end_s):
+        raise InputError(f"the period is empty; the logs cover {recording.describe_period()}")
+    return since_s, min(until_s, end_s)
 
 
 def add_directory_argument(parser: argparse.ArgumentParser) -> None:
@@ -58,10 +89,18 @@ def read_cluster(arguments: argparse.Namespace) -> Cluster:
     return cluster
 
 
-def choose_cycle(cluster: Cluster, arguments: argparse.Namespace) -> int | None:
-    """Return the cycle to read from the logs, or None to poll the nodes."""
-    cycle: int | None = arguments.cycle
-    return find_last_cycle(cluster) if cycle is None and not arguments.live else cycle
+def is_live(cluster: Cluster, arguments: argparse.Namespace) -> bool:
+    """Return whether to poll the nodes instead of reading the logs."""
+    is_current = arguments.cycle is None and arguments.time is None
+    return arguments.live or (is_current and not has_stopped(cluster.directory))
+
+
+def choose_time(recording: Recording, arguments: argparse.Namespace) -> float:
+    if arguments.time is not None:
+        return recording.parse_time(arguments.time)
+    if arguments.cycle is not None:
+        return recording.get_cycle_time(arguments.cycle)
+    return recording.last_time_s
 
 
 def take_snapshot(
@@ -77,8 +116,10 @@ def take_snapshot(
         async with open_poller(cluster, arguments.timeout, sites) as poller:
             return await poller.poll_snapshot()
 
-    cycle = choose_cycle(cluster, arguments)
-    return asyncio.run(poll_once()) if cycle is None else read_snapshot(cluster, cycle)
+    if is_live(cluster, arguments):
+        return asyncio.run(poll_once())
+    recording = Recording(cluster)
+    return recording.read_snapshot(choose_time(recording, arguments))
 
 
 def print_view(view: object, arguments: argparse.Namespace) -> None:

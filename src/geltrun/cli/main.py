@@ -32,6 +32,7 @@ COMMAND_SUMMARIES = {
     "node": "run one controller, router or replayer in the foreground",
     "status": "summarize a running cluster or a finished run",
     "show": "describe one router, link or demand",
+    "events": "list the faults, drains, freezes and fallbacks of a period",
     "web": "serve the read-only web page, or write it as one file",
     "drain": "move traffic off links or sites",
     "undrain": "let traffic return to links or sites",

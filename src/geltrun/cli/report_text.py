@@ -5,29 +5,35 @@ import textwrap
 from tabulate import tabulate
 
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.lab.evaluation.schema import ClassTraffic, Report
-from geltrun.lab.verification.traffic import compute_ratio
+from geltrun.lab.evaluation.checks import Checks
+from geltrun.lab.evaluation.schema import ClassTraffic, ObservedFault, Report
+from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.lab.verification.verdict import PromiseStatus
 
 
 def print_report(report: Report, show_cycles: bool = True) -> ExitStatus:
     if show_cycles:
-        print(_format_cycles(report))
+        print(format_cycles(report.cycles + report.later_cycles, report.faults))
     print(f"\n{tabulate(_list_totals(report), tablefmt='plain')}\n")
     return print_promises(report)
 
 
-def print_promises(report: Report) -> ExitStatus:
-    rows = [(name, verdict.status, verdict.detail) for name, verdict in report.promises.items()]
+def print_promises(report: Report | Checks) -> ExitStatus:
+    verdicts = report.promises | {
+        name: verdict
+        for name, verdict in report.operations.items()
+        if verdict.status is not PromiseStatus.NOT_EXERCISED
+    }
+    rows = [(name, verdict.status, verdict.detail) for name, verdict in verdicts.items()]
     print(tabulate(rows, ("promise", "status", "detail")))
     if report.log_gap_counts:
         print(f"\nRecords are missing from the logs of {', '.join(report.log_gap_counts)}.")
-    if any(verdict.status is PromiseStatus.VIOLATED for verdict in report.promises.values()):
+    if any(verdict.status is PromiseStatus.VIOLATED for verdict in verdicts.values()):
         return ExitStatus.PROMISE_VIOLATED
     return ExitStatus.SUCCESS
 
 
-def _format_cycles(report: Report) -> str:
+def format_cycles(cycles: list[CycleSummary], faults: list[ObservedFault] | None = None) -> str:
     rows = [
         (
             cycle.cycle,
@@ -35,17 +41,17 @@ def _format_cycles(report: Report) -> str:
             compute_ratio(cycle.delivered_gbps, cycle.offered_gbps),
             cycle.throughput_vs_central,
             cycle.max_utilization,
-            _describe_new_faults(report, cycle.cycle),
+            *([] if faults is None else [_describe_new_faults(faults, cycle.cycle)]),
         )
-        for cycle in report.cycles
+        for cycle in cycles
     ]
     headers = "cycle", "offered Gbps", "delivered", "of central", "worst link", "new faults"
     return tabulate(rows, headers, floatfmt=("", ",.1f", ".2%", ".2%", ".1%"), missingval="-")
 
 
-def _describe_new_faults(report: Report, cycle: int) -> str:
+def _describe_new_faults(faults: list[ObservedFault], cycle: int) -> str:
     # A supervisor injects a fault slightly before its cycle starts, hence the rounding.
-    faults = [fault for fault in report.faults if round(fault.start_cycle, 1) // 1 == cycle]
+    faults = [fault for fault in faults if round(fault.start_cycle, 1) // 1 == cycle]
     return textwrap.shorten(", ".join(f"{fault.kind} {fault.target}" for fault in faults), 60)
 
 

@@ -5,14 +5,14 @@ import argparse
 from geltrun.cli import inspection_options
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.inspection_options import take_snapshot
-from geltrun.model.errors import InputError
-from geltrun.ops.inspection.demand import DemandDetail, describe_demand
+from geltrun.ops.inspection.demand import Cause, DemandDetail, describe_demand
 from geltrun.ops.inspection.equipment import (
     LinkDetail,
     RouterDetail,
     describe_link,
     describe_router,
 )
+from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import Cluster
 
 
@@ -45,12 +45,8 @@ def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetai
 
 def _read_link(cluster: Cluster, arguments: argparse.Namespace) -> LinkDetail:
     snapshot = take_snapshot(cluster, arguments)
-    topology = snapshot.cluster.network.topology
-    source, target = map(topology.get_site_index, (arguments.source, arguments.target))
-    is_selected = (topology.arc_tail == source) & (topology.arc_head == target)
-    if not is_selected.any():
-        raise InputError(f"no link joins {arguments.source!r} and {arguments.target!r}")
-    return describe_link(snapshot, int(is_selected.argmax()), arguments.top)
+    arc = find_arc(snapshot.cluster.network.topology, arguments.source, arguments.target)
+    return describe_link(snapshot, arc, arguments.top)
 
 
 def _read_demand(cluster: Cluster, arguments: argparse.Namespace) -> DemandDetail:
@@ -61,5 +57,8 @@ def _read_demand(cluster: Cluster, arguments: argparse.Namespace) -> DemandDetai
         # The headend knows the paths, and the routers along them know the links' loads.
         paths = describe_demand(snapshot, source, target).paths
         site_names = set(end_names).union(*(path.sites for path in paths))
-        snapshot = take_snapshot(snapshot.cluster, arguments, site_names)
+        snapshot = take_snapshot(cluster, arguments, site_names)
+        # The cause of a loss also depends on other paths, and on the slice's other routers.
+        if describe_demand(snapshot, source, target).limited_by is not Cause.NONE:
+            snapshot = take_snapshot(cluster, arguments)
     return describe_demand(snapshot, source, target)

@@ -12,8 +12,9 @@ from geltrun.cli.exit_status import ExitStatus
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PORT
 from geltrun.node.http_server import serve_http
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
-from geltrun.ops.web.content import NamedReport, read_recorded_state, read_report
+from geltrun.ops.web.content import NamedReport, build_recorded_state, read_report
 from geltrun.ops.web.layout import build_layout
 from geltrun.ops.web.page import Page, write_page
 from geltrun.ops.web.server import PageServer, poll_pages
@@ -62,23 +63,26 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
     cluster = inspection_options.read_cluster(arguments)
     reports = [read_report(RunDirectory(path), cluster) for path in arguments.compare]
-    cycle = inspection_options.choose_cycle(cluster, arguments)
-    if cycle is None:
+    if inspection_options.is_live(cluster, arguments):
         if arguments.output:
             raise InputError(f"--output needs a finished run, and {arguments.directory} is live")
         asyncio.run(_serve_live_page(cluster, reports, arguments))
     elif arguments.output:
-        write_page(_build_recorded_page(cluster, reports, cycle), arguments.output)
+        write_page(_build_recorded_page(cluster, reports, arguments), arguments.output)
         print(f"Wrote {arguments.output}.")
     else:
-        server = PageServer(_build_recorded_page(cluster, reports, cycle))
+        server = PageServer(_build_recorded_page(cluster, reports, arguments))
         asyncio.run(_serve_page(server, arguments))
     return ExitStatus.SUCCESS
 
 
-def _build_recorded_page(cluster: Cluster, compared_reports: list[NamedReport], cycle: int) -> Page:
+def _build_recorded_page(
+    cluster: Cluster, compared_reports: list[NamedReport], arguments: argparse.Namespace
+) -> Page:
     own_report = read_report(cluster.directory, cluster)
-    state = read_recorded_state(cluster, own_report.report, cycle)
+    recording = Recording(cluster)
+    snapshot = recording.read_snapshot(inspection_options.choose_time(recording, arguments))
+    state = build_recorded_state(snapshot, own_report.report)
     return Page(
         own_report.name, build_layout(cluster.network), [own_report, *compared_reports], state
     )
@@ -107,10 +111,10 @@ async def _serve_live_page(
             server.page = page
         while not cluster.directory.report_path.exists():
             await asyncio.sleep(REPORT_POLL_INTERVAL_S)
-        server.page = _build_recorded_page(cluster, reports, cluster.manifest.cycle_count - 1)
+        server.page = _build_recorded_page(cluster, reports, arguments)
 
     def has_finished() -> bool:
-        return inspection_options.choose_cycle(cluster, arguments) is not None
+        return not inspection_options.is_live(cluster, arguments)
 
     pages = poll_pages(cluster, reports, arguments.timeout, has_finished)
     server = PageServer(await anext(pages))

@@ -14,6 +14,7 @@ from geltrun.controller.planning_job import PlanningJob
 from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
+from geltrun.model.events import EventSink, TelemetryMissed
 from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
@@ -96,7 +97,7 @@ async def _serve_deployment(
         store = stack.enter_context(closing(SqliteStore(context.store_path)))
         log, instance_nonce = context.event_log.append, secrets.randbits(63)
         core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
-        runtime = ControllerRuntime(core, context.settings, routers, feed)
+        runtime = ControllerRuntime(core, context.settings, routers, feed, log)
         operations.attach_core(core)
         stack.callback(asyncio.create_task(_sync_event_log(context)).cancel)
         return await runtime.run()
@@ -118,7 +119,9 @@ class ControllerRuntime:
         settings: ClusterSettings,
         routers: dict[int, RouterClient],
         feed: TelemetryClient | GnmiReader,
+        log: EventSink,
     ) -> None:
+        self._log = log
         self._core = core
         self._settings = settings
         self._routers = routers
@@ -129,6 +132,7 @@ class ControllerRuntime:
         self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
         self._next_deployment_id = ""
+        self._last_read_cycle = -1
 
     async def run(self) -> str:
         """Run until the routers have migrated, and return the ID of their deployment."""
@@ -141,6 +145,7 @@ class ControllerRuntime:
     async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_telemetry())
+            tasks.create_task(self._log_missed_reads())
             if self._settings.gobgp_port:
                 tasks.create_task(self._announcer.run_forever(self._settings.gobgp_port))
             for site in self._routers:
@@ -173,6 +178,7 @@ class ControllerRuntime:
                 await _delay_retry(f"telemetry read of cycle {read.last_cycle}", error)
                 continue
             self._read_schedule.record_read(read)
+            self._last_read_cycle = read.last_cycle
             # After a pause the reply is outdated. Planning from it would waste a rollout.
             is_outdated = self._settings.get_cycle(time.time()) > read.last_cycle
             is_catching_up = is_outdated and not is_catching_up
@@ -180,6 +186,20 @@ class ControllerRuntime:
                 self._core.receive_telemetry(samples, time.time())
                 self._has_input.set()
                 samples = []
+
+    async def _log_missed_reads(self) -> None:
+        """Without this record, an outage of the feed would look like one of the controller."""
+        settings = self._settings
+        while True:
+            cycle = max(settings.get_cycle(time.time() + settings.cycle_s * 0.6), 0)
+            await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - time.time())
+            if self._last_read_cycle < cycle == settings.get_cycle(time.time()):
+                # A connection outlives a partition for a while, so only a reply is evidence.
+                timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
+                calls = (router.get_state(timeout_s) for router in self._routers.values())
+                replies = await asyncio.gather(*calls, return_exceptions=True)
+                has_routers = not all(isinstance(reply, Exception) for reply in replies)
+                self._log(TelemetryMissed(time.time(), cycle, has_routers))
 
     async def _wait_for_read(self) -> Read:
         while True:

@@ -8,8 +8,6 @@ import pytest
 from geltrun.lab.supervisor.machine import PAUSE_POLL_INTERVAL_S
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
-from geltrun.lab.verification.faults import PAUSE_DETECTION_DELAY_S
-from geltrun.lab.verification.history import History
 from geltrun.lab.verification.isolation import check_isolation
 from geltrun.lab.verification.traffic import CycleSummary, check_overload, check_throughput
 from geltrun.model import events
@@ -17,6 +15,8 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import FaultKind
+from geltrun.ops.history.faults import PAUSE_DETECTION_DELAY_S
+from geltrun.ops.history.history import History
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
 
 

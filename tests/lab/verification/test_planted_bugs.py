@@ -10,8 +10,8 @@ from checking.invariants import CheckedWorld
 from geltrun.controller import rollout
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
-from geltrun.lab.verification.history import History
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
+from geltrun.ops.history.history import History
 from geltrun.router.core import Router
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord

@@ -7,11 +7,11 @@ import signal
 import pytest
 from pytest import approx
 
-from geltrun.lab.evaluation.recording import read_snapshot
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.inspection import polling
 from geltrun.ops.inspection.demand import describe_demand
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import SITE_NAMES, start_tls_cluster, write_bottleneck_scenario
@@ -148,29 +148,33 @@ def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
 def test_a_poll_outlasts_its_timeout_while_answers_arrive(finished_run, monkeypatch):
     backlog = asyncio.Lock()
 
-    async def fetch_freeze(is_silent, _):
+    async def fetch_controller_state(is_silent, _):
         if is_silent:
             await asyncio.Future()
         async with backlog:
-            return await asyncio.sleep(0.1, False)
+            return await asyncio.sleep(0.1)
 
-    monkeypatch.setattr(polling, "fetch_freeze", fetch_freeze)
+    monkeypatch.setattr(polling, "fetch_controller_state", fetch_controller_state)
     channels = {NodeId(Role.CONTROLLER, index): index == 0 for index in range(25)}
     poller = polling.Poller(RunDirectory(finished_run), channels, timeout_s=2.0)
     node_errors = asyncio.run(poller.poll_snapshot()).node_errors
     assert node_errors == {NodeId(Role.CONTROLLER, 0): "no answer in 2.0 s"}
 
 
+def read_snapshot(directory, cycle):
+    recording = Recording(Cluster.from_directory(RunDirectory(directory)))
+    return recording.read_snapshot(recording.get_cycle_time(cycle))
+
+
 def test_a_snapshot_repr_formats_no_array(finished_run):
-    snapshot = read_snapshot(Cluster.from_directory(RunDirectory(finished_run)), 1)
+    snapshot = read_snapshot(finished_run, 1)
     assert "array" not in repr(snapshot)
 
 
 def test_a_slice_at_its_share_is_told_apart_from_a_full_link(finished_run):
     """The other slice is given 300 Gbps of the bottleneck, and leaves them idle."""
-    cluster = Cluster.from_directory(RunDirectory(finished_run))
-    snapshot = read_snapshot(cluster, 1)
+    snapshot = read_snapshot(finished_run, 1)
     snapshot.capacity_gbps[2] *= 4
-    cluster.share[:, 2] /= 4
+    snapshot.share[:, 2] /= 4
     demand = describe_demand(snapshot, 0, 2)
     assert (demand.limited_by, demand.limiting_link) == ("share", (B, C))

@@ -31,7 +31,6 @@ from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.lab.dataplane.links import (
     compute_pass_fraction,
     limit_by_priority,
-    police_load,
     schedule_by_priority,
 )
 from geltrun.lab.dataplane.pacing import StepPacer
@@ -48,6 +47,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.policer import police_load
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.topology import Topology
 

@@ -6,10 +6,10 @@ differences, and a change costs one pass over the arcs.
 
 import numpy as np
 
-from geltrun.lab.dataplane.links import POLICER_TOLERANCE
 from geltrun.lab.evaluation.conditions import Conditions
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.paths import PathSet
+from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.topology import compute_utilization
 from geltrun.solver.compilation import compile_in_place
 

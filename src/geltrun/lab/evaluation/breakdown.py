@@ -44,7 +44,7 @@ class LossAnalysis:
     def compute_breakdown(self, summary: CycleSummary, rates: BaselineRates) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
         environment, demands = self.environment, self.demands
-        settled_at_s = environment.compute_settled_time(summary.cycle)
+        settled_at_s = environment.settings.compute_settled_time(summary.cycle)
         conditions = environment.compute_conditions(settled_at_s)
         optimum_gbps = rates.optimum_gbps[rates.find_segment(settled_at_s)]
         offered_gbps = demands.to_dense(len(self.tables))

@@ -9,11 +9,11 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.verification.node_logs import ForwardingState
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.events import ForwardingChanged, SharesChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 

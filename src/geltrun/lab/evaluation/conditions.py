@@ -2,20 +2,19 @@
 
 import dataclasses
 import math
-from bisect import bisect_right
 from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.lab.evaluation.drains import Drains, list_drain_changes
-from geltrun.lab.verification.faults import ROUTER_FAULTS, FaultInterval
-from geltrun.lab.verification.history import History
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import PlanSent
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
+from geltrun.ops.history.history import History
+from geltrun.ops.history.intent import LoggedIntent, find_intent
 
 FIRST_SECOND_S = 1.0  # node clock
 
@@ -38,7 +37,8 @@ class Environment:
     settings: ClusterSettings
     faults: list[FaultInterval]  # and absences
     skew_s: float
-    drains: list[Drains]
+    drains: list[LoggedIntent]
+    end_s: float = math.inf  # of the logs
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -46,8 +46,8 @@ class Environment:
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
         ]
-        settings, drains = history.manifest.settings, list_drain_changes(history)
-        return cls(history.network, share, settings, faults, history.skew_s, drains)
+        settings, drains = history.manifest.settings, history.intent_changes
+        return cls(history.network, share, settings, faults, history.skew_s, drains, history.end_s)
 
     @property
     def has_policer(self) -> bool:
@@ -70,8 +70,8 @@ class Environment:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
-    def get_drains(self, time_s: float) -> Drains:
-        return self.drains[bisect_right(self.drains, time_s, key=lambda each: each.since_s) - 1]
+    def get_drains(self, time_s: float) -> LoggedIntent:
+        return find_intent(self.drains, time_s)
 
     def compute_conditions(self, time_s: float, unused_links: Collection[int] = ()) -> Conditions:
         topology = self.network.topology

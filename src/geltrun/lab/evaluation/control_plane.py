@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.lab.verification.history import History
 from geltrun.model.events import (
     ControllerStarted,
     CycleTimed,
@@ -16,6 +15,7 @@ from geltrun.model.events import (
     RolloutFinished,
 )
 from geltrun.model.plan import ForwardingKind
+from geltrun.ops.history.history import History
 
 CYCLE_ROUNDING_S = 1e-5  # keeps the start of a cycle from rounding into the previous one
 

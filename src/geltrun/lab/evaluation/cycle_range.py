@@ -59,6 +59,7 @@ class RangeResult:
     peak_utilization: FloatArray  # [arc]
     cycles: dict[int, CycleSummary] = field(default_factory=dict)
     slice_delivered_gbps: dict[int, FloatArray] = field(default_factory=dict)
+    slice_offered_gbps: dict[int, FloatArray] = field(default_factory=dict)  # servable
     slice_central_gbps: dict[int, FloatArray] = field(default_factory=dict)
     measured_cycles: dict[int, MeasuredCycle] = field(default_factory=dict)
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
@@ -92,6 +93,7 @@ class CycleRange:
     has_trace: bool
     has_measurements: bool
     has_telemetry_lag: bool
+    has_statistics: bool = True
 
     def evaluate_cycles(self) -> RangeResult:
         directory, environment = self.run_directory, self.environment
@@ -100,7 +102,9 @@ class CycleRange:
         earlier_changes, *cycle_changes = self._read_changes()
         configuration = Configuration([NO_POLICIES] * len(self.selections), environment.share)
         configuration = configuration.apply_changes(earlier_changes)
-        estimates = read_estimates(directory, environment, self.cycles, self.traffic)
+        estimates = {}
+        if self.has_statistics or self.has_baselines:
+            estimates = read_estimates(directory, environment, self.cycles, self.traffic)
         baselines, replays = Baselines(environment), {}
         for cycle, changes in zip(self.cycles, cycle_changes, strict=True):
             if self.has_trace:
@@ -111,9 +115,10 @@ class CycleRange:
             traffic = self._get_traffic(cycle)
             replays[cycle] = replay_cycle(environment, traffic, configuration, changes)
             self._add_replay(result, traffic, replays[cycle])
-            self._add_churn(result, traffic, configuration, changes)
-            disagreement = estimates[cycle].compute_disagreement(traffic.boundary_s[0])
-            result.update_cycle(cycle, estimate_disagreement=disagreement)
+            if self.has_statistics:
+                self._add_churn(result, traffic, configuration, changes)
+                disagreement = estimates[cycle].compute_disagreement(traffic.boundary_s[0])
+                result.update_cycle(cycle, estimate_disagreement=disagreement)
             rates = None
             if self.has_baselines:
                 replans = list(estimates[cycle].list_replans(traffic, environment.settings))
@@ -135,7 +140,9 @@ class CycleRange:
         changes = read_changes(self.run_directory, self.environment, self.cycles, self.selections)
         get_start = self.environment.settings.get_cycle_start
         stops = [
-            bisect_left(changes, get_start(cycle), key=attrgetter("time_s"))
+            bisect_left(
+                changes, min(get_start(cycle), self.environment.end_s), key=attrgetter("time_s")
+            )
             for cycle in [*self.cycles, self.cycles.stop]
         ]
         return [changes[start:stop] for start, stop in zip([0, *stops], stops, strict=False)]
@@ -147,10 +154,12 @@ class CycleRange:
         )
         first_row = 1 + (cycle - self.cycles.start) * row_count
         start_s = [settings.get_time(cycle, i * self.traffic.interval_s) for i in range(row_count)]
+        end_s = min(settings.get_cycle_start(cycle + 1), self.environment.end_s)
+        start_s = [time_s for time_s in start_s if time_s < end_s]
         return CycleTraffic(
             cycle,
-            [*start_s, settings.get_cycle_start(cycle + 1)],
-            [self.traffic.get_demands(first_row + index) for index in range(row_count)],
+            [*start_s, end_s],
+            [self.traffic.get_demands(first_row + index) for index in range(len(start_s))],
             self.traffic.get_demands(first_row - 1),
         )
 
@@ -163,12 +172,15 @@ class CycleRange:
         shortest_gbps_ms = float(replay.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
         result.pair_delivered_gbps += replay.pair_delivered_gbps
         result.pair_delay_gbps_ms += replay.pair_delay_gbps_ms
+        result.slice_offered_gbps[cycle] = sum_by_index(
+            network.site_slice[self.traffic.source], rate_gbps * is_servable, network.slice_count
+        )
         result.slice_delivered_gbps[cycle] = sum_by_index(
             network.site_slice[self.traffic.source], replay.pair_delivered_gbps, network.slice_count
         )
         result.peak_utilization = np.maximum(result.peak_utilization, replay.peak_utilization)
         for time_s in self.environment.list_link_failure_times(*replay.boundary_s[[0, -1]]):
-            settled_at_s = max(self.environment.compute_settled_time(cycle), time_s)
+            settled_at_s = max(self.environment.settings.compute_settled_time(cycle), time_s)
             result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
         max_utilization = float(replay.peak_utilization.max(initial=0.0))
         result.cycles[cycle] = CycleSummary(
@@ -226,7 +238,7 @@ class CycleRange:
         configuration: Configuration,
         changes: Sequence[Change],
     ) -> LossAnalysis:
-        settled_at_s = self.environment.compute_settled_time(traffic.cycle)
+        settled_at_s = self.environment.settings.compute_settled_time(traffic.cycle)
         latest = estimates.find_latest(settled_at_s)
         estimated_at_s = max((each.time_s for each in latest.values()), default=-np.inf)
         observed_rows = [traffic.previous_row] * self.has_telemetry_lag + traffic.rows

@@ -63,6 +63,7 @@ def _average_peaks(
     propagation_s = MAX_STEP_INTERVAL_S * environment.network.max_segment_depth
     window_count = int(max(1 / PROPAGATION_CYCLES, settings.cycle_s / propagation_s))
     start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
+    end_s = min(end_s, environment.end_s)
     indexes = np.searchsorted(time_s, np.linspace(start_s, end_s, window_count + 1), "right")
     return float(np.mean([rate_gbps[i : j + 1].max() for i, j in itertools.pairwise(indexes)]))
 
@@ -85,6 +86,7 @@ def _add_router_records(
     for index, record in enumerate(records):
         failed_at_s[record.capacity_gbps < records[max(index - 1, 0)].capacity_gbps] = record.time_s
         replaced_at_s = records[index + 1].time_s if index + 1 < len(records) else math.inf
+        replaced_at_s = min(replaced_at_s, environment.end_s)
         # A rogue plan's flows are still in transit for some hops after the plan is replaced.
         is_rogue = environment.find_rogue_slices(record.time_s)
         is_rogue |= environment.find_rogue_slices(record.time_s - settings.cycle_s / 2)

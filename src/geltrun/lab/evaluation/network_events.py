@@ -17,9 +17,9 @@ from scipy.sparse.csgraph import dijkstra
 from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.replay import CycleReplay
-from geltrun.lab.verification.faults import ROUTER_FAULTS
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.scenario import FaultKind
+from geltrun.ops.history.faults import ROUTER_FAULTS
 
 STOPPED_FRACTION = 0.9  # of the peak avoidable loss
 SETTLED_FRACTION = 0.005  # of the settled throughput

@@ -11,7 +11,6 @@ import numpy as np
 from geltrun.lab.dataplane.links import (
     compute_pass_fraction,
     limit_by_priority,
-    police_load,
     schedule_by_priority,
 )
 from geltrun.lab.evaluation.arc_loads import ADMITTED, LIMIT, ArcLoads
@@ -25,6 +24,7 @@ from geltrun.lab.evaluation.forwarding import (
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.model.policer import police_load
 from geltrun.model.traffic import Demands
 from geltrun.solver.compilation import compile_in_place
 from geltrun.solver.paths import compute_distances

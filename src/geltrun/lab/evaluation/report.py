@@ -21,24 +21,16 @@ import psutil
 from tqdm import tqdm
 
 from geltrun.lab.evaluation.changes import StateSelection
+from geltrun.lab.evaluation.checks import Checks, bound_central, list_cycles
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
-from geltrun.lab.evaluation.network_events import NetworkEvent, list_timeline_cycles, measure_events
+from geltrun.lab.evaluation.network_events import list_timeline_cycles, measure_events
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.evaluation.summary import RunSummary
-from geltrun.lab.verification.faults import CONTROLLER_FAULTS
-from geltrun.lab.verification.history import History, find_largest_network
-from geltrun.lab.verification.node_logs import (
-    EMPTY_DIGEST,
-    ForwardingState,
-    NodeLog,
-    NodeLogs,
-    summarize_router_log,
-)
+from geltrun.lab.verification.traffic import MIN_THROUGHPUT_VS_CENTRAL
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
-from geltrun.model.events import DemandEstimated, Event, LinkLoadChanged
 from geltrun.model.limits import check_count
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind, PolicyTable
@@ -46,9 +38,18 @@ from geltrun.model.scenario import Scenario, TelemetryModel
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.table import write_table
+from geltrun.ops.history.faults import CONTROLLER_FAULTS
+from geltrun.ops.history.history import History, find_largest_network
+from geltrun.ops.history.node_logs import (
+    EMPTY_DIGEST,
+    ForwardingState,
+    NodeLog,
+    NodeLogs,
+    summarize_router_log,
+)
+from geltrun.ops.history.reading import get_read_time, list_log_paths, read_history_events
 from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
-from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.parallel import create_parallel
@@ -71,6 +72,7 @@ class EvaluationOptions:
     breakdown_cycle_count: int = 12  # evenly spaced cycles whose loss is attributed to causes
     reference: RunDirectory | None = None  # default: the run's own, if it has one
     worker_count: int | None = None  # default: as many as the cores and the free memory allow
+    has_statistics: bool = True  # churn and disagreement, which no promise depends on
 
 
 DEFAULT_OPTIONS = EvaluationOptions()
@@ -94,30 +96,65 @@ def write_slices(network: Network, run_directory: RunDirectory) -> None:
 def compute_report(
     run_directory: RunDirectory, write_trace: bool, options: EvaluationOptions
 ) -> Report:
-    cycle_count = run_directory.read_manifest().cycle_count
-    scenario = read_scenario(run_directory.scenario_directory)
-    catalog = DeploymentCatalog(run_directory.deployment_directory)
-    deployments = list(map(read_deployment, catalog.list_directories()))
-    deployment = deployments[0]
-    traffic, topology = scenario.traffic, find_largest_network(deployments).topology
-    check_count(run_directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
-    if not scenario.topology.is_same_network(deployment.network.topology):
-        raise InputError(f"the scenario and deployment in {run_directory.root} differ in topology")
-    arc_latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
-    pair_latency_ms = compute_distances(topology, arc_latency_ms, traffic.source, traffic.target)
-    pair_latency_ms[traffic.source == traffic.target] = np.inf
-    worker_count = options.worker_count or _choose_worker_count(len(traffic.source), cycle_count)
-    evaluation = _Evaluation(scenario, deployments, options, worker_count)
-    history = evaluation.read_history(run_directory)
-    mean_gbps = scenario.compute_mean_rates(0, 0.0, history.manifest.cycle_count * scenario.cycle_s)
+    evaluation = _Evaluation.from_directory(run_directory, options)
+    scenario, history = evaluation.scenario, evaluation.read_history(run_directory)
+    if (cycle_count := history.manifest.cycle_count) < 1:
+        raise InputError("the run was stopped before the end of cycle 0")
+    reference = evaluation.read_reference(run_directory, history)
+    result = evaluation.evaluate_cycles(run_directory, history, range(cycle_count), write_trace)
+    cycles = list_cycles(history, result)
+    if later := history.later_cycles:
+        cycles += list_cycles(history, evaluation.evaluate_cycles(run_directory, history, later))
+    mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
+    end_s = history.manifest.settings.get_cycle_start(cycle_count)
     return RunSummary(
-        deployment.deployment_id,
+        evaluation.deployments[0].deployment_id,
         history,
-        evaluation.read_reference(run_directory, history),
-        *evaluation.evaluate_cycles(run_directory, history, pair_latency_ms, write_trace),
-        mean_demands=traffic.build_demands(mean_gbps),
-        pair_latency_ms=pair_latency_ms,
+        Checks.from_cycles(history, reference, cycles),
+        result,
+        measure_events(evaluation.build_environment(history), end_s, result.timelines),
+        mean_demands=scenario.traffic.build_demands(mean_gbps),
+        pair_latency_ms=evaluation.pair_latency_ms,
     ).build_report()
+
+
+def check_period(
+    run_directory: RunDirectory, options: EvaluationOptions, since_s: float, until_s: float
+) -> Checks:
+    """Evaluate only the cycles that overlap the period."""
+    evaluation = _Evaluation.from_directory(run_directory, options)
+    history = evaluation.read_history(run_directory)
+    get_start = history.manifest.settings.get_cycle_start
+    cycles = [
+        cycle
+        for cycle in history.logged_cycles
+        if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
+    ]
+    result = evaluation.evaluate_cycles(run_directory, history, cycles)
+    reference = evaluation.read_reference(run_directory, history)
+    return Checks.from_cycles(history, reference, list_cycles(history, result))
+
+
+def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks:
+    """Return the verdicts of the report. Only cycles that lose over 5% need a central baseline."""
+    options = dataclasses.replace(options, breakdown_cycle_count=0, has_statistics=False)
+    evaluation = _Evaluation.from_directory(run_directory, options)
+    history = evaluation.read_history(run_directory)
+    reference = evaluation.read_reference(run_directory, history)
+    replay = dataclasses.replace(
+        evaluation, options=dataclasses.replace(options, has_baselines=False)
+    )
+    result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
+    if solved_cycles := bound_central(history, result):
+        solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
+        result.cycles |= solved.cycles
+        result.slice_central_gbps |= solved.slice_central_gbps
+    checks = Checks.from_cycles(history, reference, list_cycles(history, result))
+    if len(solved_cycles) < history.complete_cycle_count:
+        verdict = checks.promises["throughput"]
+        detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"
+        checks.promises["throughput"] = dataclasses.replace(verdict, detail=detail)
+    return checks
 
 
 def _choose_worker_count(pair_count: int, cycle_count: int) -> int:
@@ -135,11 +172,37 @@ class _Evaluation:
     options: EvaluationOptions
     worker_count: int
 
+    @classmethod
+    def from_directory(cls, directory: RunDirectory, options: EvaluationOptions) -> "_Evaluation":
+        cycle_count = directory.read_manifest().cycle_count
+        scenario = read_scenario(directory.scenario_directory)
+        catalog = DeploymentCatalog(directory.deployment_directory)
+        deployments = list(map(read_deployment, catalog.list_directories()))
+        check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
+        if not scenario.topology.is_same_network(deployments[0].network.topology):
+            raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
+        pair_count = len(scenario.traffic.source)
+        worker_count = options.worker_count or _choose_worker_count(pair_count, cycle_count)
+        return cls(scenario, deployments, options, worker_count)
+
+    @property
+    def networks(self) -> dict[str, Network]:
+        return {each.deployment_id: each.network for each in self.deployments}
+
+    @functools.cached_property
+    def pair_latency_ms(self) -> FloatArray:
+        """[pair], of the lowest-latency path; inf if the pair is unservable."""
+        traffic, topology = self.scenario.traffic, find_largest_network(self.networks).topology
+        latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
+        latency_ms = compute_distances(topology, latency_ms, traffic.source, traffic.target)
+        return np.where(traffic.source == traffic.target, np.inf, latency_ms)
+
     def read_history(self, directory: RunDirectory) -> History:
-        manifest, network = directory.read_manifest(), find_largest_network(self.deployments)
+        manifest, network = directory.read_manifest(), find_largest_network(self.networks)
+        read_at_s = get_read_time(directory)
         jobs = {
             path: functools.partial(_read_log, path)
-            for path in sorted(directory.log_directory.glob("*.events"))
+            for path in list_log_paths(directory, self.deployments[0].network)
         }
         for site in range(network.topology.site_count):
             path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
@@ -148,12 +211,10 @@ class _Evaluation:
                 safe_tables = [each[site].policies for each in routings if site < len(each)]
                 arguments = path, network.topology, site, safe_tables
                 jobs[path] = functools.partial(_read_router_log, *arguments)
-            elif site < self.scenario.topology.site_count:
-                raise InputError(f"{path} is missing; create it empty if its machine was lost")
         logs = self._run_jobs(list(jobs.values()), "Reading logs")
         by_writer = {path.stem: log for path, log in zip(jobs, logs, strict=True)}
         return History.from_logs(
-            self.deployments, manifest, NodeLogs(by_writer), self.scenario.faults
+            self.networks, manifest, NodeLogs(by_writer), self.scenario.faults, read_at_s
         )
 
     def read_reference(self, run_directory: RunDirectory, history: History) -> History | None:
@@ -175,17 +236,22 @@ class _Evaluation:
             raise InputError(f"{directory.root} is not a reference run: it has a controller fault")
         return reference
 
+    def build_environment(self, history: History) -> Environment:
+        arc_count = history.network.topology.arc_count
+        shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
+        return Environment.from_history(history, np.max(shares, axis=0))
+
     def evaluate_cycles(
         self,
         directory: RunDirectory,
         history: History,
-        pair_latency_ms: FloatArray,
-        has_trace: bool,
-    ) -> tuple[RangeResult, list[NetworkEvent]]:
-        traffic, cycle_count = self.scenario.traffic, history.manifest.cycle_count
-        arc_count = history.network.topology.arc_count
-        shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
-        environment = Environment.from_history(history, np.max(shares, axis=0))
+        selected_cycles: Sequence[int],
+        has_trace: bool = False,
+    ) -> RangeResult:
+        if not selected_cycles:
+            raise InputError(f"the logs in {directory.log_directory} cover no cycle to evaluate")
+        traffic, cycle_count = self.scenario.traffic, len(selected_cycles)
+        environment = self.build_environment(history)
         if has_trace:
             directory.trace_directory.mkdir(exist_ok=True)
         sample_count = min(self.options.breakdown_cycle_count, cycle_count)
@@ -198,8 +264,7 @@ class _Evaluation:
         timelines = [_Timeline(history, site) for site in history.states]
         timeline_cycles = list_timeline_cycles(environment, history.end_s)
         jobs = []
-        for start in range(0, cycle_count, length):
-            cycles = range(start, min(start + length, cycle_count))
+        for cycles in _split_into_ranges(selected_cycles, length):
             rows = range(cycles.start * row_count - 1, cycles.stop * row_count)
             rate_gbps = traffic.rate_gbps.take(rows, axis=0, mode="clip")
             cycle_range = CycleRange(
@@ -207,18 +272,18 @@ class _Evaluation:
                 environment,
                 cycles,
                 dataclasses.replace(traffic, rate_gbps=rate_gbps),
-                pair_latency_ms,
+                self.pair_latency_ms,
                 [timeline.select_states(cycles) for timeline in timelines],
                 breakdown_cycles,
                 timeline_cycles,
                 has_baselines=self.options.has_baselines,
                 has_trace=has_trace,
+                has_statistics=self.options.has_statistics,
                 has_measurements=not history.manifest.is_simulated,
                 has_telemetry_lag=self.scenario.telemetry.model is TelemetryModel.COUNTERS,
             )
             jobs.append(cycle_range.evaluate_cycles)
-        result = functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
-        return result, measure_events(environment, history.end_s, result.timelines)
+        return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))
 
     def _run_jobs(self, jobs: Sequence[Callable[[], Result]], description: str) -> Iterator[Result]:
         parallel = create_parallel(self.worker_count, return_as="generator")
@@ -252,18 +317,22 @@ class _Timeline:
         )
 
 
-def _read_history_events(path: Path) -> Iterator[Event]:
-    return read_events(path, set(Event.__subclasses__()) - {DemandEstimated, LinkLoadChanged})
+def _split_into_ranges(cycles: Sequence[int], max_length: int) -> list[range]:
+    ranges: list[range] = []
+    for cycle in cycles:
+        is_next = ranges and ranges[-1].stop == cycle and len(ranges[-1]) < max_length
+        ranges.append(range(ranges.pop().start if is_next else cycle, cycle + 1))
+    return ranges
 
 
 def _read_log(path: Path) -> NodeLog:
-    return NodeLog(list(_read_history_events(path)))
+    return NodeLog(list(read_history_events(path)))
 
 
 def _read_router_log(
     path: Path, topology: Topology, site: int, safe_tables: Sequence[PolicyTable]
 ) -> NodeLog:
     try:
-        return summarize_router_log(_read_history_events(path), topology, site, safe_tables)
+        return summarize_router_log(read_history_events(path), topology, site, safe_tables)
     except IndexError as error:
         raise InputError(f"{path} has policies for another topology: {error}") from error

@@ -138,4 +138,6 @@ class Report:
     worst_of_all_cycles_vs_optimum: float | None = None
     total_churn: float | None = None
     activity: Activity | None = None
+    operations: dict[str, Verdict] = field(default_factory=dict)
+    later_cycles: list[CycleSummary] = field(default_factory=list)
     network_events: list[NetworkEvent] = field(default_factory=list)

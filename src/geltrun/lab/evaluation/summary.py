@@ -10,40 +10,33 @@ import numpy as np
 
 from geltrun.lab.evaluation import control_plane, schema
 from geltrun.lab.evaluation.breakdown import CAUSES
+from geltrun.lab.evaluation.checks import Checks
 from geltrun.lab.evaluation.classes import add_cycle_totals
 from geltrun.lab.evaluation.control_plane import Percentiles, Rollout
 from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.network_events import NetworkEvent
-from geltrun.lab.verification.durability import check_durability
-from geltrun.lab.verification.fallback import check_fallback
-from geltrun.lab.verification.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
-from geltrun.lab.verification.history import History
-from geltrun.lab.verification.isolation import check_isolation
 from geltrun.lab.verification.traffic import (
     CycleSummary,
-    check_overload,
-    check_throughput,
     compute_ratio,
     find_worst_cycle,
 )
-from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_NAMES, get_class_name
-from geltrun.model.events import LogGap, PlanRefused
+from geltrun.model.events import PlanRefused
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
+from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
+from geltrun.ops.history.history import History
 
 LISTED_ITEM_COUNT = 10
-# A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
-DOWN_CYCLE_FRACTION = 0.1
 
 
 @dataclass(frozen=True, eq=False)
 class RunSummary:
     deployment_id: str
     history: History
-    reference: History | None
+    checks: Checks  # of the cycles of result, and then the later ones
     result: RangeResult
     network_events: list[NetworkEvent]
     mean_demands: Demands
@@ -54,7 +47,7 @@ class RunSummary:
         return np.isfinite(self.pair_latency_ms)
 
     def build_report(self) -> schema.Report:
-        history, cycles = self.history, self._list_cycles()
+        history, cycles = self.history, self.checks.cycles[: len(self.result.cycles)]
         rollouts = list(control_plane.list_rollouts(history))
         offered_gbps = fmean(c.offered_gbps for c in cycles)
         delivered_gbps = fmean(c.delivered_gbps for c in cycles)
@@ -81,11 +74,13 @@ class RunSummary:
             total_churn=_average_known([c.total_churn for c in cycles[1:] or cycles]),
             activity=self._count_activity(len(rollouts)),
             network_events=self.network_events,
-            max_utilization=max(c.max_utilization for c in cycles),
-            overloaded_cycle_count=sum(c.is_overloaded for c in cycles),
+            max_utilization=max(c.max_utilization for c in self.checks.cycles),
+            overloaded_cycle_count=sum(c.is_overloaded for c in self.checks.cycles),
             latency_stretch=self._compute_stretch(self.is_servable),
             cycle_latency_s=control_plane.compute_cycle_latency(history, rollouts),
-            promises=self._check_promises(cycles),
+            promises=self.checks.promises,
+            operations=self.checks.operations,
+            later_cycles=self.checks.cycles[len(cycles) :],
             max_first_second_utilization=max(c.max_first_second_utilization for c in cycles),
             max_share_excess=max(c.max_share_excess for c in cycles),
             max_priority_utilization=max(c.max_priority_utilization for c in cycles),
@@ -107,7 +102,7 @@ class RunSummary:
             most_limited_demands=self._list_largest_losses(self.is_servable),
             link_failures=self._list_link_failures(rollouts),
             faults=[self._describe_fault(fault) for fault in history.faults],
-            log_gap_counts=self._count_log_gaps(),
+            log_gap_counts=self.checks.log_gap_counts,
             refusal_counts=self._count_refusals(),
             incomplete_rollout_count=sum(bool(rollout.silent_sites) for rollout in rollouts),
             slowest_rollouts=slowest[:LISTED_ITEM_COUNT],
@@ -118,37 +113,6 @@ class RunSummary:
             ],
             link_peak_utilization=self._list_link_peaks(),
         )
-
-    def _check_promises(self, cycles: list[CycleSummary]) -> dict[str, Verdict]:
-        return {
-            "isolation": check_isolation(self.history, cycles, self.reference),
-            "durability": check_durability(self.history),
-            "overload": check_overload(cycles),
-            "fallback": check_fallback(self.history, cycles),
-            "throughput": check_throughput(cycles),
-        }
-
-    def _list_cycles(self) -> list[CycleSummary]:
-        settings = self.history.manifest.settings
-        faults = [fault for fault in self.history.faults if fault.kind in CONTROLLER_FAULTS]
-        cycles = []
-        for cycle, summary in self.result.cycles.items():
-            start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
-            down_s = np.zeros(self.history.network.slice_count)
-            for fault in faults:
-                down_s[fault.target] += max(fault.compute_overlap(start_s, end_s), 0.0)
-            is_up, ratio = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s, None
-            if is_up.any() and cycle in self.result.slice_central_gbps:
-                ratio = compute_ratio(
-                    self.result.slice_delivered_gbps[cycle][is_up].sum(),
-                    self.result.slice_central_gbps[cycle][is_up].sum(),
-                )
-            cycles.append(
-                dataclasses.replace(
-                    summary, are_controllers_up=bool(is_up.all()), healthy_slices_vs_central=ratio
-                )
-            )
-        return cycles
 
     def _compute_stretch(self, is_selected: BoolArray) -> float:
         pairs, result = is_selected & self.is_servable, self.result
@@ -261,10 +225,6 @@ class RunSummary:
         )
         known_end_cycle = end_cycle if math.isfinite(end_cycle) else None
         return schema.ObservedFault(fault.kind, target, start_cycle, known_end_cycle, fault.origin)
-
-    def _count_log_gaps(self) -> dict[str, int]:
-        logs = self.history.logs.by_writer.items()
-        return dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap)))
 
     def _count_refusals(self) -> dict[str, int]:
         logs = self.history.logs.by_writer.values()

@@ -8,8 +8,6 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator
 
-from geltrun.lab.verification.history import History
-from geltrun.lab.verification.node_logs import ForwardingState, NodeLog
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model.events import (
     FenceAccepted,
@@ -22,6 +20,8 @@ from geltrun.model.events import (
 )
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
+from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 
 def check_durability(history: History) -> Verdict:

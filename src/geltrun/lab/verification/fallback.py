@@ -7,13 +7,13 @@ import itertools
 import math
 from collections.abc import Iterator, Sequence
 
-from geltrun.lab.verification.history import History
-from geltrun.lab.verification.node_logs import ForwardingState, NodeLog
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model.events import Event, LogGap, PlanAccepted, RouterStarted, TimerDelayed
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 MAX_TIMER_DELAY_S = 1.0  # how late a lease may end if the router logged that it could not run
 ROUNDING_TOLERANCE_S = 1e-3

@@ -4,15 +4,13 @@ import bisect
 from collections.abc import Iterator, Sequence
 
 from geltrun.lab.verification.fallback import is_fallback
-from geltrun.lab.verification.faults import CONTROLLER_FAULTS
-from geltrun.lab.verification.history import History
-from geltrun.lab.verification.node_logs import ForwardingState
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
 from geltrun.model.events import RolloutFinished
+from geltrun.ops.history.faults import CONTROLLER_FAULTS
+from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import ForwardingState
 
-# Timing differs between runs of real processes, so those are compared late in each cycle only.
-SETTLED_CYCLE_FRACTION = 0.9
 DAMAGE_TOLERANCE = 1e-9  # of offered traffic
 
 
@@ -33,7 +31,8 @@ def check_isolation(
     for slice_index in range(history.network.slice_count):
         # A slice's own fault changes its controller's state, and so its policies, from then on.
         own_faults = history.find_controller_faults(slice_index)
-        until_s = min([history.end_s, *(fault.start_s for fault in own_faults)])
+        outages_s = [start_s for start_s, _ in history.find_telemetry_outages(slice_index)]
+        until_s = min([history.end_s, *outages_s, *(fault.start_s for fault in own_faults)])
         if faults[0].start_s < until_s:
             sites = history.network.find_slice_sites(slice_index)
             router_count += len(sites)
@@ -75,11 +74,11 @@ def _compare_policies(
         if is_exact:
             times_s = sorted((state.time_s, state.time_s) for state in states + reference_states)
         else:
+            # Timing differs between runs of real processes.
             times_s = [
                 (
-                    settings.get_cycle_start(cycle) + SETTLED_CYCLE_FRACTION * settings.cycle_s,
-                    reference_settings.get_cycle_start(cycle)
-                    + SETTLED_CYCLE_FRACTION * reference_settings.cycle_s,
+                    settings.compute_settled_time(cycle),
+                    reference_settings.compute_settled_time(cycle),
                 )
                 for cycle in range(history.manifest.cycle_count)
             ]

@@ -5,37 +5,56 @@ bottleneck is therefore the arc on which the headend has the least of that left,
 busiest one. See journal/inspection.md.
 """
 
+import math
 from dataclasses import dataclass
 from enum import StrEnum
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName
-from geltrun.model.settings import Mode
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.model.topology import Topology
 from geltrun.ops.inspection.equipment import get_router
+from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
 
 FULL_USE = 0.95  # of a link's capacity or a slice's budget
+LOW_ESTIMATE = 0.97  # of the offered rate
 
 
 class Cause(StrEnum):
     NONE = "none"
     NO_PATH = "no_path"
+    SEGMENT_DEPTH = "segment_depth"
+    RECOVERY = "recovery"
     LINK_DOWN = "link_down"
+    DRAIN = "drain"
     CAPACITY = "capacity"
     SHARE = "share"
+    SAFE_PLAN = "safe_plan"
+    OLD_PLAN = "old_plan"
+    ESTIMATE = "estimate"
     ALLOWANCE = "allowance"
     RATE_LIMIT = "rate_limit"
+    UNKNOWN = "unknown"
 
 
 EXPLANATIONS = {
     Cause.NONE: "all offered traffic is carried",
     Cause.NO_PATH: "the headend has no path to the target",
+    Cause.SEGMENT_DEPTH: "every path with spare capacity exceeds the maximum segment depth",
+    Cause.RECOVERY: "the headend admits nothing until it can trust its store, clock and link state",
     Cause.LINK_DOWN: "the limiting link has no live member",
+    Cause.DRAIN: "the limiting link is full because members are drained",
     Cause.CAPACITY: "the limiting link is full",
     Cause.SHARE: "the limiting link has spare capacity, but the slice has used its share",
+    Cause.SAFE_PLAN: "the headend has no current plan, and is held to its safe allowance",
+    Cause.OLD_PLAN: "the slice is frozen, or its controller has missed a cycle",
+    Cause.ESTIMATE: "the share has room, but the plan was computed for other traffic than this",
+    Cause.UNKNOWN: "the router that measures the limiting link does not answer",
     Cause.ALLOWANCE: "the rest of the slice's share is reserved for its other routers",
     Cause.RATE_LIMIT: "the paths have spare allowance, but the rate limit has not been raised",
 }
@@ -78,7 +97,7 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
     # With classes, the cause is that of the highest class that is limited.
     for name, *rates_gbps in zip(CLASS_NAMES, offered_gbps, admitted_gbps, strict=False):
         own_paths = [path for path in paths if path.traffic_class in (name, NO_CLASSES)]
-        cause, limiting_path = _find_cause(router, own_paths, *rates_gbps)
+        cause, limiting_path = _find_cause(snapshot, (source, target), own_paths, *rates_gbps)
         if cause is not Cause.NONE:
             break
     return DemandDetail(
@@ -97,9 +116,14 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
 
 
 def _find_cause(
-    router: RouterSnapshot, paths: list[PathRow], offered_gbps: float, admitted_gbps: float
+    snapshot: Snapshot,
+    pair: tuple[int, int],
+    paths: list[PathRow],
+    offered_gbps: float,
+    admitted_gbps: float,
 ) -> tuple[Cause, PathRow | None]:
     """Return the cause, and the path that loses traffic in transit or else carries the most."""
+    router, capacity_gbps = snapshot.routers[pair[0]], snapshot.usable_capacity_gbps
     tolerance_gbps = ROUNDING_LOSS * offered_gbps
     limited_gbps = offered_gbps - admitted_gbps
     lossy_paths = [
@@ -108,17 +132,86 @@ def _find_cause(
     if not lossy_paths:
         if limited_gbps <= tolerance_gbps:
             return Cause.NONE, None
+        if router.lease_state is ForwardingKind.EMPTY or _is_closed(router, paths):
+            return Cause.RECOVERY, None
         if not paths:
-            return Cause.NO_PATH, None
+            is_too_deep = _needs_more_segments(snapshot, pair, capacity_gbps > 0)
+            return Cause.SEGMENT_DEPTH if is_too_deep else Cause.NO_PATH, None
         # Without the allowance, the headroom is only an upper bound.
         if router.allowance and max(path.headroom_gbps for path in paths) >= limited_gbps:
             return Cause.RATE_LIMIT, None
     path = (lossy_paths or paths)[0]
+    cause = _find_link_cause(snapshot, pair, path)
+    is_link_full = cause in (Cause.LINK_DOWN, Cause.DRAIN, Cause.CAPACITY)
+    has_room = snapshot.load_gbps < FULL_USE * capacity_gbps
+    if is_link_full and _needs_more_segments(snapshot, pair, has_room):
+        return Cause.SEGMENT_DEPTH, path
+    return cause, path
+
+
+def _is_closed(router: RouterSnapshot, paths: list[PathRow]) -> bool:
+    """Return whether ``router`` admits no traffic to any site, although a path has room."""
+    has_room = any(path.capacity_gbps and path.share_use < FULL_USE for path in paths)
+    return has_room and not router.policies.rate_limit_gbps.any()
+
+
+def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -> Cause:
+    arc = find_arc(snapshot.cluster.network.topology, *path.bottleneck)
     if path.capacity_gbps == 0:
-        return Cause.LINK_DOWN, path
+        return Cause.LINK_DOWN
+    if math.isnan(path.utilization):
+        return Cause.UNKNOWN
     if path.utilization >= FULL_USE:
-        return Cause.CAPACITY, path
-    return Cause.SHARE if path.share_use >= FULL_USE else Cause.ALLOWANCE, path
+        return Cause.CAPACITY
+    if snapshot.load_gbps[arc] >= FULL_USE * snapshot.usable_capacity_gbps[arc]:
+        return Cause.DRAIN
+    return Cause.SHARE if path.share_use >= FULL_USE else _find_plan_cause(snapshot, pair, arc)
+
+
+def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cause:
+    """Return why the headend's allowance of ``arc`` is too small, although the share has room."""
+    (source, target), network = pair, snapshot.cluster.network
+    router, slice_index = snapshot.routers[source], int(network.site_slice[source])
+    if router.lease_state is not ForwardingKind.PLAN:
+        return Cause.SAFE_PLAN
+    lease_cycles = (router.safe_at_s - snapshot.time_s) / snapshot.cluster.manifest.settings.cycle_s
+    # A cycle counts as missed from its middle, because its rollout takes some time.
+    if slice_index in snapshot.frozen_slices or lease_cycles < LEASE_CYCLES - 1.5:
+        return Cause.OLD_PLAN
+    estimate = snapshot.read_estimate(slice_index)
+    if estimate is None:
+        # A controller leaves a part of its share idle by choice only for routers out of its reach.
+        members = map(snapshot.routers.get, network.find_slice_sites(slice_index))
+        is_current = all(each and each.safe_at_s >= router.safe_at_s for each in members)
+        return Cause.ESTIMATE if is_current else Cause.ALLOWANCE
+    site_count = network.topology.site_count
+    estimated_gbps = estimate.select_pairs(estimate.source == source).to_offered_rates(site_count)
+    paths = router.policies.paths
+    targets = router.policies.endpoint[paths.path_demand[paths.hop_path[paths.arc == arc]]]
+    is_low = any(
+        estimated_gbps[..., each].sum() < LOW_ESTIMATE * router.offered_gbps[..., each].sum()
+        for each in ([target], np.unique(targets))
+    )
+    return Cause.ESTIMATE if is_low else Cause.ALLOWANCE
+
+
+def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> bool:
+    """Return whether the arcs of ``is_usable`` join ``pair``, but only beyond the segment depth."""
+    network = snapshot.cluster.network
+    drained_sites = list(snapshot.link_state.drained_sites - {pair[0]})
+    is_usable = is_usable & ~np.isin(network.topology.arc_tail, drained_sites)
+    return network.max_segment_depth < _count_hops(network.topology, *pair, is_usable) < math.inf
+
+
+def _count_hops(topology: Topology, source: int, target: int, is_usable: BoolArray) -> float:
+    is_reached, hop_count = np.arange(topology.site_count) == source, 0
+    while not is_reached[target]:
+        is_next = is_usable & is_reached[topology.arc_tail] & ~is_reached[topology.arc_head]
+        if not is_next.any():
+            return math.inf
+        is_reached[topology.arc_head[is_next]] = True
+        hop_count += 1
+    return hop_count
 
 
 def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
@@ -131,7 +224,7 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
     headroom_gbps, split = _compute_headroom(snapshot, source), router.policies.compute_splits()
     flow_gbps = router.policies.compute_path_flow(router.offered_gbps)
     order = np.lexsort((-split, paths.path_demand))
-    rows = []
+    latency_ms, rows = topology.compute_arc_latency(snapshot.link_state.down_links), []
     for path in order[router.policies.endpoint[paths.path_demand] == target]:
         arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]]
         sites = tuple(topology.site_names[site] for site in (source, *topology.arc_head[arcs]))
@@ -144,7 +237,7 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
                 sites,
                 float(split[path]),
                 float(flow_gbps[path]),
-                float(topology.arc_latency_ms[arcs].sum()),
+                float(latency_ms[arcs].sum()),
                 sites[hop : hop + 2],
                 *(float(values[arcs[hop]]) for values in arc_values),
             )
@@ -157,7 +250,12 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     cluster = snapshot.cluster
     if cluster.manifest.settings.mode is not Mode.BUDGETED:
         return np.full_like(snapshot.capacity_gbps, np.nan)
-    return np.asarray(cluster.share[cluster.network.site_slice[source]] * snapshot.capacity_gbps)
+    share = snapshot.routers[source].granted_share
+    if share is None:
+        slice_index = cluster.network.site_slice[source]
+        share = snapshot.share[slice_index]
+        share = np.where(np.isnan(share), cluster.share[slice_index], share)
+    return np.asarray(share * snapshot.usable_capacity_gbps)
 
 
 def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
@@ -167,11 +265,15 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     if snapshot.cluster.manifest.settings.mode is not Mode.BUDGETED:
         return link_headroom_gbps
     slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
-    slice_headroom_gbps = _compute_budget(snapshot, source) - slice_load_gbps
+    budget_gbps = _compute_budget(snapshot, source)
+    slice_headroom_gbps = budget_gbps - slice_load_gbps
     if router.allowance is None:
         allowance_gbps = _bound_allowance(snapshot, source)
     else:
-        allowance_gbps = router.allowance.to_dense(len(slice_load_gbps)) * snapshot.capacity_gbps
+        # An allowance is expressed against the provisioned share, and scales with the current one.
+        share = snapshot.cluster.share[network.site_slice[source]]
+        fraction = router.allowance.to_dense(len(share)) / np.where(share > 0, share, np.inf)
+        allowance_gbps = fraction * budget_gbps
     headend_headroom_gbps = allowance_gbps - router.compute_arc_load(len(allowance_gbps))
     return np.asarray(np.fmin(slice_headroom_gbps, headend_headroom_gbps))
 

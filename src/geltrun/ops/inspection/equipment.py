@@ -13,8 +13,10 @@ from geltrun.ops.inspection.status import (
     ArcRow,
     ClassRow,
     DemandRow,
+    MemberRow,
     describe_arc,
     describe_classes,
+    describe_members,
     list_limited_demands,
 )
 
@@ -25,6 +27,8 @@ class RouterDetail:
     node: str
     slice: int
     deployment_id: str
+    software_version: str | None
+    is_drained: bool
     lease_state: ForwardingKind
     plan_version: int
     lease_remaining_s: float | None
@@ -37,17 +41,10 @@ class RouterDetail:
 
 
 @dataclass(frozen=True)
-class MemberRow:
-    link: int
-    capacity_gbps: float
-    latency_ms: float
-    state: str
-
-
-@dataclass(frozen=True)
 class ShareRow:
     slice: int
     share: float
+    provisioned_share: float
     budget_gbps: float
     load_gbps: float
     policer_drop_gbps: float
@@ -86,6 +83,8 @@ def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDeta
         str(NodeId(Role.ROUTER, site)),
         int(network.site_slice[site]),
         router.deployment_id,
+        snapshot.software_versions.get(NodeId(Role.ROUTER, site)),
+        site in snapshot.link_state.drained_sites,
         router.lease_state,
         router.version,
         router.safe_at_s - snapshot.time_s if router.has_lease else None,
@@ -99,27 +98,18 @@ def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDeta
 
 
 def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
-    topology, link_state = snapshot.cluster.network.topology, snapshot.link_state
-    states = dict.fromkeys(link_state.drained_links, "drained")
-    states |= dict.fromkeys(link_state.down_links, "down")
-    members = [
-        MemberRow(
-            link,
-            float(topology.link_capacity_gbps[link]),
-            float(topology.link_latency_ms[link]),
-            states.get(link, "up"),
-        )
-        for link in np.flatnonzero(topology.link_bundle == arc // 2).tolist()
-    ]
+    links = np.flatnonzero(snapshot.cluster.network.topology.link_bundle == arc // 2)
+    members = describe_members(snapshot, links.tolist())
     slices = [
         ShareRow(
             index,
             float(share),
+            float(snapshot.cluster.share[index, arc]),
             float(share * snapshot.capacity_gbps[arc]),
             float(snapshot.slice_load_gbps[index, arc]),
             float(snapshot.policer_drop_gbps[index, arc]),
         )
-        for index, share in enumerate(snapshot.cluster.share[:, arc])
+        for index, share in enumerate(snapshot.share[:, arc])
     ]
     directions = [describe_arc(snapshot, arc), describe_arc(snapshot, arc ^ 1)]
     return LinkDetail(directions, members, slices, _list_flows(snapshot, arc)[:row_count])

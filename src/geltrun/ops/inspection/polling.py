@@ -14,11 +14,12 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import RouterState
+from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
+from geltrun.model.shares import decode_granted_share
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
-from geltrun.protocols.rpc.clients import RouterClient, fetch_freeze
+from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.storage.deployment import MANIFEST_NAME
 from geltrun.storage.run_directory import RunDirectory
 
@@ -30,8 +31,11 @@ MAX_NEW_CALLS = 128
 # Added to the timeout as each call's deadline, which bounds a poll whose answers keep arriving.
 MAX_EXTENSION_S = 60.0
 
-# A router's state, whether another node is frozen, or an error.
-Reply = RouterState | bool | str
+# Release 0.2.0 and earlier report no version.
+UNREPORTED_VERSION = "0.2.0 or earlier"
+
+# A node's state, None from a replayer, or an error.
+Reply = RouterState | ControllerState | str | None
 
 
 @asynccontextmanager
@@ -73,8 +77,15 @@ class Poller:
                     f" which does not fit deployment {cluster.deployment_id}"
                 )
         snapshot = _build_snapshot(cluster, time_s, list(states.values()), node_errors)
-        frozen_slices = frozenset(node.index for node, reply in replies if reply is True)
-        return replace(snapshot, frozen_slices=frozen_slices)
+        controllers = {node: each for node, each in replies if isinstance(each, ControllerState)}
+        versions = {node: state.status.software_version for node, state in states.items()}
+        versions |= {node: state.software_version for node, state in controllers.items()}
+        return replace(
+            snapshot,
+            frozen_slices=snapshot.frozen_slices
+            | {node.index for node, state in controllers.items() if state.is_frozen},
+            software_versions={node: name or UNREPORTED_VERSION for node, name in versions.items()},
+        )
 
     def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
         """Of the deployments whose topology fits most routers, return the one that most run."""
@@ -117,13 +128,13 @@ class Poller:
         try:
             if node.role is Role.ROUTER:
                 return await RouterClient(channel).get_state(timeout_s)
-            return await fetch_freeze(channel, timeout_s)
+            return await fetch_controller_state(channel, timeout_s)
         except InputError as error:
             return str(error)
         except grpc.aio.AioRpcError as error:
             # A replayer lacks the method. The refusal comes from its event loop, so it is alive.
             if error.code() is grpc.StatusCode.UNIMPLEMENTED and node.role is Role.REPLAYER:
-                return False
+                return None
             if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
                 return f"no answer in {timeout_s:.1f} s"
             return str(error.details()).rpartition("last error: ")[2]
@@ -146,10 +157,11 @@ def _build_snapshot(
     database = LinkStateDatabase(topology)
     database.merge_advertisements(item for state in states for item in state.status.advertisements)
     capacity_gbps = topology.compute_arc_capacity(database.link_state.down_links)
-    load_gbps, drop_gbps = np.full((2, cluster.network.slice_count, topology.arc_count), np.nan)
+    share, load_gbps, drop_gbps = np.full((3, *cluster.share.shape), np.nan)
     routers = {}
     for state in states:
         capacity_gbps[state.outgoing_arc] = state.capacity_gbps
+        share[:, state.outgoing_arc] = cluster.share[:, state.outgoing_arc]
         load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
         drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
         routers[state.status.site] = RouterSnapshot(
@@ -160,6 +172,9 @@ def _build_snapshot(
             state.policies,
             state.allowance,
             resize_with_zeros(state.offered_gbps, topology.site_count),
+            decode_granted_share(units, topology.arc_count)
+            if (units := state.status.granted_units)
+            else None,
         )
     return Snapshot(
         cluster,
@@ -168,8 +183,10 @@ def _build_snapshot(
         routers=routers,
         link_state=database.link_state,
         capacity_gbps=capacity_gbps,
+        share=share,
         slice_load_gbps=load_gbps,
         policer_drop_gbps=drop_gbps,
         node_errors=node_errors,
-        delivered_gbps=sum(state.delivered_gbps for state in states),
+        delivered_gbps=sum(state.delivered_gbps for state in states) if states else None,
+        frozen_slices=database.intent.frozen_slices,
     )

@@ -1,5 +1,6 @@
 """The state of a whole cluster at one instant, polled from its nodes or rebuilt from its logs."""
 
+from collections.abc import Callable
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
@@ -12,6 +13,8 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.node import NodeId
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
 from geltrun.model.topology import compute_utilization
+from geltrun.model.traffic import Demands
+from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 
@@ -42,7 +45,7 @@ class Cluster:
 
     @cached_property
     def share(self) -> FloatArray:
-        """[slice, arc], from the configuration of each slice's first router."""
+        """[slice, arc], as provisioned; from the configuration of each slice's first router."""
         directory = self.deployment_directory
         sites = np.unique(self.network.site_slice, return_index=True)[1]
         return np.stack([read_router_config(directory, site).share for site in sites])
@@ -57,6 +60,7 @@ class RouterSnapshot:
     policies: PolicyTable
     allowance: Allowance | None  # the logs do not record it
     offered_gbps: FloatArray  # [site] or [class, site]
+    granted_share: FloatArray | None = None  # [arc], of its slice; only a poll has it
 
     @property
     def has_lease(self) -> bool:
@@ -80,7 +84,7 @@ class RouterSnapshot:
 # asyncio.run formats its result when it restores the SIGINT handler: seconds, with these arrays.
 @dataclass(frozen=True, eq=False, repr=False)
 class Snapshot:
-    """Loads are NaN on the outgoing arcs of a router that was not polled or did not answer."""
+    """Loads and shares are NaN on the outgoing arcs of a router that a poll did not reach."""
 
     cluster: Cluster
     time_s: float
@@ -88,15 +92,30 @@ class Snapshot:
     routers: dict[int, RouterSnapshot]  # by site
     link_state: LinkState
     capacity_gbps: FloatArray  # [arc], of the live members
+    share: FloatArray  # [slice, arc], of the policers
     slice_load_gbps: FloatArray  # [slice, arc], before the policer
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
-    delivered_gbps: float | None = None  # only routers that are polled measure it
-    frozen_slices: frozenset[int] = frozenset()  # the logs do not record them
+    delivered_gbps: float | None = None  # only router processes measure it
+    frozen_slices: frozenset[int] = frozenset()
+    software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
+    calendar: Calendar = field(default_factory=Calendar)
+    # Returns the last estimate of a slice's controller. Only the logs have it.
+    read_estimate: Callable[[int], Demands | None] = lambda _: None
 
     @property
     def cycle(self) -> int:
         return self.cluster.manifest.settings.get_cycle(self.time_s)
+
+    @cached_property
+    def usable_capacity_gbps(self) -> FloatArray:
+        """[arc], of the members that are neither down nor drained."""
+        unused_links = self.link_state.down_links | self.link_state.drained_links
+        capacity_gbps = self.cluster.network.topology.compute_arc_capacity(unused_links)
+        drained_arcs = self.cluster.network.topology.link_arcs[list(self.link_state.drained_links)]
+        usable_gbps = self.capacity_gbps.copy()
+        usable_gbps[drained_arcs] = capacity_gbps[drained_arcs]
+        return usable_gbps
 
     @cached_property
     def load_gbps(self) -> FloatArray:

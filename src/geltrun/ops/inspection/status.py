@@ -10,6 +10,7 @@ import numpy as np
 from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.ops.inspection.search import get_link_sites
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 
 # Weights are rounded down to 1/65,536, so a demand that fits can lose this fraction.
@@ -21,11 +22,21 @@ class SliceRow:
     slice: int
     controller: str  # "up", "frozen" or "unreachable"
     routers: dict[str, int]  # by lease state, or "unreachable"
-    plan_age_cycles: int | None  # of the oldest lease in force
+    plan_age_cycles: int | None  # of the oldest lease in force; a freeze renews only the lease
     lease_remaining_s: float | None  # until the first router falls back
-    offered_gbps: float
-    limited_gbps: float
-    policer_drop_gbps: float
+    offered_gbps: float | None  # None if no router of the slice answered
+    limited_gbps: float | None
+    policer_drop_gbps: float | None
+
+
+@dataclass(frozen=True)
+class MemberRow:
+    link: int
+    name: str  # the circuit ID, if the link has one
+    sites: tuple[str, str]
+    capacity_gbps: float  # from the first site to the second
+    latency_ms: float
+    state: Literal["up", "drained", "down"]
 
 
 @dataclass(frozen=True)
@@ -65,18 +76,22 @@ class NodeError:
 @dataclass(frozen=True)
 class ClusterStatus:
     origin: Literal["live", "logs"]
+    time: str
     cycle: int
     mode: Mode
     deployments: dict[str, int]  # routers by deployment ID
-    offered_gbps: float
-    limited_gbps: float
+    software_versions: dict[str, int] | None  # routers and controllers by version
+    offered_gbps: float | None
+    limited_gbps: float | None
     delivered_gbps: float | None
-    max_utilization: float
+    max_utilization: float | None
     down_links: list[int]
     drained_links: list[int]
     drained_sites: list[str]
+    frozen_slices: list[int]
     classes: list[ClassRow] | None
     slices: list[SliceRow]
+    unusable_links: list[MemberRow] | None  # down or drained; None if there is none
     busiest_links: list[ArcRow]
     most_limited_demands: list[DemandRow]
     unreachable_nodes: list[NodeError]
@@ -90,20 +105,25 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
     arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
+    unusable_links = snapshot.link_state.down_links | snapshot.link_state.drained_links
     return ClusterStatus(
         origin="live" if snapshot.is_live else "logs",
+        time=snapshot.calendar.format_time(snapshot.time_s),
         cycle=snapshot.cycle,
         mode=snapshot.cluster.manifest.settings.mode,
         deployments=dict(Counter(router.deployment_id for router in snapshot.routers.values())),
-        offered_gbps=sum(row.offered_gbps for row in slices),
-        limited_gbps=sum(row.limited_gbps for row in slices),
+        software_versions=dict(Counter(snapshot.software_versions.values())) or None,
+        offered_gbps=_sum_known(row.offered_gbps for row in slices),
+        limited_gbps=_sum_known(row.limited_gbps for row in slices),
         delivered_gbps=snapshot.delivered_gbps,
-        max_utilization=float(snapshot.utilization[arcs].max(initial=0.0)),
+        max_utilization=float(snapshot.utilization[arcs].max()) if len(arcs) else None,
         down_links=sorted(snapshot.link_state.down_links),
         drained_links=sorted(snapshot.link_state.drained_links),
         drained_sites=[names[site] for site in sorted(snapshot.link_state.drained_sites)],
+        frozen_slices=sorted(snapshot.frozen_slices),
         classes=describe_classes(snapshot.routers.values()),
         slices=slices,
+        unusable_links=describe_members(snapshot, sorted(unusable_links)) or None,
         busiest_links=[describe_arc(snapshot, arc) for arc in arcs],
         most_limited_demands=list_limited_demands(snapshot, snapshot.routers, row_count),
         unreachable_nodes=[
@@ -128,6 +148,25 @@ def describe_classes(
     totals = zip(CLASS_NAMES, *np.sum(rates_gbps, axis=0).tolist(), strict=True)
     return [
         ClassRow(name, offered, admitted, offered - admitted) for name, offered, admitted in totals
+    ]
+
+
+def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow]:
+    topology, state = snapshot.cluster.network.topology, snapshot.link_state
+    return [
+        MemberRow(
+            link,
+            topology.get_link_name(link),
+            get_link_sites(topology, link),
+            float(topology.link_capacity_gbps[link]),
+            float(topology.link_latency_ms[link]),
+            "down"
+            if link in state.down_links
+            else "drained"
+            if link in state.drained_links
+            else "up",
+        )
+        for link in links
     ]
 
 
@@ -175,7 +214,9 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
     state_counts = Counter(router.lease_state.value for router in routers)
     state_counts += {"unreachable": len(sites) - len(routers)}
     age_cycles = remaining_s = None
-    if lease_ends_s := [router.safe_at_s for router in routers if router.has_lease]:
+    if lease_ends_s := [
+        router.safe_at_s for router in routers if router.has_lease and np.isfinite(router.safe_at_s)
+    ]:
         plan_cycle = settings.get_cycle(min(lease_ends_s) + settings.cycle_s / 2) - LEASE_CYCLES
         age_cycles = max(snapshot.cycle - plan_cycle, 0)
         remaining_s = min(lease_ends_s) - snapshot.time_s
@@ -186,9 +227,14 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         slice_index,
         controller_state,
         dict(state_counts),
-        age_cycles,
+        None if slice_index in snapshot.frozen_slices else age_cycles,
         remaining_s,
-        float(sum(router.offered_gbps.sum() for router in routers)),
-        float(sum((router.offered_gbps - router.admitted_gbps).sum() for router in routers)),
-        float(np.nansum(snapshot.policer_drop_gbps[slice_index])),
+        _sum_known(router.offered_gbps.sum() for router in routers),
+        _sum_known((router.offered_gbps - router.admitted_gbps).sum() for router in routers),
+        float(np.nansum(snapshot.policer_drop_gbps[slice_index])) if snapshot.routers else None,
     )
+
+
+def _sum_known(values: Iterable[float | None]) -> float | None:
+    known_values = [value for value in values if value is not None]
+    return float(sum(known_values)) if known_values else None

@@ -6,6 +6,8 @@ from typing import Any
 
 from tabulate import tabulate
 
+from geltrun.model.formatting import format_number
+
 FRACTION_SUFFIXES = ("utilization", "share", "share_use", "split")
 
 
@@ -41,7 +43,9 @@ def _format_name(name: str) -> str:
 def _format_value(name: str, value: object) -> str:
     match value:
         case float() if math.isfinite(value):
-            return format(value, "z.1%" if name.endswith(FRACTION_SUFFIXES) else "z,.2f")
+            return f"{value:z.1%}" if name.endswith(FRACTION_SUFFIXES) else format_number(value)
+        case bool():
+            return "yes" if value else "no"
         case float() | None:
             return "-"
         case tuple():

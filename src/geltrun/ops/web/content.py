@@ -3,7 +3,6 @@
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from geltrun.lab.evaluation.recording import read_snapshot
 from geltrun.lab.evaluation.schema import Report
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
@@ -20,10 +19,10 @@ STATES_WORST_FIRST = ("unreachable", "empty", "safe", "bridge", "plan")
 @dataclass(frozen=True)
 class HistoryPoint:
     cycle: float
-    offered_gbps: float
+    offered_gbps: float | None
     delivered_gbps: float | None
     central_gbps: float | None
-    max_utilization: float
+    max_utilization: float | None
     slice_states: list[str]
 
 
@@ -81,8 +80,7 @@ def build_page_state(
     )
 
 
-def read_recorded_state(cluster: Cluster, report: Report, cycle: int) -> PageState:
-    snapshot = read_snapshot(cluster, cycle)
+def build_recorded_state(snapshot: Snapshot, report: Report) -> PageState:
     history = [
         HistoryPoint(
             index,

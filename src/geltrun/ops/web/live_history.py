@@ -66,7 +66,7 @@ class LiveHistory:
         return not regressed_count, f"{regressed_count} routers are behind a version they reported"
 
     def _check_overload(self) -> tuple[bool, str]:
-        peak = max(point.max_utilization for point in self._points)
+        peak = max(point.max_utilization or 0.0 for point in self._points)
         detail = f"worst link {peak:.1%} in the last {len(self._points)} samples"
         return peak <= 1 + UTILIZATION_TOLERANCE, detail
 
@@ -79,7 +79,7 @@ def _find_slice_state(row: SliceRow, cycle_s: float) -> str:
 
 def _check_isolation(status: ClusterStatus) -> tuple[bool, str]:
     down_count = sum(row.controller == "unreachable" for row in status.slices)
-    policed_count = sum(row.policer_drop_gbps > 0 for row in status.slices)
+    policed_count = sum(bool(row.policer_drop_gbps) for row in status.slices)
     detail = f"{down_count} controllers unreachable; {policed_count} slices above their shares"
     return down_count + policed_count == 0, detail
 
@@ -91,5 +91,5 @@ def _check_fallback(snapshot: Snapshot) -> tuple[bool, str]:
 
 def _check_throughput(status: ClusterStatus) -> tuple[bool, str]:
     """No central solver delivers more than is offered, so this ratio is a lower bound."""
-    ratio = compute_ratio(status.delivered_gbps or 0.0, status.offered_gbps)
+    ratio = compute_ratio(status.delivered_gbps or 0.0, status.offered_gbps or 0.0)
     return ratio >= MIN_THROUGHPUT_VS_CENTRAL, f"{ratio:.1%} of offered traffic is delivered"

@@ -11,20 +11,24 @@ from typing import Literal
 
 import numpy as np
 
-from geltrun.lab.verification.node_logs import NodeLog, NodeLogs
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     ControllerStarted,
     FaultChanged,
     LinkStatusChanged,
+    LogGap,
+    MigrationStepApplied,
     NeighbourLost,
     PlanAcknowledged,
     PlanSent,
     RouterStarted,
+    TelemetryMissed,
+    TimerDelayed,
 )
 from geltrun.model.scenario import Fault, FaultKind
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.storage.run_directory import RunManifest
 
 ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
@@ -58,7 +62,11 @@ class FaultInterval:
 
 
 def find_faults(
-    network: Network, manifest: RunManifest, scheduled_faults: Iterable[Fault], logs: NodeLogs
+    network: Network,
+    manifest: RunManifest,
+    scheduled_faults: Iterable[Fault],
+    logs: NodeLogs,
+    end_s: float,
 ) -> list[FaultInterval]:
     """Return the faults that overlap the run, ascending in start time."""
     settings = manifest.settings
@@ -78,6 +86,7 @@ def find_faults(
         down_sites = {f.target for f in faults if f.kind in ROUTER_FAULTS and f.end_s == math.inf}
         outages = _infer_final_outages(topology, logs, losses)
         faults += [fault for fault in outages if fault.target not in down_sites]
+        faults += list(_infer_pauses(topology, logs, faults))
     heard_at_s = _collect_heard_times(logs)
     for site in range(network.topology.site_count):
         known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
@@ -85,11 +94,11 @@ def find_faults(
     for index in range(network.slice_count):
         log = logs.get_controller_log(index)
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
-        restarts = list(_infer_restarts(log, index, known))
+        migrations_s = _list_migration_starts(logs, network, index, settings.clock_error_s)
+        restarts = [f for f in _infer_restarts(log, index, known) if f.end_s not in migrations_s]
         faults += restarts
         if not manifest.is_simulated:
-            faults += _infer_silences(log, index, known + restarts, manifest)
-    end_s = settings.get_cycle_start(manifest.cycle_count)
+            faults += _infer_silences(log, index, known + restarts, settings, end_s)
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
@@ -152,6 +161,54 @@ def _infer_final_outages(
     for site, times_s in heard_at_s.items():
         start_s = statistics.median_low(times_s)
         yield FaultInterval(FaultKind.ROUTER_RESTART, site, start_s, math.inf, "inferred")
+
+
+def _infer_pauses(
+    topology: Topology, logs: NodeLogs, known_faults: list[FaultInterval]
+) -> Iterator[FaultInterval]:
+    """Yield the pauses that no supervisor saw, as when a whole machine is suspended.
+
+    The router ran a timer late, and a neighbour's hold time expired while it logged nothing.
+    """
+    timeouts = defaultdict(list)
+    for log in logs.by_writer.values():
+        for timeout in log.select_events(NeighbourLost):
+            timeouts[timeout.neighbour].append(timeout)
+    for site in timeouts.keys() & range(topology.site_count):
+        log = logs.get_router_log(site)
+        delays = log.select_events(TimerDelayed)
+        known = [f for f in known_faults if f.kind in ROUTER_FAULTS and f.target == site]
+        for previous, event in itertools.pairwise(log.events):
+            heard_at_s = [
+                max(timeout.heard_at_s, previous.time_s)
+                for timeout in timeouts[site]
+                if previous.time_s < timeout.time_s < event.time_s
+                and any(delay.due_at_s < timeout.time_s < delay.time_s for delay in delays)
+            ]
+            if heard_at_s and not isinstance(event, RouterStarted):
+                start_s = statistics.median_high(heard_at_s)
+                if all(fault.compute_overlap(start_s, event.time_s) <= 0 for fault in known):
+                    yield FaultInterval(
+                        FaultKind.ROUTER_PAUSE, site, start_s, event.time_s, "inferred"
+                    )
+
+
+def _list_migration_starts(
+    logs: NodeLogs, network: Network, slice_index: int, clock_error_s: float
+) -> set[float]:
+    """Return when a controller started its core again to follow its routers to a deployment."""
+    starts = logs.get_controller_log(slice_index).select_events(ControllerStarted)
+    return {
+        min(
+            (e.time_s for e in starts if e.time_s >= step.time_s - 2 * clock_error_s),
+            default=math.inf,
+        )
+        for site in network.find_slice_sites(slice_index)
+        for previous, step in itertools.pairwise(
+            logs.get_router_log(site).select_events(MigrationStepApplied)
+        )
+        if step.deployment_id != previous.deployment_id
+    }
 
 
 def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
@@ -254,10 +311,15 @@ def _infer_restarts(
 
 
 def _infer_silences(
-    log: NodeLog, slice_index: int, known_faults: list[FaultInterval], manifest: RunManifest
+    log: NodeLog,
+    slice_index: int,
+    known_faults: list[FaultInterval],
+    settings: ClusterSettings,
+    until_s: float,
 ) -> Iterator[FaultInterval]:
-    """Yield the cycles in which a controller logged nothing, or no router answered its plans."""
-    settings = manifest.settings
+    """Yield the complete cycles in which a controller logged nothing, or reached no router."""
+    gaps = log.select_events(LogGap)
+    isolated_cycles = {e.cycle for e in log.select_events(TelemetryMissed) if not e.has_routers}
     logged_types: dict[int, set[type]] = {}
     for event in log.events:
         logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))
@@ -266,14 +328,20 @@ def _infer_silences(
         middle_s = settings.get_cycle_start(cycle) + settings.cycle_s / 2
         if any(fault.covers_time(middle_s) for fault in known_faults):
             return None
+        if any(gap.since_s <= middle_s < gap.time_s for gap in gaps):
+            return None
         if cycle not in logged_types:
             has_resumed = cycle < max(logged_types, default=-1)
             return FaultKind.CONTROLLER_PAUSE if has_resumed else FaultKind.CONTROLLER_KILL
-        if PlanSent in logged_types[cycle] and PlanAcknowledged not in logged_types[cycle]:
-            return FaultKind.CONTROLLER_PARTITION
-        return None
+        types = logged_types[cycle]
+        # Routers refuse the old deployment's plans just before a controller follows a migration.
+        if types & {PlanAcknowledged, ControllerStarted}:
+            return None
+        is_isolated = PlanSent in types or cycle in isolated_cycles
+        return FaultKind.CONTROLLER_PARTITION if is_isolated else None
 
-    for kind, group in itertools.groupby(range(manifest.cycle_count), classify_cycle):
+    cycle_count = settings.get_cycle(until_s + TIME_TOLERANCE_S)
+    for kind, group in itertools.groupby(range(cycle_count), classify_cycle):
         cycles = list(group)
         if kind is not None:
             start_s, end_s = map(settings.get_cycle_start, (cycles[0], cycles[-1] + 1))

@@ -16,8 +16,8 @@ from typing import NamedTuple
 
 import msgspec
 
-from geltrun.lab.verification.node_logs import ForwardingState, NodeLog
 from geltrun.model.events import Event, PlanAccepted, PlanAcknowledged, PlanSent
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 PlanKey = tuple[int, int]  # election ID, version
 

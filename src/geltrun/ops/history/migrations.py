@@ -8,13 +8,13 @@ import itertools
 import math
 from collections.abc import Iterator, Mapping
 
-from geltrun.lab.verification.faults import FaultInterval
-from geltrun.lab.verification.node_logs import NodeLogs
 from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied
 from geltrun.model.migration import get_topology_size
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
+from geltrun.ops.history.faults import FaultInterval
+from geltrun.ops.history.node_logs import NodeLogs
 
 
 def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterator[FaultInterval]:

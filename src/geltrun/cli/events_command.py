@@ -1,0 +1,31 @@
+"""``geltrun events``: what happened in a period."""
+
+import argparse
+from dataclasses import dataclass
+
+from geltrun.cli import inspection_options
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
+
+
+@dataclass(frozen=True)
+class _Period:
+    since: str
+    until: str
+    events: list[TimelineEntry]
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    inspection_options.add_directory_argument(parser)
+    inspection_options.add_period_arguments(parser)
+    parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    recording = Recording(inspection_options.read_cluster(arguments))
+    period_s = inspection_options.choose_period(recording, arguments)
+    since, until = map(recording.calendar.format_time, period_s)
+    view = _Period(since, until, list_timeline(recording, *period_s))
+    inspection_options.print_view(view, arguments)
+    return ExitStatus.SUCCESS

@@ -1,0 +1,98 @@
+"""The verdicts on a run, or on some of its cycles."""
+
+import dataclasses
+from collections import Counter
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.lab.evaluation.cycle_range import RangeResult
+from geltrun.lab.verification.durability import check_durability
+from geltrun.lab.verification.fallback import check_fallback
+from geltrun.lab.verification.isolation import check_isolation
+from geltrun.lab.verification.operations import check_drains, check_freezes
+from geltrun.lab.verification.traffic import (
+    MIN_THROUGHPUT_VS_CENTRAL,
+    CycleSummary,
+    check_overload,
+    check_throughput,
+    compute_ratio,
+)
+from geltrun.lab.verification.verdict import Verdict
+from geltrun.model.events import LogGap
+from geltrun.ops.history.faults import CONTROLLER_FAULTS
+from geltrun.ops.history.history import History
+
+# A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
+DOWN_CYCLE_FRACTION = 0.1
+
+
+@dataclass(frozen=True)
+class Checks:
+    cycles: list[CycleSummary]
+    promises: dict[str, Verdict]
+    operations: dict[str, Verdict]
+    log_gap_counts: dict[str, int]
+
+    @classmethod
+    def from_cycles(
+        cls, history: History, reference: History | None, cycles: list[CycleSummary]
+    ) -> "Checks":
+        logs = history.logs.by_writer.items()
+        # The start of a cycle, before its rollout, says nothing about its throughput.
+        complete_cycles = [each for each in cycles if each.cycle < history.complete_cycle_count]
+        return cls(
+            cycles,
+            {
+                "isolation": check_isolation(history, cycles, reference),
+                "durability": check_durability(history),
+                "overload": check_overload(cycles),
+                "fallback": check_fallback(history, cycles),
+                "throughput": check_throughput(complete_cycles),
+            },
+            {"drains": check_drains(history), "freezes": check_freezes(history)},
+            dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap))),
+        )
+
+
+def list_cycles(history: History, result: RangeResult) -> list[CycleSummary]:
+    """Return the summaries of ``result``, with what follows from the controllers' faults."""
+    settings = history.manifest.settings
+    faults = [fault for fault in history.faults if fault.kind in CONTROLLER_FAULTS]
+    cycles = []
+    for cycle, summary in result.cycles.items():
+        start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
+        down_s = np.zeros(history.network.slice_count)
+        for fault in faults:
+            down_s[fault.target] += max(fault.compute_overlap(start_s, end_s), 0.0)
+        is_up, ratio = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s, None
+        if is_up.any() and cycle in result.slice_central_gbps:
+            ratio = compute_ratio(
+                result.slice_delivered_gbps[cycle][is_up].sum(),
+                result.slice_central_gbps[cycle][is_up].sum(),
+            )
+        cycles.append(
+            dataclasses.replace(
+                summary, are_controllers_up=bool(is_up.all()), healthy_slices_vs_central=ratio
+            )
+        )
+    return cycles
+
+
+def bound_central(history: History, result: RangeResult) -> list[int]:
+    """Put the servable traffic, which no solver exceeds, in place of the central baseline.
+
+    Return the complete cycles for which that does not prove the throughput promise.
+    """
+    for cycle, offered_gbps in result.slice_offered_gbps.items():
+        result.slice_central_gbps[cycle] = offered_gbps
+        result.update_cycle(cycle, central_gbps=float(offered_gbps.sum()))
+    return [
+        each.cycle
+        for each in list_cycles(history, result)
+        if each.cycle < history.complete_cycle_count
+        and any(
+            ratio is not None and ratio < MIN_THROUGHPUT_VS_CENTRAL
+            for ratio in (each.throughput_vs_central, each.healthy_slices_vs_central)
+        )
+    ]

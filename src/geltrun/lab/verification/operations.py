@@ -1,0 +1,147 @@
+"""Operator intent: drained links and sites carry no traffic, and a frozen slice keeps its paths.
+
+On a safe plan a drain applies as soon as the router knows it. Under a lease, drains and freezes
+apply once the controller has completed a rollout that began after the router knew them.
+"""
+
+import math
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from operator import attrgetter
+
+from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
+from geltrun.lab.verification.verdict import Verdict, build_verdict
+from geltrun.model import events
+from geltrun.model.scenario import FaultKind
+from geltrun.model.settings import LEASE_CYCLES, Mode
+from geltrun.ops.history.history import History
+from geltrun.ops.history.intent import LoggedIntent, find_intent
+from geltrun.ops.history.node_logs import DrainUse, ForwardingState
+
+MAX_NOTIFICATION_DELAY_S = 0.5  # from a router to its controller
+
+
+def check_drains(history: History) -> Verdict:
+    """Check the rate limits at each cycle's settled time."""
+    settings, rollouts = history.manifest.settings, _Rollouts(history)
+    uses = {s: history.logs.get_router_log(s).select_events(DrainUse) for s in history.states}
+    violations: list[str] = []
+    cycle_count = 0
+    for cycle in history.logged_cycles:
+        time_s = min(settings.compute_settled_time(cycle), history.end_s)
+        # A controller can learn of an undrain before one of its routers does.
+        intent = find_intent(history.intent_changes, time_s + history.skew_s)
+        due_uses = {}
+        for site, site_uses in uses.items():
+            if index := bisect_right(site_uses, time_s, key=attrgetter("time_s")):
+                use = site_uses[index - 1]
+                if not use.is_leased or rollouts.has_applied(site, use.known_at_s, time_s):
+                    due_uses[site] = use
+        if due_uses and (intent.links or intent.sites):
+            cycle_count += 1
+            violations += _check_transit(history, intent, due_uses, time_s)
+            violations += _check_bundles(history, intent, due_uses, cycle)
+    evidence = f"rate limits avoided the drained links and sites in {cycle_count} cycles"
+    return build_verdict(violations, evidence if cycle_count else "no drain", cycle_count > 0)
+
+
+def _check_transit(
+    history: History, intent: LoggedIntent, uses: dict[int, DrainUse], time_s: float
+) -> Iterator[str]:
+    """A frozen plan keeps its paths, also those through a drained site."""
+    network = history.network
+    for headend, use in uses.items():
+        if not (use.is_leased and network.site_slice[headend] in use.frozen_slices):
+            for site in sorted(use.transit_sites & intent.sites):
+                router, name = history.describe_router(headend, time_s), network.topology.site_names
+                yield f"{router} forwarded through the drained site {name[site]!r}"
+
+
+def _check_bundles(
+    history: History, intent: LoggedIntent, uses: dict[int, DrainUse], cycle: int
+) -> Iterator[str]:
+    """Outside mode budgeted no rate is limited, so only a wholly drained bundle is checked."""
+    topology = history.network.topology
+    links = intent.links.intersection(range(topology.link_count))
+    capacity_gbps = topology.compute_arc_capacity(links)
+    limit_gbps: dict[int, float] = defaultdict(float)
+    for use in uses.values():
+        for arc, gbps in use.limit_gbps.items():
+            limit_gbps[arc] += gbps * (use.drained_links >= links)
+    is_budgeted = history.manifest.settings.mode is Mode.BUDGETED
+    for arc in sorted(set(topology.link_arcs[sorted(links)].ravel().tolist())):
+        is_excessive = limit_gbps[arc] > capacity_gbps[arc] * (1 + UTILIZATION_TOLERANCE)
+        if is_excessive and (is_budgeted or not capacity_gbps[arc]):
+            source, target = (topology.site_names[topology.arc_tail[a]] for a in (arc, arc ^ 1))
+            yield (
+                f"rate limits from {source!r} to {target!r} exceeded the"
+                f" {capacity_gbps[arc]:g} Gbps that the drains left in cycle {cycle}"
+            )
+
+
+def check_freezes(history: History) -> Verdict:
+    rollouts = _Rollouts(history)
+    renewals = [
+        (site, plan, expected_digest)
+        for site in history.states
+        for plan, expected_digest in _list_frozen_renewals(history, rollouts, site)
+    ]
+    violations = [
+        f"{history.describe_router(site, plan.time_s)} got new paths while its slice was frozen"
+        for site, plan, expected_digest in renewals
+        if plan.paths_digest != expected_digest
+    ]
+    evidence = f"{len(renewals)} plans of frozen slices kept their paths"
+    return build_verdict(violations, evidence if renewals else "no freeze", bool(renewals))
+
+
+def _list_frozen_renewals(
+    history: History, rollouts: "_Rollouts", site: int
+) -> Iterator[tuple[events.PlanAccepted, str]]:
+    """Yield each plan that a freeze applies to, with the paths digest of the plan before it."""
+    slice_index = history.network.site_slice[site]
+    frozen_at_s, digest = math.inf, ""
+    for event in history.logs.get_router_log(site).events:
+        if isinstance(event, events.IntentChanged):
+            is_frozen = slice_index in event.frozen_slices
+            frozen_at_s = min(frozen_at_s, event.time_s) if is_frozen else math.inf
+        elif isinstance(event, events.RouterStarted | events.LogGap):
+            frozen_at_s, digest = math.inf, ""
+        elif isinstance(event, events.PlanAccepted):
+            intent = find_intent(history.intent_changes, event.time_s + history.skew_s)
+            is_frozen = slice_index in intent.frozen_slices
+            if digest and is_frozen and rollouts.has_applied(site, frozen_at_s, event.time_s):
+                yield event, digest
+            digest = event.paths_digest
+        elif isinstance(event, events.MigrationStepApplied) or (
+            isinstance(event, ForwardingState) and not event.is_leased
+        ):
+            frozen_at_s = max(frozen_at_s, event.time_s)
+
+
+class _Rollouts:
+    """The rollouts that every router of their slice acknowledged."""
+
+    def __init__(self, history: History) -> None:
+        self._history = history
+        logs = map(history.logs.get_controller_log, range(history.network.slice_count))
+        self._by_slice = [
+            [e for e in log.select_events(events.RolloutFinished) if not e.unacknowledged_sites]
+            for log in logs
+        ]
+
+    def has_applied(self, site: int, known_at_s: float, time_s: float) -> bool:
+        """Return whether the plan of ``site`` at ``time_s`` must follow what it knew earlier."""
+        history, slice_index = self._history, int(self._history.network.site_slice[site])
+        rollouts = self._by_slice[slice_index]
+        index = bisect_right(rollouts, time_s - history.skew_s, key=attrgetter("time_s"))
+        notified_at_s = known_at_s + MAX_NOTIFICATION_DELAY_S + history.skew_s
+        if not index or rollouts[index - 1].triggered_at_s <= notified_at_s:
+            return False
+        lease_start_s = time_s - LEASE_CYCLES * history.manifest.settings.cycle_s
+        return not any(
+            fault.kind is FaultKind.CONTROLLER_ROGUE
+            and fault.compute_overlap(lease_start_s, time_s) > 0
+            for fault in history.find_controller_faults(slice_index)
+        )

@@ -1,0 +1,1 @@
+"""What the nodes' event logs say happened. Inspection, verification and evaluation all read it."""

@@ -1,0 +1,214 @@
+"""The merged logs of one run, which is the input of every check."""
+
+import math
+import statistics
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.errors import InputError
+from geltrun.model.events import (
+    Event,
+    LogGap,
+    NodesStopped,
+    PlanAccepted,
+    PlanAcknowledged,
+    RouterStarted,
+    TelemetryMissed,
+)
+from geltrun.model.migration import check_compatible, get_topology_size
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
+from geltrun.ops.history.clocks import align_forwarding_states
+from geltrun.ops.history.faults import (
+    CONTROLLER_FAULTS,
+    ROUTER_FAULTS,
+    FaultInterval,
+    find_faults,
+)
+from geltrun.ops.history.intent import LoggedIntent, list_intent_changes
+from geltrun.ops.history.migrations import find_absences
+from geltrun.ops.history.node_logs import (
+    ForwardingState,
+    NodeLog,
+    NodeLogs,
+    summarize_router_log,
+)
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
+
+
+@dataclass(frozen=True, eq=False)
+class History:
+    network: Network  # the largest of the run's deployments
+    manifest: RunManifest  # with the count of consecutive cycles that the logs cover whole
+    end_s: float  # of the logs
+    logs: NodeLogs  # each on its node's own clock
+    states: dict[int, list[ForwardingState]]  # by site, corrected for clock offsets
+    faults: list[FaultInterval]
+    absences: list[FaultInterval]  # of the links and sites that a migration adds or removes
+    skew_s: float  # bounds the error between the time of a state and that of a fault
+
+    @classmethod
+    def from_logs(
+        cls,
+        networks: Mapping[str, Network],
+        manifest: RunManifest,
+        logs: NodeLogs,
+        scheduled_faults: Iterable[Fault] = (),
+        read_at_s: float = math.inf,
+    ) -> "History":
+        """``networks`` is by deployment ID, and starts with the run's first deployment."""
+        network, error_s = find_largest_network(networks), manifest.settings.clock_error_s
+        end_s = _find_end(manifest, logs, read_at_s)
+        gap_starts_s = [gap.since_s for gap in _list_deleted_periods(manifest, logs)]
+        cycle_count = manifest.settings.get_cycle(min([end_s, *gap_starts_s]) + TIME_TOLERANCE_S)
+        manifest = replace(manifest, cycle_count=cycle_count)
+        logs = _mark_truncated_logs(network, end_s, logs)
+        states: dict[int, list[ForwardingState]] = {}
+        # Only `geltrun run`, which keeps every node on one machine, has a log of this name.
+        has_one_clock = manifest.is_simulated or RUN_SUPERVISOR_NAME in logs.by_writer
+        for index in range(network.slice_count):
+            routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
+            alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
+            states |= alignment.states
+            has_one_clock &= not alignment.has_offsets
+        faults = find_faults(network, manifest, scheduled_faults, logs, end_s)
+        topologies = {name: each.topology for name, each in networks.items()}
+        absences = list(find_absences(topologies, logs))
+        skew_s = 0.0 if has_one_clock else 2 * error_s
+        states = dict(sorted(states.items()))
+        return cls(network, manifest, end_s, logs, states, faults, absences, skew_s)
+
+    @classmethod
+    def from_events(
+        cls, deployment: Deployment, manifest: RunManifest, events: Mapping[str, list[Event]]
+    ) -> "History":
+        """Build a history from logs in memory, given by writer name."""
+        logs = {writer: NodeLog(log) for writer, log in events.items()}
+        for site, routing in enumerate(deployment.safe_routings):
+            writer = str(NodeId(Role.ROUTER, site))
+            logs[writer] = summarize_router_log(
+                events.get(writer, []), deployment.network.topology, site, [routing.policies]
+            )
+        return cls.from_logs(
+            {deployment.deployment_id: deployment.network}, manifest, NodeLogs(logs)
+        )
+
+    @property
+    def complete_cycle_count(self) -> int:
+        return self.manifest.settings.get_cycle(self.end_s + TIME_TOLERANCE_S)
+
+    @property
+    def started_cycle_count(self) -> int:
+        return self.manifest.settings.get_cycle(self.end_s - TIME_TOLERANCE_S) + 1
+
+    @property
+    def later_cycles(self) -> range:
+        """The cycles after those that retention deleted, and an incomplete last one."""
+        get_cycle = self.manifest.settings.get_cycle
+        gaps = _list_deleted_periods(self.manifest, self.logs)
+        start = max([self.manifest.cycle_count, *(get_cycle(gap.time_s) + 2 for gap in gaps)])
+        return range(start, self.started_cycle_count)
+
+    @property
+    def logged_cycles(self) -> list[int]:
+        return [*range(self.manifest.cycle_count), *self.later_cycles]
+
+    @cached_property
+    def intent_changes(self) -> list[LoggedIntent]:
+        return list_intent_changes(self.logs)
+
+    def find_telemetry_outages(self, slice_index: int) -> list[tuple[float, float]]:
+        """Return the start and end of each cycle in which a working controller had no reads."""
+        get_start = self.manifest.settings.get_cycle_start
+        return [
+            (get_start(event.cycle), get_start(event.cycle + 1))
+            for event in self.logs.get_controller_log(slice_index).select_events(TelemetryMissed)
+            if event.has_routers
+        ]
+
+    def find_router_faults(self, site: int) -> list[FaultInterval]:
+        return [
+            f for f in self.faults + self.absences if f.kind in ROUTER_FAULTS and f.target == site
+        ]
+
+    def has_lost_disk(self, site: int, start: RouterStarted) -> bool:
+        """A loss inferred next to a start with a store is the router's erasure of that store."""
+        skew_s = 2 * self.manifest.settings.clock_error_s
+        return any(
+            fault.kind is FaultKind.ROUTER_DISK_LOSS
+            and not (start.has_store and fault.origin == "inferred")
+            and fault.compute_overlap(start.time_s - skew_s, start.time_s + skew_s) >= 0
+            for fault in self.find_router_faults(site)
+        )
+
+    def find_controller_faults(self, slice_index: int) -> list[FaultInterval]:
+        return [f for f in self.faults if f.kind in CONTROLLER_FAULTS and f.target == slice_index]
+
+    def describe_router(self, site: int, time_s: float) -> str:
+        site_name = self.network.topology.site_names[site]
+        return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
+
+
+def find_largest_network(networks: Mapping[str, Network]) -> Network:
+    """Raise ``InputError`` unless it extends the network of every other deployment."""
+    largest_id = max(networks, key=lambda name: get_topology_size(networks[name].topology))
+    for name, network in networks.items():
+        try:
+            check_compatible(network, networks[largest_id])
+        except InputError as error:
+            names = f"{name} and {largest_id}"
+            raise InputError(f"cannot evaluate deployments {names} together: {error}") from error
+    return networks[largest_id]
+
+
+def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
+    """``geltrun run`` ends with its last cycle. Other clusters go on, with the last traffic row."""
+    settings = manifest.settings
+    scheduled_s = settings.get_cycle_start(manifest.cycle_count)
+    if manifest.is_simulated:
+        return scheduled_s
+    last_events = [log.events[-1] for log in logs.by_writer.values() if log.events]
+    times_s = [event.time_s for event in last_events] or [settings.epoch_s]
+    # The medians keep one machine's wrong clock from adding years of cycles.
+    stop_times_s = [event.time_s for event in last_events if isinstance(event, NodesStopped)]
+    bound_s = max(
+        scheduled_s,
+        statistics.median_high(times_s) + (LEASE_CYCLES + 1) * settings.cycle_s,
+        statistics.median_low(stop_times_s or [scheduled_s]),
+    )
+    if RUN_SUPERVISOR_NAME in logs.by_writer:
+        bound_s = scheduled_s
+    return max(min(max(times_s), bound_s, read_at_s - 2 * settings.clock_error_s), settings.epoch_s)
+
+
+def _list_deleted_periods(manifest: RunManifest, logs: NodeLogs) -> list[LogGap]:
+    """Return the gaps of over a cycle past ``manifest.cycle_count``, where retention applies."""
+    settings = manifest.settings
+    return [
+        gap
+        for log in logs.by_writer.values()
+        for gap in NodeLog(log.events[:-1]).select_events(LogGap)
+        if gap.time_s > settings.get_cycle_start(manifest.cycle_count)
+        and settings.epoch_s <= gap.since_s < gap.time_s - settings.cycle_s
+    ]
+
+
+def _mark_truncated_logs(network: Network, end_s: float, logs: NodeLogs) -> NodeLogs:
+    """Append a gap to each router's log that ends before the last plan that it acknowledged."""
+    acknowledged_versions = {
+        event.headend: event.version
+        for index in range(network.slice_count)
+        for event in logs.get_controller_log(index).select_events(PlanAcknowledged)
+        if event.time_s < end_s
+    }
+    by_writer = dict(logs.by_writer)
+    for site, version in acknowledged_versions.items():
+        log = logs.get_router_log(site)
+        records = (e for e in log.events if isinstance(e, PlanAccepted | RouterStarted))
+        if all(record.version < version for record in records):
+            gap = LogGap(end_s, log.events[-1].time_s if log.events else -math.inf)
+            by_writer[str(NodeId(Role.ROUTER, site))] = NodeLog([*log.events, gap])
+    return NodeLogs(by_writer)

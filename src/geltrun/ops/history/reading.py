@@ -1,0 +1,72 @@
+"""Find and read the event logs of a run's directory."""
+
+import math
+import time
+from collections.abc import Collection, Iterator
+from pathlib import Path
+
+from geltrun.model import events
+from geltrun.model.deployment import Network
+from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
+from geltrun.node.inventory import read_inventory
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
+
+# These hold large arrays, so they are read for a few cycles at a time.
+ARRAY_EVENTS = events.DemandEstimated, events.LinkLoadChanged, events.SharesChanged
+
+
+def has_stopped(directory: RunDirectory) -> bool:
+    """Return False if some node may be running. A report proves nothing: it needs only logs."""
+    if not directory.inventory_path.exists():
+        return True
+    # The process list covers only this machine. Its supervisor empties it on exit.
+    path = directory.process_list_path
+    if path.exists() and read_json(path, list[object]):
+        return False
+    hosts = {entry.host for entry in read_inventory(directory.inventory_path).entries.values()}
+    stopped_count = sum(
+        isinstance(event, events.NodesStopped)
+        for log_path in directory.log_directory.glob(f"{RUN_SUPERVISOR_NAME}*.events")
+        for event in list(read_events(log_path))[-1:]
+    )
+    return stopped_count >= len(hosts)
+
+
+def get_read_time(directory: RunDirectory) -> float:
+    """Call this before reading: the logs of a running cluster are all complete only up to then."""
+    return math.inf if has_stopped(directory) else time.time()
+
+
+def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path]:
+    """Raise ``InputError`` unless each router of ``first_network`` has a log."""
+    for site in range(first_network.topology.site_count):
+        if not (path := directory.get_event_log_path(NodeId(Role.ROUTER, site))).exists():
+            raise InputError(
+                f"{path} is missing; collect the logs of every machine,"
+                " or create it empty if its machine was lost"
+            )
+    return sorted(directory.log_directory.glob("*.events"))
+
+
+def read_history_events(
+    path: Path, omitted_types: Collection[type[events.Event]] = ()
+) -> Iterator[events.Event]:
+    return read_events(path, set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types})
+
+
+def read_control_logs(
+    directory: RunDirectory, first_network: Network, is_simulated: bool
+) -> NodeLogs:
+    """Return the logs without their policies, which suffices for faults, intent and leases."""
+    omitted_types: list[type[events.Event]] = [events.ForwardingChanged, events.RecordSaved]
+    if is_simulated:  # It logs every fault, so none is inferred from these.
+        omitted_types += [events.PlanSent, events.PlanAcknowledged]
+    return NodeLogs(
+        {
+            path.stem: NodeLog(list(read_history_events(path, omitted_types)))
+            for path in list_log_paths(directory, first_network)
+        }
+    )

@@ -1,0 +1,49 @@
+"""One direction of a bundle over time: each slice's share and load."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.snapshot import Snapshot
+
+MAX_SAMPLE_COUNT = 48
+MAX_SAMPLES_PER_CYCLE = 4
+
+
+@dataclass(frozen=True)
+class LinkSample:
+    """A value that no router reported is NaN."""
+
+    time: str
+    cycle: float
+    capacity_gbps: float
+    utilization: float
+    share: list[float]  # [slice]
+    load_gbps: list[float]  # [slice], before the policer
+
+
+def sample_link(snapshot: Snapshot, arc: int) -> LinkSample:
+    settings = snapshot.cluster.manifest.settings
+    return LinkSample(
+        snapshot.calendar.format_time(snapshot.time_s),
+        (snapshot.time_s - settings.epoch_s) / settings.cycle_s,
+        float(snapshot.capacity_gbps[arc]),
+        float(snapshot.utilization[arc]),
+        snapshot.share[:, arc].tolist(),
+        snapshot.slice_load_gbps[:, arc].tolist(),
+    )
+
+
+def read_link_history(recording: Recording, arc: int, until_s: float) -> list[LinkSample]:
+    """Return evenly spaced samples that end at ``until_s``. Other arcs then need no reading."""
+    snapshots = _read_link_snapshots(recording, until_s)
+    return [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
+
+
+@lru_cache(maxsize=1)
+def _read_link_snapshots(recording: Recording, until_s: float) -> list[Snapshot]:
+    settings = recording.settings
+    step_s = settings.cycle_s / min(recording.scenario.rows_per_cycle, MAX_SAMPLES_PER_CYCLE)
+    times_s = [until_s - step_s * index for index in reversed(range(MAX_SAMPLE_COUNT))]
+    times_s = [time_s for time_s in times_s if time_s >= settings.epoch_s]
+    return recording.read_snapshots(times_s, has_routers=False)

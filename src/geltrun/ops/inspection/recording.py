@@ -1,0 +1,231 @@
+"""Snapshots of any past instant, from the event logs of a running or stopped cluster.
+
+Link loads are the routers' own measurements. A simulation has none, so there they are the
+scenario's traffic along the logged policies, before drops upstream.
+"""
+
+import itertools
+from collections.abc import Iterator, Sequence
+from dataclasses import dataclass, replace
+from functools import cache, cached_property, partial
+
+import numpy as np
+
+from geltrun.model import events
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.errors import InputError
+from geltrun.model.link_state import LinkState
+from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.model.policer import police_load
+from geltrun.model.scenario import FaultKind
+from geltrun.model.settings import Mode
+from geltrun.model.traffic import Demands
+from geltrun.ops.formats.scenario import read_scenario
+from geltrun.ops.history.history import History
+from geltrun.ops.history.intent import find_intent
+from geltrun.ops.history.node_logs import get_lease_state
+from geltrun.ops.history.reading import get_read_time, read_control_logs
+from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
+from geltrun.ops.inspection.times import Calendar
+from geltrun.storage.event_log import read_events
+from geltrun.storage.selection import DeploymentCatalog
+
+
+@dataclass(frozen=True, eq=False)
+class _RouterSample:
+    lease_state: ForwardingKind = ForwardingKind.EMPTY
+    version: int = 0
+    policies: PolicyTable = NO_POLICIES
+    share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned shares
+    measurement: events.LinkLoadChanged | None = None
+
+
+class Recording:
+    """The logs as they were at construction. Times are on the node clock."""
+
+    def __init__(self, cluster: Cluster) -> None:
+        directory, self.settings = cluster.directory, cluster.manifest.settings
+        self.cluster = cluster
+        self.scenario = read_scenario(directory.scenario_directory)
+        self.calendar = Calendar(self.scenario.traffic.start_time_s * cluster.manifest.is_simulated)
+        later_directories = DeploymentCatalog(directory.deployment_directory).list_directories()[1:]
+        clusters = [cluster, *map(partial(Cluster.from_directory, directory), later_directories)]
+        self._clusters = {each.deployment_id: each for each in clusters}
+        self.history = History.from_logs(
+            {name: each.network for name, each in self._clusters.items()},
+            cluster.manifest,
+            read_at_s=get_read_time(directory),
+            logs=read_control_logs(directory, cluster.network, cluster.manifest.is_simulated),
+            scheduled_faults=self.scenario.faults,
+        )
+        self._read_estimate = cache(self._read_last_estimate)
+
+    @cached_property
+    def last_time_s(self) -> float:
+        """The settled time of the last complete cycle, or else the end of the logs."""
+        cycle = max(self.history.complete_cycle_count - 1, 0)
+        return min(self.settings.compute_settled_time(cycle), self.history.end_s)
+
+    def get_cycle_time(self, cycle: int) -> float:
+        """Return the settled time of ``cycle``, or the end of the logs if that is earlier."""
+        if not 0 <= cycle < self.history.started_cycle_count:
+            last_cycle = self.history.started_cycle_count - 1
+            raise InputError(f"cycle is {cycle}; expected 0 to {last_cycle}")
+        return min(self.settings.compute_settled_time(cycle), self.history.end_s)
+
+    def parse_time(self, text: str) -> float:
+        """Raise ``InputError`` unless the logs cover that time."""
+        time_s = self.calendar.parse_time(text, self.history.end_s)
+        if not self.settings.epoch_s <= time_s <= self.history.end_s:
+            raise InputError(f"time is {text}; the logs cover {self.describe_period()}")
+        return time_s
+
+    def describe_period(self) -> str:
+        times_s = self.settings.epoch_s, self.history.end_s
+        return " to ".join(map(self.calendar.format_time, times_s))
+
+    def read_snapshot(self, time_s: float) -> Snapshot:
+        return self.read_snapshots([time_s], has_routers=True)[0]
+
+    def read_snapshots(self, times_s: Sequence[float], has_routers: bool) -> list[Snapshot]:
+        """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
+        snapshots = list(map(self._start_snapshot, times_s))
+        measurements: list[dict[int, events.LinkLoadChanged]] = [{} for _ in times_s]
+        for site in range(self.history.network.topology.site_count):
+            samples = self._sample_router(site, times_s)
+            for snapshot, measured, sample in zip(snapshots, measurements, samples, strict=True):
+                is_present = site < snapshot.cluster.network.topology.site_count
+                if is_present and NodeId(Role.ROUTER, site) not in snapshot.node_errors:
+                    router = self._build_router(site, sample, snapshot)
+                    _add_router_load(snapshot, site, router, sample.share)
+                    if has_routers:
+                        snapshot.routers[site] = router
+                    if sample.measurement is not None:
+                        measured[site] = sample.measurement
+        return list(map(_finish_snapshot, snapshots, measurements))
+
+    def _start_snapshot(self, time_s: float) -> Snapshot:
+        """Return the faults and the intent at ``time_s``, with no load yet."""
+        history = self.history
+        sites = range(history.network.topology.site_count)
+        deployment_ids = [self._find_deployment_id(site, time_s) for site in sites]
+        cluster = max(
+            (self._clusters[name] for name in sorted(set(deployment_ids))),
+            key=lambda c: (c.network.topology.link_count, deployment_ids.count(c.deployment_id)),
+        )
+        topology = cluster.network.topology
+        faults = [fault for fault in history.faults if fault.covers_time(time_s)]
+        node_errors = {
+            NodeId(fault.kind.role, fault.target): fault.kind.value
+            for fault in faults
+            if fault.kind.role and fault.kind is not FaultKind.CONTROLLER_ROGUE
+            if fault.kind.role is not Role.ROUTER or fault.target < topology.site_count
+        }
+        down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]
+        is_down = np.isin([topology.link_source, topology.link_target], down_sites).any(axis=0)
+        failed_links = [fault.target for fault in faults if fault.kind is FaultKind.LINK_DOWN]
+        is_down |= np.isin(np.arange(topology.link_count), failed_links)
+        down_links = frozenset(np.flatnonzero(is_down).tolist())
+        intent = find_intent(history.intent_changes, time_s)
+        return Snapshot(
+            cluster,
+            time_s,
+            is_live=False,
+            routers={},
+            link_state=LinkState(
+                down_links,
+                intent.links.intersection(range(topology.link_count)),
+                intent.sites.intersection(range(topology.site_count)),
+            ),
+            capacity_gbps=topology.compute_arc_capacity(down_links),
+            share=cluster.share.copy(),
+            slice_load_gbps=np.zeros_like(cluster.share),
+            policer_drop_gbps=np.zeros_like(cluster.share),
+            node_errors=node_errors,
+            frozen_slices=intent.frozen_slices,
+            calendar=self.calendar,
+            read_estimate=partial(self._read_estimate, time_s),
+        )
+
+    def _find_deployment_id(self, site: int, time_s: float) -> str:
+        steps = self.history.logs.get_router_log(site).select_events(events.MigrationStepApplied)
+        names = [step.deployment_id for step in steps if step.time_s <= time_s]
+        return names[-1] if names else self.cluster.deployment_id
+
+    def _sample_router(self, site: int, times_s: Sequence[float]) -> Iterator[_RouterSample]:
+        path = self.cluster.directory.get_event_log_path(NodeId(Role.ROUTER, site))
+        log = self.history.logs.get_router_log(site)
+        # Only a plan or a start leaves the safe plan, and a repair does not name its lease state.
+        causes = [*log.select_events(events.PlanAccepted), *log.select_events(events.RouterStarted)]
+        since_s = max((e.time_s for e in causes if e.time_s <= times_s[0]), default=-np.inf)
+        types = events.ForwardingChanged, events.SharesChanged, events.LinkLoadChanged
+        sample, index = _RouterSample(), 0
+        for event in read_events(path, types, since_s):
+            while event.time_s > times_s[index]:
+                yield sample
+                if (index := index + 1) == len(times_s):
+                    return
+            if isinstance(event, events.ForwardingChanged):
+                lease_state = get_lease_state(event, sample.lease_state)
+                sample = _RouterSample(
+                    lease_state, event.version, event.policies, sample.share, sample.measurement
+                )
+            elif isinstance(event, events.SharesChanged):
+                sample = replace(sample, share=event.share)
+            elif isinstance(event, events.LinkLoadChanged):
+                sample = replace(sample, measurement=event)
+        yield from itertools.repeat(sample, len(times_s) - index)
+
+    def _build_router(self, site: int, sample: _RouterSample, snapshot: Snapshot) -> RouterSnapshot:
+        topology, time_s = snapshot.cluster.network.topology, snapshot.time_s
+        if sample.policies.paths.arc.max(initial=-1) >= topology.arc_count:
+            raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
+        plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
+        offset_s = self.settings.get_offset(snapshot.cycle, time_s)
+        offered_gbps = self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
+        is_added = site >= self.cluster.network.topology.site_count
+        return RouterSnapshot(
+            snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
+            sample.lease_state,
+            sample.version,
+            next((p.safe_at_s for p in reversed(plans) if p.version == sample.version), np.nan),
+            sample.policies,
+            None,
+            resize_with_zeros(offered_gbps, topology.site_count),
+        )
+
+    def _read_last_estimate(self, time_s: float, slice_index: int) -> Demands | None:
+        path = self.cluster.directory.get_event_log_path(NodeId(Role.CONTROLLER, slice_index))
+        demands = None
+        for event in read_events(path, [events.DemandEstimated], time_s):
+            if event.time_s > time_s:
+                break
+            if isinstance(event, events.DemandEstimated):
+                demands = event.demands
+        return demands
+
+
+def _add_router_load(
+    snapshot: Snapshot, site: int, router: RouterSnapshot, share: FloatArray | None
+) -> None:
+    network = snapshot.cluster.network
+    arcs = network.topology.find_outgoing_arcs(site)
+    load_gbps = router.compute_arc_load(network.topology.arc_count)
+    snapshot.slice_load_gbps[network.site_slice[site]] += load_gbps
+    if share is not None:
+        snapshot.share[:, arcs[: share.shape[1]]] = share[:, : len(arcs)]
+
+
+def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChanged]) -> Snapshot:
+    """Police the computed loads, and replace them where ``measured[site]`` exists."""
+    load_gbps, drop_gbps = snapshot.slice_load_gbps, snapshot.policer_drop_gbps
+    if snapshot.cluster.manifest.settings.mode is Mode.BUDGETED:
+        passed_gbps = police_load(load_gbps, snapshot.share, snapshot.capacity_gbps)
+        drop_gbps[:] = (load_gbps - passed_gbps) * (snapshot.capacity_gbps > 0)
+    for site, measurement in measured.items():
+        arcs = snapshot.cluster.network.topology.find_outgoing_arcs(site)
+        load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
+        drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
+    delivered_gbps = sum(each.delivered_gbps for each in measured.values()) if measured else None
+    return replace(snapshot, delivered_gbps=delivered_gbps)

@@ -1,0 +1,170 @@
+"""What happened in a period: faults, drains, freezes, fallbacks, migrations and refusals.
+
+Field names are the keys of ``geltrun events --json``.
+"""
+
+import itertools
+import math
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from geltrun.model import events
+from geltrun.model.node import Role
+from geltrun.ops.history.history import History
+from geltrun.ops.history.intent import LoggedIntent
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.search import get_link_sites
+
+Subject = Literal["slice", "site", "link", "log"]
+FAULT_SUBJECTS: dict[Role | None, Subject] = {
+    Role.CONTROLLER: "slice",
+    Role.ROUTER: "site",
+    None: "link",
+}
+FAULT_ORIGINS = {
+    "scenario": "scheduled by the scenario",
+    "external": "seen by a supervisor",
+    "inferred": "inferred from the logs",
+}
+
+
+@dataclass(frozen=True)
+class TimelineEntry:
+    start: str
+    end: str | None  # None if it had not ended when the logs did
+    start_cycle: float
+    end_cycle: float | None
+    kind: str
+    slice: int | None
+    sites: tuple[str, ...] | None  # a router's site, or the two of a link
+    link: str | None  # a circuit ID or a row of links.csv
+    detail: str
+
+
+class _Interval(NamedTuple):
+    start_s: float
+    end_s: float
+    kind: str
+    subject: Subject
+    target: int
+    detail: str = ""
+
+
+def list_timeline(
+    recording: Recording, since_s: float = -math.inf, until_s: float = math.inf
+) -> list[TimelineEntry]:
+    """Return the entries that overlap the period, ascending in start time."""
+    history = recording.history
+    intervals = [
+        _Interval(
+            f.start_s,
+            f.end_s,
+            f.kind,
+            FAULT_SUBJECTS[f.kind.role],
+            f.target,
+            FAULT_ORIGINS[f.origin],
+        )
+        for f in history.faults
+    ]
+    intervals += _list_intent(history)
+    for index in range(history.network.slice_count):
+        intervals += _merge_intervals(_list_slice_intervals(history, index), recording)
+    intervals += [
+        _Interval(gap.since_s, gap.time_s, "log_gap", "log", 0, f"{writer} lost records")
+        for writer, log in history.logs.by_writer.items()
+        for gap in log.select_events(events.LogGap)
+    ]
+    since_s, until_s = max(since_s, recording.settings.epoch_s), min(until_s, history.end_s)
+    return [
+        _build_entry(recording, each)
+        for each in sorted(intervals)
+        if each.start_s < until_s and (each.end_s > since_s or each.start_s >= since_s)
+    ]
+
+
+def _list_intent(history: History) -> Iterator[_Interval]:
+    started_at_s: dict[tuple[str, Subject, int], float] = {}
+    for intent in [*history.intent_changes, LoggedIntent(math.inf)]:
+        keys: set[tuple[str, Subject, int]] = {("drain", "link", each) for each in intent.links}
+        keys.update(("drain", "site", each) for each in intent.sites)
+        keys.update(("freeze", "slice", each) for each in intent.frozen_slices)
+        for key in started_at_s.keys() - keys:
+            yield _Interval(started_at_s.pop(key), intent.since_s, *key)
+        started_at_s = dict.fromkeys(keys, intent.since_s) | started_at_s
+
+
+def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[_Interval, int]]:
+    """Yield each interval with the site of the router that it concerns."""
+
+    def build_interval(kind: str, detail: str, start_s: float, end_s: float) -> _Interval:
+        return _Interval(start_s, end_s, kind, "slice", slice_index, detail)
+
+    def build_instant(kind: str, detail: str, event: events.Event) -> _Interval:
+        return build_interval(kind, detail, event.time_s, event.time_s)
+
+    outages = history.find_telemetry_outages(slice_index)
+    for site in history.network.find_slice_sites(slice_index):
+        log = history.logs.get_router_log(site)
+        plans = log.select_events(events.PlanAccepted)
+        renewed_at_s = [*(plan.time_s for plan in plans[1:]), math.inf]
+        for plan, end_s in zip(plans, renewed_at_s, strict=False):
+            if plan.safe_at_s < end_s:
+                yield build_interval("fallback", "lease expired", plan.safe_at_s, end_s), site
+        for start_s, end_s in outages:
+            yield build_interval("telemetry_outage", "no counter reads", start_s, end_s), site
+        for refusal in log.select_events(events.PlanRefused):
+            yield build_instant("plan_refused", refusal.refusal, refusal), site
+        for step in log.select_events(events.MigrationStepApplied):
+            yield build_instant("migration", f"step on deployment {step.deployment_id}", step), site
+        for delay in log.select_events(events.TimerDelayed):
+            yield (
+                build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
+                site,
+            )
+    controller_log = history.logs.get_controller_log(slice_index)
+    for rollout in controller_log.select_events(events.RolloutFinished):
+        for site in rollout.unacknowledged_sites:
+            yield build_instant("rollout_incomplete", "plan not acknowledged", rollout), site
+
+
+def _merge_intervals(
+    intervals: Iterable[tuple[_Interval, int]], recording: Recording
+) -> Iterator[_Interval]:
+    """Join the routers' intervals of one kind that are less than half a cycle apart."""
+    groups: dict[tuple[str, str], list[tuple[_Interval, set[int]]]] = defaultdict(list)
+    for interval, site in sorted(intervals):
+        group, sites = groups[interval.kind, interval.detail], {site}
+        if group and interval.start_s < group[-1][0].end_s + recording.settings.cycle_s / 2:
+            previous, sites = group.pop()
+            interval = previous._replace(end_s=max(previous.end_s, interval.end_s))
+            sites.add(site)
+        group.append((interval, sites))
+    names = recording.history.network.topology.site_names
+    for interval, sites in itertools.chain(*groups.values()):
+        routers = f"{len(sites)} routers" if len(sites) > 1 else names[min(sites)]
+        yield interval._replace(detail=f"{interval.detail}: {routers}")
+
+
+def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
+    network, settings, target = recording.history.network, recording.settings, interval.target
+    slice_index = target if interval.subject == "slice" else None
+    sites: tuple[str, ...] | None = None
+    if interval.subject == "site":
+        slice_index, sites = int(network.site_slice[target]), (network.topology.site_names[target],)
+    elif interval.subject == "link":
+        sites = get_link_sites(network.topology, target)
+    start_s = max(interval.start_s, settings.epoch_s)
+    has_ended = interval.end_s <= recording.history.end_s
+    return TimelineEntry(
+        recording.calendar.format_time(start_s),
+        recording.calendar.format_time(interval.end_s) if has_ended else None,
+        (start_s - settings.epoch_s) / settings.cycle_s,
+        (interval.end_s - settings.epoch_s) / settings.cycle_s if has_ended else None,
+        str(interval.kind),
+        slice_index,
+        sites,
+        network.topology.get_link_name(target) if interval.subject == "link" else None,
+        interval.detail,
+    )

@@ -1,0 +1,144 @@
+"""Which part of the logs is checked, and whose fault an outage is."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+
+from geltrun.lab.evaluation.report import EvaluationOptions, check_run
+from geltrun.lab.verification.fallback import check_fallback
+from geltrun.model import events
+from geltrun.model.plan import ForwardingKind
+from geltrun.model.scenario import FaultKind
+from geltrun.ops.history.history import History
+from tests.bottleneck_network import start_tls_cluster
+from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
+from tests.recorded_runs import SAFE_TABLES, RecordedRun
+
+
+def build_history(run):
+    return History.from_events(run.deployment, run.manifest, run.events)
+
+
+def build_cluster_run(directory, row_count, stopped_at_s):
+    run = RecordedRun(directory, [[53, 53]] * row_count, is_simulated=False)
+    run.events["supervisor-router-0"] = [events.NodesStopped(stopped_at_s)]
+    return run
+
+
+def install_plans(run, time_s, limit_gbps):
+    for site in 0, 1:
+        run.install_plan(site, time_s, limit_gbps)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "stopped_at_s", "overloaded_at_s"), [(2, 400, 301), (9, 350, 301), (9, 50, 1)]
+)
+def test_an_overload_after_the_last_row_or_in_an_incomplete_cycle_is_found(
+    tmp_path, capsys, row_count, stopped_at_s, overloaded_at_s
+):
+    run = build_cluster_run(tmp_path, row_count, stopped_at_s)
+    for time_s in range(1, stopped_at_s, 100):
+        install_plans(run, time_s, 53 if time_s == overloaded_at_s else 50)
+    assert run_command("verify", run.write_directory().root) == 1
+    assert f"worst link 106.0% in cycle {overloaded_at_s // 100}" in capsys.readouterr().out
+
+
+def test_the_report_counts_a_load_measured_in_the_incomplete_cycle(tmp_path):
+    run = build_cluster_run(tmp_path, 9, 150)
+    load_gbps = np.array([[0, 42.36], [0, 0]])
+    capacity_gbps = np.array([400.0, 40.0])
+    run.log_router(0, events.LinkLoadChanged(120, capacity_gbps, load_gbps, 0 * load_gbps, 0.0))
+    report = run.compute_report(has_baselines=False)
+    assert (report.cycle_count, report.overloaded_cycle_count) == (1, 1)
+    assert report.max_utilization == pytest.approx(1.059)
+
+
+def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
+    run = build_cluster_run(tmp_path, 2, 100_500)
+    install_plans(run, 1, 50)
+    for site in 0, 1:
+        run.log_router(site, events.LogGap(100_001, since_s=210))
+    install_plans(run, 100_301, 53)
+    checks = check_run(run.write_directory(), EvaluationOptions())
+    assert [each.cycle for each in checks.cycles] == [0, 1, 1002, 1003, 1004]
+    assert checks.promises["overload"].status == "violated"
+
+
+def test_one_wrong_clock_does_not_extend_a_run_by_years(tmp_path):
+    run = build_cluster_run(tmp_path, 2, 200)
+    run.log_router(0, events.RecordSaved(1e9))
+    assert build_history(run).end_s < 1000
+
+
+@pytest.mark.parametrize("rate_gbps", [[48, 48], [50, 52], [75, 10], [90, 90]])
+def test_verify_gives_the_verdicts_of_the_report(tmp_path, rate_gbps):
+    run = RecordedRun(tmp_path, [rate_gbps, [0, 200], [40, 40]])
+    install_plans(run, 0.1, 50)
+    run.install_plan(1, 100.1, 100)
+    expected, checks = run.compute_report(), check_run(run.directory, EvaluationOptions())
+    for name, verdict in checks.promises.items():
+        assert verdict.status == expected.promises[name].status
+    assert checks.cycles[1].central_gbps == pytest.approx(100, rel=1e-3)
+
+
+@pytest.mark.parametrize("is_lost_by_neighbours", [True, False])
+def test_a_pause_of_33_s_that_no_supervisor_saw_is_no_violation(tmp_path, is_lost_by_neighbours):
+    run = RecordedRun(tmp_path, [[20, 20]] * 12, is_simulated=False, cycle_s=4, clock_error_s=0.2)
+    run.install_plan(0, 8.02, 40)
+    for site, heard_at_s in [(2, 7.1), (3, 8.1)] * is_lost_by_neighbours:
+        run.log_router(site, events.NeighbourLost(heard_at_s + 3, 0, heard_at_s))
+    run.change_table(0, 41.1, SAFE_TABLES[0], ForwardingKind.SAFE)
+    run.log_router(0, events.TimerDelayed(41.1, due_at_s=8.2))
+    history = build_history(run)
+    expected = [(FaultKind.ROUTER_PAUSE, 8.1, 41.1)] * is_lost_by_neighbours
+    assert [(f.kind, f.start_s, f.end_s) for f in history.find_router_faults(0)] == expected
+    assert check_fallback(history).status == ("held" if is_lost_by_neighbours else "violated")
+
+
+@pytest.mark.parametrize(
+    ("has_routers", "expected_kinds"), [(True, []), (False, [FaultKind.CONTROLLER_PARTITION])]
+)
+def test_missed_reads_are_a_controller_fault_only_without_routers(
+    tmp_path, has_routers, expected_kinds
+):
+    run = build_cluster_run(tmp_path, 2, 200)
+    run.install_plan(0, 1, 40)
+    run.log_controller(0, events.TelemetryMissed(150, 1, has_routers))
+    assert [f.kind for f in build_history(run).find_controller_faults(0)] == expected_kinds
+
+
+def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, capsys):
+    def wait_for_events(event_type, count):
+        count += len(list_events(directory, "controller-0", event_type))
+        wait_until(lambda: len(list_events(directory, "controller-0", event_type)) >= count)
+
+    with start_tls_cluster(tmp_path) as directory:
+        wait_for_events(events.RolloutFinished, 1)
+        first_cycle = read_view(capsys, "status", directory)["cycle"] + 1
+        process_id = read_process_ids(directory)["replayer-0"]
+        os.kill(process_id, signal.SIGSTOP)
+        wait_for_events(events.TelemetryMissed, 3)
+        os.kill(process_id, signal.SIGCONT)
+
+        links_path, target = tmp_path / "scenario" / "links.csv", tmp_path / "target"
+        rows = links_path.read_text().splitlines()
+        links_path.write_text("\n".join([*rows, "</script><img src=x>,007,100,1"]))
+        run_command("provision", links_path.parent, target, "--from", directory / "deployment")
+        for step in "prepare", "commit", "finish":
+            assert run_command("migrate", step, directory, "--to", target) == 0
+        cycle = read_view(capsys, "status", directory)["cycle"] + 1
+        wait_until(lambda: read_view(capsys, "status", directory)["cycle"] > cycle + 1)
+
+        entries = read_view(capsys, "events", directory)["events"]
+        kinds = {entry["kind"] for entry in entries if entry["start_cycle"] >= first_cycle}
+        assert {"telemetry_outage", "migration"} <= kinds
+        assert not [kind for kind in kinds if kind.startswith("controller")]
+        arguments = "link", "</script><img src=x>", "007", "--cycle", cycle
+        link = read_view(capsys, "show", directory, *arguments)
+        assert link["directions"][0]["capacity_gbps"] == 100
+
+        run_command("report", directory, "--no-baselines")
+        assert (directory / "report.json").exists()
+        assert read_view(capsys, "status", directory)["origin"] == "live"

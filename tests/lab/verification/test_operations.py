@@ -1,0 +1,71 @@
+"""The checks of drains and freezes hold on a correct log, and fail when one plan is altered."""
+
+import pytest
+
+from geltrun.lab.verification.operations import check_drains, check_freezes
+from geltrun.model import events
+from geltrun.ops.history.history import History
+from tests.commands import run_command
+from tests.recorded_runs import RecordedRun, build_table
+
+DIRECT_TABLE = build_table(20, (0, 3))
+
+
+@pytest.fixture
+def run(tmp_path):
+    return RecordedRun(tmp_path, [[20, 20]] * 3)
+
+
+def build_history(run):
+    return History.from_events(run.deployment, run.manifest, run.events)
+
+
+def roll_out(run, time_s, table, triggered_at_s=None, **fields):
+    run.install_plan(0, time_s, table, **fields)
+    times_s = triggered_at_s or time_s, time_s
+    run.log_controller(0, events.RolloutFinished(time_s + 0.1, 0, "telemetry", *times_s, (), {}))
+
+
+@pytest.mark.parametrize(
+    ("links", "sites", "table", "expected_text"),
+    [
+        ((), (2,), DIRECT_TABLE, "avoided the drained links and sites in 3 cycles"),
+        ((), (2,), 20, "forwarded through the drained site 's2'"),
+        ((2,), (), 50, "avoided"),
+        ((2,), (), 51, "from 's2' to 's3' exceeded the 50 Gbps"),
+        ((4,), (), DIRECT_TABLE, "from 's0' to 's3' exceeded the 0 Gbps"),
+    ],
+)
+def test_a_plan_must_avoid_a_drain(run, links, sites, table, expected_text):
+    run.log_router(0, events.IntentChanged(10, links, sites, ()))
+    roll_out(run, 20, table)
+    verdict = check_drains(build_history(run))
+    assert expected_text in verdict.detail
+    assert verdict.status == ("held" if "avoided" in expected_text else "violated")
+
+
+def test_a_plan_from_before_a_drain_or_after_its_end_may_use_the_site(run):
+    run.log_router(0, events.IntentChanged(10, (), (2,), ()))
+    roll_out(run, 11, 20, triggered_at_s=9)
+    run.log_router(0, events.IntentChanged(110, (), (), ()))
+    roll_out(run, 120, 20)
+    assert check_drains(build_history(run)).status == "not_exercised"
+
+
+def test_a_safe_plan_must_avoid_a_drain_at_once(run, capsys):
+    assert run_command("verify", run.write_directory().root) == 0
+    run.log_router(0, events.IntentChanged(10, (), (2,), ()))
+    assert run_command("verify", run.write_directory().root) == 1
+    assert "through the drained site" in capsys.readouterr().out
+
+
+@pytest.mark.parametrize(("digest", "expected_status"), [("b", "held"), ("c", "violated")])
+def test_a_frozen_slice_keeps_its_paths(run, digest, expected_status):
+    roll_out(run, 1, 20, paths_digest="a")
+    run.log_router(0, events.IntentChanged(10, (), (), (0,)))
+    roll_out(run, 11, 20, triggered_at_s=9, paths_digest="b")
+    roll_out(run, 101, 20, paths_digest="b")
+    roll_out(run, 201, 20, paths_digest=digest)
+    run.log_router(0, events.IntentChanged(210, (), (), ()))
+    roll_out(run, 220, 20, paths_digest="d")
+    assert check_freezes(build_history(run)).status == expected_status

@@ -1,0 +1,137 @@
+"""Past instants, the timeline, causes of loss and search, on hand-written logs."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model import events
+from geltrun.model.plan import NO_POLICIES
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.inspection.link_history import read_link_history
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.search import find_arc, find_matches
+from geltrun.ops.inspection.snapshot import Cluster
+from tests.commands import read_view, run_command
+from tests.recorded_runs import TOPOLOGY, RecordedRun, build_table
+
+
+@pytest.fixture
+def incident(tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]] * 8, faults=(Fault(FaultKind.LINK_DOWN, 3, 2, 3),))
+    run.install_plan(0, 1, 40)
+    run.log_fault(FaultKind.CONTROLLER_KILL, 0, 50)
+    run.log_fault(FaultKind.ROUTER_RESTART, 0, 700)
+    run.log_router(2, events.IntentChanged(110, (2,), (1,), (1,)))
+    run.log_router(2, events.SharesChanged(150, np.array([[0.75] * 3, [0.25] * 3])))
+    run.log_router(2, events.IntentChanged(320, (), (), ()))
+    return run.write_directory()
+
+
+@pytest.mark.parametrize(
+    "option",
+    ["--cycle=2", "--time=1970-01-01T01:04+01:00", "--time=0:04", "--time=9m"],
+)
+def test_a_past_status_names_failures_drains_and_freezes(incident, capsys, option):
+    status = read_view(capsys, "status", incident.root, option)
+    assert (status["cycle"], status["drained_sites"], status["frozen_slices"]) == (2, ["s1"], [1])
+    links = [(row["name"], row["sites"], row["state"]) for row in status["unusable_links"]]
+    assert links == [("2", ["s2", "s3"], "drained"), ("3", ["s2", "s3"], "down")]
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected"),
+    [
+        (["status", "--time", "2030-01-01"], "the logs cover 1970-01-01T00:00:00.000Z to"),
+        (["status", "--time", "noon"], "time is 'noon'; expected one like"),
+        (["status", "--time", "25:00"], "time is '25:00'"),
+        (["events", "--since", "1m", "--until", "2m"], "the period is empty"),
+        (["report", "--cycle", 8], "cycle is 8; expected 0 to 7"),
+    ],
+)
+def test_a_bad_time_is_refused(incident, capsys, arguments, expected):
+    assert run_command(*arguments, incident.root) == 2
+    assert expected in capsys.readouterr().err
+
+
+def test_the_traffic_of_a_slice_without_routers_is_unknown(incident, capsys):
+    rows = read_view(capsys, "status", incident.root)["slices"]
+    assert [row["offered_gbps"] for row in rows] == [None, 20]
+
+
+def test_events_lists_what_overlaps_a_period(incident, capsys):
+    def list_entries(*options):
+        entries = read_view(capsys, "events", incident.root, *options)["events"]
+        return [(each["kind"], each["start_cycle"], each["end_cycle"]) for each in entries]
+
+    assert list_entries("--cycle", 2) == [
+        ("controller_kill", 0.5, None),
+        *[(kind, 1.1, 3.2) for kind in ("drain", "drain", "freeze")],
+        ("link_down", 2, 3),
+    ]
+    assert list_entries("--since", "00:06", "--until", "00:10")[1:] == [("fallback", 4, None)]
+
+
+def test_the_report_of_a_period_leaves_the_files_alone(incident, capsys):
+    assert run_command("report", incident.root, "--since", "0:02", "--until", "0:04") in (0, 1)
+    rows = [line.split() for line in capsys.readouterr().out.splitlines()]
+    assert [row[:2] for row in rows if row and row[0].isdigit()] == [["1", "40.0"], ["2", "40.0"]]
+    assert not incident.report_path.exists()
+
+
+def test_a_link_has_its_shares_and_loads_over_time(incident):
+    recording = Recording(Cluster.from_directory(incident))
+    samples = read_link_history(recording, find_arc(TOPOLOGY, "s2", "s3"), 290)
+    assert [(each.share, each.load_gbps, each.capacity_gbps) for each in samples] == [
+        ([0.5, 0.5], [20, 20], 100),
+        ([0.75, 0.25], [20, 20], 100),
+        ([0.75, 0.25], [20, 20], 50),
+    ]
+
+
+def read_cause(run, capsys, cycle):
+    arguments = run.write_directory().root, "demand", "s0", "s3", "--cycle", cycle
+    return read_view(capsys, "show", *arguments)["limited_by"]
+
+
+@pytest.mark.parametrize(("estimate_gbps", "expected"), [(20, "estimate"), (45, "allowance")])
+def test_a_lagging_estimate_is_told_apart_from_reservations(
+    tmp_path, capsys, estimate_gbps, expected
+):
+    run = RecordedRun(tmp_path, [[45, 10]] * 3)
+    run.log_estimate(0, 1, [estimate_gbps, 10])
+    run.install_plan(0, 101, 22)
+    causes = [read_cause(run, capsys, cycle) for cycle in range(3)]
+    assert causes == ["safe_plan", expected, "old_plan"]
+
+
+@pytest.mark.parametrize(("depth", "expected"), [(1, "segment_depth"), (2, "capacity")])
+def test_a_detour_beyond_the_segment_depth_is_told_apart_from_capacity(
+    tmp_path, capsys, depth, expected
+):
+    run = RecordedRun(tmp_path, [[60, 10]])
+    network = replace(run.deployment.network, max_segment_depth=depth)
+    run.deployment = replace(run.deployment, network=network)
+    run.log_router(0, events.SharesChanged(0, np.array([[1.0, 1.0], [0, 0]])))
+    run.install_plan(0, 1, build_table(40, (0, 3)))
+    run.install_plan(1, 1, NO_POLICIES)
+    assert read_cause(run, capsys, 0) == expected
+    cause = read_view(capsys, "show", tmp_path, "demand", "s1", "s3")["limited_by"]
+    assert cause == ("segment_depth" if depth == 1 else "no_path")
+
+
+@pytest.mark.parametrize(
+    ("query", "subject", "expected_sites"),
+    [
+        ("YORK", "router", [("York",), ("New York",)]),
+        ("new york zür", "link", [("New York", "Zürich")]),
+        ("osl > new", "demand", [("Oslo", "New York")]),
+        ("ck-7", "link", [("Oslo", "Zürich")]),
+        ("paris", "router", []),
+    ],
+)
+def test_search_ignores_case_and_takes_parts_of_names(query, subject, expected_sites):
+    names = "New York", "York", "Oslo", "Zürich"
+    topology = replace(TOPOLOGY, site_names=names, circuit_ids={2: "CK-77"})
+    matches = find_matches(topology, query, 5)
+    assert [match.sites for match in matches if match.subject == subject] == expected_sites
