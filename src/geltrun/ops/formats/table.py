@@ -82,7 +82,7 @@ class Row:
             text = normalize("NFKC", text).replace("\N{MINUS SIGN}", "-")
         if self.has_decimal_comma:
             text = text.translate(str.maketrans(",.", ".,"))
-        if GROUPED_NUMBER.fullmatch(text):
+        if ("," in text or " " in text) and GROUPED_NUMBER.fullmatch(text):
             text = re.sub("[, ]", "", text)
         if self.has_decimal_comma and "," in text:
             raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
