@@ -90,6 +90,14 @@ def test_a_reader_skips_other_types_and_old_records(path):
     assert list(read_events(path, [PlanAcknowledged], 150)) == build_events(128, 200)
 
 
+def test_damage_among_skipped_records_hides_no_recent_event(path):
+    append_events(path, build_events(0, 200))
+    content = path.read_bytes()
+    for offset in range(1000, 1150):
+        path.write_bytes(content[:offset] + bytes([content[offset] ^ 16]) + content[offset + 1 :])
+        assert list(read_events(path, [PlanAcknowledged], 150))[-51:] == build_events(149, 200)
+
+
 def test_unchanged_paths_are_stored_once(path):
     random = np.random.default_rng(1)
     paths = PathSet.from_lists(random.integers(0, 4800, (170, 4, 5)).tolist())

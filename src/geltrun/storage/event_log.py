@@ -47,6 +47,7 @@ SIGNATURE = b"\xf7GE"
 MAGIC = SIGNATURE + bytes([FORMAT_VERSION])  # an upgraded node's log has records of both versions
 PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
 HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
+_SKIPPED_HEADER = struct.Struct("<3s5xId?4xI")  # PREFIX and HEADER without the checksums
 KEYFRAME_INTERVAL = 64
 MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 
@@ -250,37 +251,58 @@ def _read_segment(
     with content:
         if magic[:-1] == MAGIC[:-1] and magic[-1] > FORMAT_VERSION:
             raise InputError(f"{path} has format version {magic[-1]}, expected {FORMAT_VERSION}")
-        if not (records := list(_scan_records(content))):
+        if (first_record := next(_scan_records(content, 0), None)) is None:
             return None
         if gap_since_s is not None:
-            yield LogGap(records[0].time_s, gap_since_s)
+            yield LogGap(first_record.time_s, gap_since_s)
         try:
-            yield from _decode_records(content, records, types, since_s)
+            records = _select_records(content, types, since_s)
+            return (yield from _decode_records(content, records, types, first_record.time_s))
         except (msgspec.DecodeError, zstandard.ZstdError) as error:
             raise InputError(f"{path} has an undecodable record: {error}") from error
-    return records[-1].time_s
 
 
 def _list_subclasses(parent: type[Event]) -> list[type[Event]]:
     return [parent, *(t for child in parent.__subclasses__() for t in _list_subclasses(child))]
 
 
+def _select_records(
+    content: mmap.mmap, type_ids: Collection[int], since_s: float
+) -> Iterator[_Record]:
+    """Yield the records from ``since_s`` on, after those on which the last of each type depends."""
+    chains: dict[int, list[int]] = {type_id: [] for type_id in type_ids}  # offsets
+    if _TABLE_ID in chains:
+        chains[_REFIT_ID] = []
+    offset, last_offset = 0, len(content) - _SKIPPED_HEADER.size
+    while offset <= last_offset:
+        signature, type_id, time_s, is_keyframe, size = _SKIPPED_HEADER.unpack_from(content, offset)
+        end = offset + _SKIPPED_HEADER.size + size
+        if not (time_s < since_s and signature == SIGNATURE == content[end : end + len(SIGNATURE)]):
+            break
+        if type_id in chains:
+            if is_keyframe:
+                chains[type_id].clear()
+            if type_id == _TABLE_ID:
+                chains[_REFIT_ID].clear()
+            chains[type_id].append(offset)
+        offset = end
+    old_offsets = sorted(itertools.chain(*chains.values()))
+    yield from filter(None, (_parse_record(content, each, False) for each in old_offsets))
+    yield from _scan_records(content, offset)
+
+
 def _decode_records(
-    content: mmap.mmap, records: list[_Record], types: dict[int, type[Event]], since_s: float
-) -> Iterator[Event]:
-    first_index: dict[int, int] = {}
-    for index, record in enumerate(itertools.takewhile(lambda r: r.time_s < since_s, records)):
-        if record.is_keyframe:
-            first_index[record.type_id] = index
-        if record.type_id == _TABLE_ID:
-            first_index[_REFIT_ID] = index
+    content: mmap.mmap, records: Iterator[_Record], types: dict[int, type[Event]], time_s: float
+) -> Generator[Event, None, float]:
+    """``time_s`` is that of the file's first record. Return that of the last."""
     bases: dict[int, _Base] = {}
     policies = NO_POLICIES
-    for index, record in enumerate(records):
+    for record in records:
         if record.follows_damage:
-            yield LogGap(record.time_s, records[max(index - 1, 0)].time_s)
+            yield LogGap(record.time_s, time_s)
+        time_s = record.time_s
         type_id = _TABLE_ID if record.type_id == _REFIT_ID else record.type_id
-        if type_id not in types or index < first_index.get(record.type_id, 0):
+        if type_id not in types:
             continue
         base = _Base() if record.is_keyframe else bases.get(record.type_id)
         if base is None or not (record.is_keyframe or base.checksum == record.base_checksum):
@@ -296,19 +318,24 @@ def _decode_records(
         if isinstance(event, ForwardingChanged):
             policies, bases[_REFIT_ID] = event.policies, bases[type_id]
         yield event
+    return time_s
 
 
-def _scan_records(content: mmap.mmap) -> Iterator[_Record]:
-    """Yield each record whose checksum is valid."""
-    expected_offset = 0
-    offset = content.find(SIGNATURE, 0)
+def _scan_records(content: mmap.mmap, expected_offset: int) -> Iterator[_Record]:
+    """Yield each record from ``expected_offset`` on whose checksum is valid."""
+    offset = content.find(SIGNATURE, expected_offset)
     while 0 <= offset <= len(content) - PREFIX.size - HEADER.size:
-        body_start = offset + PREFIX.size
-        _, checksum = PREFIX.unpack_from(content, offset)
-        type_id, time_s, is_keyframe, base, length = HEADER.unpack_from(content, body_start)
-        frame = slice(body_start + HEADER.size, body_start + HEADER.size + length)
-        if frame.stop <= len(content) and zlib.crc32(content[body_start : frame.stop]) == checksum:
-            follows_damage = offset != expected_offset
-            yield _Record(type_id, time_s, is_keyframe, base, checksum, frame, follows_damage)
-            expected_offset = frame.stop
+        if record := _parse_record(content, offset, offset != expected_offset):
+            yield record
+            expected_offset = record.frame.stop
         offset = content.find(SIGNATURE, max(offset + 1, expected_offset))
+
+
+def _parse_record(content: mmap.mmap, offset: int, follows_damage: bool) -> _Record | None:
+    body_start = offset + PREFIX.size
+    _, checksum = PREFIX.unpack_from(content, offset)
+    type_id, time_s, is_keyframe, base, length = HEADER.unpack_from(content, body_start)
+    frame = slice(body_start + HEADER.size, body_start + HEADER.size + length)
+    if frame.stop > len(content) or zlib.crc32(content[body_start : frame.stop]) != checksum:
+        return None
+    return _Record(type_id, time_s, is_keyframe, base, checksum, frame, follows_damage)
