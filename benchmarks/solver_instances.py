@@ -76,12 +76,12 @@ class PlanningCycle:
 
     def build_problems(self) -> dict[str, FlowProblem]:
         """Add the last own-slice problem of a cold start."""
-        config, candidates = self.config, self.config.planning_model.paths
+        config, model = self.config, self.config.planning_model
         budget = self.capacity_gbps, config.share
-        routing = route_slice(
-            config.network, self.previous_estimate, candidates, *budget, self.sites
-        )
-        return self.build_network_problems() | {"own slice": routing.solution.problem}
+        routing = route_slice(config.network, self.previous_estimate, model, *budget, self.sites)
+        return self.build_network_problems() | {
+            "own slice": routing.allocation.solutions[-1].problem
+        }
 
 
 def build_parser(description: str | None) -> argparse.ArgumentParser:

@@ -35,7 +35,7 @@ def train_slice_routings(history, deployment, slice_index):
     capacity_gbps = topology.compute_arc_capacity()
     routings = {}
     for site, fraction in zip(sites, ascent.compute_mean_share() * share, strict=True):
-        result = route_slice(network, estimate, model.paths, capacity_gbps, fraction, [site])
+        result = route_slice(network, estimate, model, capacity_gbps, fraction, [site])
         routings |= result.routings
     return routings
 

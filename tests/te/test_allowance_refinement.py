@@ -52,4 +52,4 @@ def test_refined_allowances_admit_more_of_independently_sampled_traffic():
         return total_gbps
 
     unrefined_gbps = compute_admitted_gbps(PlannerSettings(refinement_steps=0))
-    assert compute_admitted_gbps(PlannerSettings()) > unrefined_gbps
+    assert compute_admitted_gbps(PlannerSettings(refinement_steps=40)) > unrefined_gbps

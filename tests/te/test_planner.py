@@ -13,7 +13,8 @@ from geltrun.router.headend import fit_policies
 from geltrun.solver.paths import find_diverse_paths
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.planner import Planner, PlanningError
-from geltrun.te.slice_routing import MAX_PATHS_PER_POLICY, route_slice
+from geltrun.te.policy_paths import MAX_PATHS_PER_POLICY
+from geltrun.te.slice_routing import route_slice
 from tests.topologies import build_topology
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -156,19 +157,19 @@ def test_copied_planner_gives_equal_plans_whatever_the_original_computes(mode):
 
 def test_generated_paths_do_not_accumulate():
     config = build_config(DEMO.topology, build_estimate(DEMO.traffic.get_demands(0)))
-    rng, solution, path_counts = np.random.default_rng(1), None, []
+    rng, allocation, path_counts = np.random.default_rng(1), None, []
     for row in range(DEMO.traffic.row_count):
         result = route_slice(
             config.network,
             build_estimate(DEMO.traffic.get_demands(row)),
-            config.planning_model.paths,
+            config.planning_model,
             DEMO.topology.compute_arc_capacity(),
             rng.uniform(0, 1, DEMO.topology.arc_count).round(1),
             DEMO_SITES,
-            previous=solution,
+            previous=allocation,
         )
-        solution = result.solution
-        path_counts.append(solution.problem.paths.path_count)
+        allocation = result.allocation
+        path_counts.append(allocation.paths.path_count)
         for routing in result.routings.values():
             assert np.diff(routing.policies.paths.demand_offset).max() <= MAX_PATHS_PER_POLICY
     assert max(path_counts[-5:]) < 1.3 * max(path_counts[:5])

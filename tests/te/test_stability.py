@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 
 from geltrun.model.settings import Mode
+from geltrun.solver.problem import SolverSettings
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings
 from tests.te.test_planner import DEMO, build_config, build_estimate
 
-SETTINGS = PlannerSettings(gap_tolerance=1e-10, max_iterations=50_000)
+SETTINGS = PlannerSettings(network_solver=SolverSettings(1e-10, 50_000))
 
 
 def solve_two_views(load, seed):

@@ -2,15 +2,44 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.paths import PathSet
 
 # Far below one bit per second. It replaces a zero divisor.
 EPSILON_GBPS = 1e-30
 # Computed limits use this fraction of a budget, so that rounding errors cannot exceed it.
 USABLE_FRACTION = 1 - 1e-9
-# This part of each demand is served before the rest of any other, so that no pair starves.
+# Each demand's floor is served before the rest of any other, so that no pair starves. Its protected
+# part is preferred. Both are capped by a part of one path, so that a large demand evicts no others.
+FLOOR_FRACTION = 0.02
+MAX_FLOOR_WIDTH = 0.5
 PROTECTED_FRACTION = 0.2
+_FLOOR_FILL_ROUNDS = 3
+
+
+def compute_width(paths: PathSet, budget_gbps: FloatArray) -> FloatArray:
+    """Return the most that any one path of each demand can carry."""
+    width_gbps = np.zeros(paths.demand_count)
+    np.maximum.at(width_gbps, paths.path_demand, paths.compute_path_minimum(budget_gbps))
+    return width_gbps
+
+
+def compute_floor(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
+    floor_gbps: FloatArray = np.minimum(FLOOR_FRACTION * rate_gbps, MAX_FLOOR_WIDTH * width_gbps)
+    return floor_gbps
+
+
+def compute_protected_rate(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
+    protected_gbps: FloatArray = PROTECTED_FRACTION * np.minimum(rate_gbps, width_gbps)
+    return np.maximum(protected_gbps, compute_floor(rate_gbps, width_gbps), out=protected_gbps)
+
+
+def limit_flows(paths: PathSet, flow_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
+    """Scale each demand's flows down to a total of at most ``limit_gbps[demand]``."""
+    factor: FloatArray = np.minimum(
+        limit_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0
+    )
+    return flow_gbps * factor.take(paths.path_demand)
 
 
 def shrink_flows(paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
@@ -31,32 +60,48 @@ def fill_flows(
     demand_gbps: FloatArray,
     budget_gbps: FloatArray,
     round_count: int,
+    is_allowed: BoolArray | bool = True,
 ) -> FloatArray:
-    """Add each demand's unserved part to its paths, in proportion to their spare budget."""
+    """Add each demand's unserved part to its allowed paths, in proportion to spare budget."""
     for _ in range(round_count):
         unserved_gbps = np.maximum(demand_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+        if np.all(unserved_gbps <= (1 - USABLE_FRACTION) * np.abs(demand_gbps)):
+            break
         spare_gbps = compute_spare(paths, flow_gbps, budget_gbps)
-        path_spare_gbps = paths.compute_path_minimum(spare_gbps)
+        path_spare_gbps = paths.compute_path_minimum(spare_gbps) * is_allowed
         fraction = unserved_gbps / (paths.sum_by_demand(path_spare_gbps) + EPSILON_GBPS)
-        request_gbps = path_spare_gbps * np.minimum(fraction, 1.0)[paths.path_demand]
+        request_gbps = path_spare_gbps * np.minimum(fraction, 1.0).take(paths.path_demand)
         flow_gbps = flow_gbps + shrink_flows(paths, request_gbps, spare_gbps)
     return flow_gbps
+
+
+def serve_floors(
+    paths: PathSet, flow_gbps: FloatArray, floor_gbps: FloatArray, budget_gbps: FloatArray
+) -> FloatArray:
+    """Give ``floor_gbps[demand]`` priority, and spread a smaller budget over all of its demands."""
+    served_gbps = paths.sum_by_demand(flow_gbps) / USABLE_FRACTION
+    if np.all(served_gbps >= floor_gbps):
+        return flow_gbps
+    kept_gbps = limit_flows(paths, flow_gbps, floor_gbps)
+    added_gbps = fill_flows(paths, 0 * flow_gbps, floor_gbps - served_gbps, budget_gbps, 1)
+    reserved_gbps = shrink_flows(paths, kept_gbps + added_gbps, budget_gbps)
+    reserved_gbps = fill_flows(paths, reserved_gbps, floor_gbps, budget_gbps, _FLOOR_FILL_ROUNDS)
+    spare_gbps = compute_spare(paths, reserved_gbps, budget_gbps)
+    return reserved_gbps + shrink_flows(paths, flow_gbps - kept_gbps, spare_gbps)
 
 
 def grow_flows(
     paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray, round_count: int
 ) -> FloatArray:
     """Scale each demand's flows up into the spare budget, without changing its split."""
-    has_paths = np.diff(paths.demand_offset) > 0
-    first_path = paths.demand_offset[:-1][has_paths]
-    growth = np.zeros(paths.demand_count)
     growing_gbps = flow_gbps
     for _ in range(round_count):
         load_gbps = paths.compute_arc_load(growing_gbps, len(budget_gbps))
         arc_growth = compute_spare(paths, flow_gbps, budget_gbps) / (load_gbps + EPSILON_GBPS)
         path_growth = np.where(growing_gbps > 0, paths.compute_path_minimum(arc_growth), np.inf)
-        growth[has_paths] = np.minimum.reduceat(path_growth, first_path)
+        growth = np.full(paths.demand_count, np.inf)
+        np.minimum.at(growth, paths.path_demand, path_growth)
         growth[np.isinf(growth)] = 0.0
-        flow_gbps = flow_gbps + growing_gbps * growth[paths.path_demand]
-        growing_gbps = growing_gbps * (growth > 1e-6)[paths.path_demand]
+        flow_gbps = flow_gbps + growing_gbps * growth.take(paths.path_demand)
+        growing_gbps = growing_gbps * (growth > 1e-6).take(paths.path_demand)
     return flow_gbps

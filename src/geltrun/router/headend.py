@@ -4,41 +4,57 @@ One function covers shrinking, the bridge, local repair, pooling and spill-over.
 and rate limits only; the paths are always the controller's.
 """
 
-from dataclasses import replace
+from dataclasses import dataclass, replace
+from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, compact_indexes
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compact_indexes
+from geltrun.model.classes import TrafficClass
+from geltrun.model.deployment import Network
 from geltrun.model.packing import (
     EPSILON_GBPS,
-    PROTECTED_FRACTION,
+    MAX_FLOOR_WIDTH,
     USABLE_FRACTION,
+    compute_floor,
+    compute_protected_rate,
     compute_spare,
+    compute_width,
     fill_flows,
     grow_flows,
+    serve_floors,
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 
-SCALING_ROUNDS = 30
+MAX_SCALING_ROUNDS = 30
+SCALING_TOLERANCE = 1e-3  # of the demand, on the loads' distance from their budgets
 SCALING_MOMENTUM = 0.8
-MIN_ARC_FACTOR = 1e-30
+MAX_MOMENTUM_STEP = 0.7
+MAX_ARC_PRICE = 70.0
 FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
 # Preferences of a policy's traffic for its standby paths and for being dropped. The preferences
 # for its planned paths sum to 1.
 STANDBY_PREFERENCE = 0.03
 DROP_PREFERENCE = 0.001
+LATENCY_EXPONENT = 4.0  # a standby's preference falls with this power of its latency
+MIN_LATENCY_MS = 1.0
+LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a change
 
 
 def fit_policies(
-    policies: PolicyTable, budget_gbps: FloatArray, offered_gbps: FloatArray
+    policies: PolicyTable,
+    budget_gbps: FloatArray,
+    offered_gbps: FloatArray,
+    network: Network | None = None,
 ) -> PolicyTable:
-    """Return policies that fit ``budget_gbps[arc]`` and admit most of ``offered_gbps[site]``.
+    """Return policies that fit ``budget_gbps[arc]`` and admit the most, in order of class.
 
-    Outside mode budgeted, ``budget_gbps`` is inf on live arcs and 0 on dead arcs. The result is
-    ``policies`` itself if nothing needs to change.
+    Outside mode budgeted, ``budget_gbps`` is inf on live arcs and 0 on dead arcs. Without
+    ``network``, all paths count as equally long. The result is ``policies`` itself if nothing needs
+    to change.
     """
     if policies.paths.path_count == 0:
         return policies
@@ -47,10 +63,9 @@ def fit_policies(
 
     # Renumber the arcs, so that a round's work is independent of the size of the network.
     used_arcs, local_arc = compact_indexes(policies.paths.arc)
-    paths = replace(policies.paths, arc=local_arc)
+    paths = _LocalPaths(policies.paths.demand_offset, policies.paths.path_offset, local_arc)
     budget_gbps = budget_gbps[used_arcs]
-    demand_gbps = offered_gbps[policies.endpoint]
-    split = policies.compute_splits()
+    demand_gbps, split = policies.select_rates(offered_gbps), policies.compute_splits()
     # An infinite limit becomes a finite one that still exceeds every budget.
     limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
     limit_load_gbps = paths.compute_arc_load(limit_gbps[paths.path_demand] * split, len(used_arcs))
@@ -59,58 +74,182 @@ def fit_policies(
         return policies
 
     budget_gbps = budget_gbps * USABLE_FRACTION
-    admitted_gbps = np.minimum(demand_gbps, limit_gbps)[paths.path_demand] * split
-    protected_gbps = np.minimum(
-        admitted_gbps, PROTECTED_FRACTION * demand_gbps[paths.path_demand] * split
-    )
-    flow_gbps = shrink_flows(paths, protected_gbps, budget_gbps)
-    flow_gbps += _maximize_flows(
-        paths,
-        split,
-        demand_gbps - paths.sum_by_demand(flow_gbps),
-        compute_spare(paths, flow_gbps, budget_gbps),
-    )
-    if is_within_budget and flow_gbps.sum() * USABLE_FRACTION <= admitted_gbps.sum():
-        return policies
+    arc_latency_ms = network.topology.arc_latency_ms[used_arcs] if network else 0 * budget_gbps
+    traffic = _Traffic(paths, split, paths.sum_along_paths(arc_latency_ms), demand_gbps)
+    admitted_gbps = np.minimum(demand_gbps, limit_gbps)
+    width_gbps = compute_width(paths, budget_gbps)
+    floor_gbps = compute_floor(demand_gbps, width_gbps)
+    if policies.has_classes:
+        flow_gbps = _route_classes(traffic, policies.policy_class, budget_gbps, network)
+    else:
+        protected_gbps = compute_protected_rate(demand_gbps, width_gbps)
+        min_gbps = np.maximum(np.minimum(admitted_gbps, protected_gbps), floor_gbps)
+        flow_gbps = serve_floors(
+            paths, traffic.add_flows(0 * split, budget_gbps), min_gbps, budget_gbps
+        )
+    if is_within_budget:
+        served_gbps = paths.sum_by_demand(flow_gbps) * (1 - LOSS_TOLERANCE)
+        floor_gbps = np.minimum(served_gbps, floor_gbps)
+        gain_gbps = np.bincount(policies.policy_class, served_gbps - admitted_gbps).cumsum()
+        if np.all(gain_gbps <= 0) and np.all(admitted_gbps >= floor_gbps):
+            return policies
     # Idle policies keep a limit too, because their traffic can return before the next fit.
     if not demand_gbps.all():
         idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
+        flow_gbps += traffic.reserve_flows(idle_gbps, compute_spare(paths, flow_gbps, budget_gbps))
+        idle_gbps[paths.sum_by_demand(flow_gbps) > 0] = 0.0
         flow_gbps = fill_flows(paths, flow_gbps, idle_gbps, budget_gbps, 1)
     flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
-    return PolicyTable.from_flows(policies.endpoint, policies.paths, flow_gbps)
+    return PolicyTable.from_flows(
+        policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
+    )
 
 
-def _maximize_flows(
-    paths: PathSet, split: FloatArray, demand_gbps: FloatArray, budget_gbps: FloatArray
+class _LocalPaths(PathSet):
+    """Its indexes have the native size, which saves numpy a conversion in every operation."""
+
+    @cached_property
+    def path_demand(self) -> IntArray:
+        return np.arange(self.demand_count).repeat(np.diff(self.demand_offset))
+
+    @cached_property
+    def hop_path(self) -> IntArray:
+        return np.arange(self.path_count).repeat(np.diff(self.path_offset))
+
+    def select_demands(self, demands: IntArray) -> "_LocalPaths":
+        paths = super().select_demands(demands)
+        return _LocalPaths(paths.demand_offset, paths.path_offset, paths.arc)
+
+
+@dataclass(frozen=True, eq=False)
+class _Traffic:
+    paths: PathSet
+    split: FloatArray  # [path], as planned
+    latency_ms: FloatArray  # [path]
+    demand_gbps: FloatArray  # [policy]
+
+    def select_policies(self, is_selected: BoolArray) -> "_Traffic":
+        index = np.flatnonzero(is_selected[self.paths.path_demand])
+        paths = self.paths.select_demands(np.flatnonzero(is_selected))
+        return _Traffic(
+            paths, self.split[index], self.latency_ms[index], self.demand_gbps[is_selected]
+        )
+
+    def reserve_flows(self, rate_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+        """Return the part of ``rate_gbps[policy]`` that fits the budget on the planned paths."""
+        return shrink_flows(self.paths, rate_gbps[self.paths.path_demand] * self.split, budget_gbps)
+
+    def serve_floors(self, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+        floor_gbps = compute_floor(self.demand_gbps, compute_width(self.paths, budget_gbps))
+        return serve_floors(self.paths, flow_gbps, floor_gbps, budget_gbps)
+
+    def add_flows(
+        self, flow_gbps: FloatArray, budget_gbps: FloatArray, is_allowed: BoolArray | bool = True
+    ) -> FloatArray:
+        """Return ``flow_gbps`` plus nearly the most that fits, on the allowed paths."""
+        paths, spare_gbps = self.paths, compute_spare(self.paths, flow_gbps, budget_gbps)
+        unserved_gbps = np.maximum(self.demand_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+        width_gbps = paths.compute_path_minimum(spare_gbps) * is_allowed
+        # Traffic that the paths cannot carry must not strengthen a policy against the others.
+        unserved_gbps = np.minimum(unserved_gbps, paths.sum_by_demand(width_gbps))
+        split = self.split * (width_gbps > 0)
+        standby = width_gbps * (self.latency_ms + MIN_LATENCY_MS) ** -LATENCY_EXPONENT
+        preference = _normalize_weights(
+            paths, split + STANDBY_PREFERENCE * _normalize_weights(paths, standby)
+        )
+        added_gbps = _scale_flows(paths, split, preference, unserved_gbps, spare_gbps)
+        flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
+        return fill_flows(paths, flow_gbps, self.demand_gbps, budget_gbps, FILL_ROUNDS, is_allowed)
+
+
+def _route_classes(
+    traffic: _Traffic, policy_class: IntArray, budget_gbps: FloatArray, network: Network | None
 ) -> FloatArray:
-    """Return nearly the largest flows inside the budget, moving little traffic from ``split``.
+    """Serve interactive traffic, the floors of bulk traffic, default traffic, and then the rest."""
+    interactive, default, bulk = (
+        traffic.select_policies(policy_class == each) for each in TrafficClass
+    )
+    interactive_gbps = _route_interactive(interactive, budget_gbps, network)
+    budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)
+
+    floor_gbps = compute_floor(bulk.demand_gbps, compute_width(bulk.paths, budget_gbps))
+    floor_budget_gbps = MAX_FLOOR_WIDTH * budget_gbps
+    bulk_gbps = bulk.reserve_flows(floor_gbps, floor_budget_gbps)
+    bulk_gbps = bulk.serve_floors(bulk_gbps, floor_budget_gbps)
+    spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
+    default_gbps = default.add_flows(0 * default.split, spare_gbps)
+    default_gbps = default.serve_floors(default_gbps, spare_gbps)
+    bulk_gbps = bulk.add_flows(bulk_gbps, compute_spare(default.paths, default_gbps, budget_gbps))
+
+    flow_gbps = np.empty(traffic.paths.path_count)
+    order = np.argsort(policy_class[traffic.paths.path_demand], kind="stable")
+    flow_gbps[order] = np.concatenate([interactive_gbps, default_gbps, bulk_gbps])
+    return flow_gbps
+
+
+def _route_interactive(
+    traffic: _Traffic, budget_gbps: FloatArray, network: Network | None
+) -> FloatArray:
+    """Use a path above the latency bound only for traffic that would otherwise be dropped."""
+    paths, no_flow_gbps = traffic.paths, 0 * traffic.split
+    # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
+    lowest_ms = np.full(paths.demand_count, np.inf)
+    live = np.flatnonzero(paths.compute_path_minimum(budget_gbps))
+    np.minimum.at(lowest_ms, paths.path_demand[live], traffic.latency_ms[live])
+    bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
+    is_bounded = traffic.latency_ms <= bound_ms[paths.path_demand]
+
+    total_gbps = traffic.demand_gbps[np.isfinite(lowest_ms)].sum()
+    tolerance_gbps = LOSS_TOLERANCE * total_gbps
+    flow_gbps = traffic.add_flows(no_flow_gbps, budget_gbps, is_bounded)
+    if flow_gbps.sum() < total_gbps - tolerance_gbps:
+        flow_gbps = traffic.add_flows(flow_gbps, budget_gbps)
+    if flow_gbps.sum() < total_gbps - tolerance_gbps:
+        # Other policies may have to leave their bounds for one that has no alternative.
+        unbounded_gbps = traffic.add_flows(no_flow_gbps, budget_gbps)
+        if unbounded_gbps.sum() > flow_gbps.sum() + tolerance_gbps:
+            flow_gbps = unbounded_gbps
+    return traffic.serve_floors(flow_gbps, budget_gbps)
+
+
+def _normalize_weights(paths: PathSet, weight: FloatArray) -> FloatArray:
+    total = paths.sum_by_demand(weight)
+    return weight / np.where(total > 0, total, 1.0)[paths.path_demand]
+
+
+def _scale_flows(
+    paths: PathSet,
+    split: FloatArray,
+    preference: FloatArray,
+    demand_gbps: FloatArray,
+    budget_gbps: FloatArray,
+) -> FloatArray:
+    """Return nearly the largest flows, close to ``split``. They may exceed the budget slightly.
 
     This is iterative scaling for maximum flow with a relative-entropy penalty. A demand divides in
-    proportion to each path's preference times its arcs' factors, and an arc's factor falls until
-    its load fits. So one policy's burst moves others to their standbys.
+    proportion to each path's preference times exp(-price), and an arc's price rises until its load
+    fits. So one policy's burst moves others to their standbys.
     """
-    width_gbps = paths.compute_path_minimum(budget_gbps)
-    width = width_gbps / (paths.sum_by_demand(width_gbps) + EPSILON_GBPS)[paths.path_demand]
-    preference = np.where(width > 0, split + STANDBY_PREFERENCE * width, 0.0)
-    preference /= (paths.sum_by_demand(preference) + EPSILON_GBPS)[paths.path_demand]
 
     def divide_demands(weight: FloatArray) -> FloatArray:
         total_weight = np.maximum(paths.sum_by_demand(weight), DROP_PREFERENCE)
         return weight * (demand_gbps / total_weight)[paths.path_demand]
 
-    weight = split
-    arc_factor = last_step = np.ones(len(budget_gbps))
-    for _ in range(SCALING_ROUNDS):
+    weight = np.where((paths.sum_by_demand(split) > 0)[paths.path_demand], split, preference)
+    price = last_step = np.zeros(len(budget_gbps))
+    tolerance_gbps, divisor_gbps = SCALING_TOLERANCE * demand_gbps.sum(), budget_gbps + EPSILON_GBPS
+    for _ in range(MAX_SCALING_ROUNDS):
         load_gbps = paths.compute_arc_load(divide_demands(weight), len(budget_gbps))
-        step = last_step**SCALING_MOMENTUM * budget_gbps / (load_gbps + EPSILON_GBPS)
-        new_factor = np.clip(arc_factor * step, MIN_ARC_FACTOR, 1.0)
-        arc_factor, last_step = new_factor, np.clip(new_factor / arc_factor, 0.5, 2.0)
-        weight = preference * np.multiply.reduceat(arc_factor[paths.arc], paths.path_offset[:-1])
+        excess_gbps = load_gbps - budget_gbps
+        if np.abs(excess_gbps) @ ((excess_gbps > 0) | (price > 0)) <= tolerance_gbps:
+            break
+        step = SCALING_MOMENTUM * last_step + np.log((load_gbps + EPSILON_GBPS) / divisor_gbps)
+        new_price = np.minimum(np.maximum(price + step, 0.0), MAX_ARC_PRICE)
+        last_step = np.minimum(np.maximum(new_price - price, -MAX_MOMENTUM_STEP), MAX_MOMENTUM_STEP)
+        price, weight = new_price, preference * np.exp(paths.sum_along_paths(-new_price))
     # A standby stays idle unless congestion has raised its part above its preference.
     is_minor = weight <= STANDBY_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
-    flow_gbps = divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
-    flow_gbps = shrink_flows(paths, flow_gbps, budget_gbps)
-    return fill_flows(paths, flow_gbps, demand_gbps, budget_gbps, FILL_ROUNDS)
+    return divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
 
 
 def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTable:
@@ -122,4 +261,4 @@ def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTab
     weight = np.where(is_live, policies.weight, 0.0)
     weight = np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
     limit_gbps = np.where(paths.sum_by_demand(weight) > 0, policies.rate_limit_gbps, 0.0)
-    return PolicyTable(policies.endpoint, limit_gbps, paths, weight.astype(np.uint32))
+    return replace(policies, rate_limit_gbps=limit_gbps, weight=weight.astype(np.uint32))

@@ -239,8 +239,7 @@ class Iterate:
 def _transfer_flows(solution: FlowSolution, problem: FlowProblem) -> FloatArray:
     """Give each path of ``problem`` the fraction of its demand that it has in ``solution``."""
     paths, old_paths = problem.paths, solution.problem.paths
-    old_size = np.maximum(solution.problem.demand_gbps, MIN_DIVISOR)
-    fraction: FloatArray = solution.flow_gbps / old_size.take(old_paths.path_demand)
+    fraction = solution.split
     size = problem.demand_gbps
     if paths is not old_paths:
         fraction = take_matches(fraction, match_paths(paths, old_paths), 0.0)

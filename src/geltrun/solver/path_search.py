@@ -101,7 +101,7 @@ def search_shortest_paths(
 
 
 @compile_inline
-def _search_guided(
+def search_guided(
     graph: Graph,
     source: int,
     target: int,
@@ -187,7 +187,7 @@ def search_detours(
             graph.weight[found[0, hop]] *= REUSE_FACTOR
         count, repeat_count, end = 1, 0, target[demand]
         while length[0] > 0 and count <= max_detours and repeat_count <= MAX_REPEATS:
-            length[count] = _search_guided(
+            length[count] = search_guided(
                 graph, source[demand], end, remaining_weight[end], remaining_hops[end],
                 max_hops, distance, priority, scratch, found[count],
             )  # fmt: skip
@@ -212,3 +212,43 @@ def search_detours(
                 hop_count[path_end] = length[index]
                 path_end, arc_end = path_end + 1, arc_end + length[index]
     return detour_count, hop_count[:path_end], arcs[:arc_end]
+
+
+@compile_kernel
+def search_last_hop_paths(
+    graph: Graph,
+    source: IntArray,
+    target: IntArray,
+    max_count: IntArray,
+    last_hops: Graph,
+    max_hops: int,
+) -> tuple[IntArray, IntArray, IntArray]:
+    """Return (path_count[demand], hop_count[path], arcs). ``last_hops`` lists arcs by head."""
+    site_count = len(graph.offset) - 1
+    max_hops = min(max_hops, site_count)
+    distance, frontier_distance = np.empty(site_count), np.empty(site_count)
+    label = np.empty(site_count, np.int32)
+    labels = np.empty((site_count * max_hops + 1, 4), np.int32)
+    max_path_count = 0
+    for count in max_count:
+        max_path_count += count
+    path_count, hop_count = np.empty(len(source), np.int32), np.empty(max_path_count, np.int32)
+    arcs = np.empty(max_path_count * max_hops, np.int32)
+    path = end = 0
+    for demand in range(len(source)):
+        if demand == 0 or source[demand] != source[demand - 1]:
+            _label_sites(
+                graph, source[demand], max_hops - 1, distance, frontier_distance, label, labels
+            )
+        path_count[demand], first = 0, np.int64(last_hops.offset[target[demand]])
+        last = min(first + max_count[demand], np.int64(last_hops.offset[target[demand] + 1]))
+        for edge in range(first, last):
+            row, is_valid = label[last_hops.head[edge]], distance[last_hops.head[edge]] < np.inf
+            length = labels[row, 3]
+            arcs[end + length], hop_count[path] = last_hops.arc[edge], length + 1
+            for hop in range(length):
+                is_valid &= labels[row, 0] != target[demand]
+                arcs[end + length - 1 - hop], row = labels[row, 1], labels[row, 2]
+            path_count[demand] += is_valid
+            path, end = path + is_valid, end + is_valid * (length + 1)
+    return path_count, hop_count[:path], arcs[:end]

@@ -6,15 +6,22 @@
 a site twice.
 """
 
+from functools import lru_cache
 from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, build_offsets, select_rows
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.solver.path_hashing import hash_paths, match_keys
-from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
+from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
+from geltrun.solver.path_hashing import match_keys
+from geltrun.solver.path_search import (
+    Graph,
+    search_detours,
+    search_last_hop_paths,
+    search_shortest_paths,
+)
 
 # A detour search overstates the remaining distance by this factor, which halves its time.
 HEURISTIC_FACTOR = 1.1
@@ -61,7 +68,7 @@ def search_paths(
     if np.any((sites < 0) | (sites >= topology.site_count)):
         raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
     distance, hop_count, arc = search_shortest_paths(
-        _build_graph(topology, arc_weight),
+        build_graph(topology, arc_weight),
         source.astype(np.int32),
         target.astype(np.int32),
         topology.site_count if max_hops is None else int(max_hops),
@@ -69,7 +76,7 @@ def search_paths(
     )
     has_path = hop_count > 0
     demand_offset = build_offsets(has_path.astype(np.int32))
-    return PathSet(demand_offset, build_offsets(hop_count[has_path]), arc), distance
+    return CompiledPathSet(demand_offset, build_offsets(hop_count[has_path]), arc), distance
 
 
 def find_diverse_paths(
@@ -90,7 +97,7 @@ def find_diverse_paths(
     order = np.argsort(target)
     ordered = shortest.select_demands(order)
     detour_count, hop_count, arc = search_detours(
-        _build_graph(topology, arc_weight),
+        build_graph(topology, arc_weight),
         HEURISTIC_FACTOR * _compute_distances_to_sites(topology, arc_weight),
         _compute_distances_to_sites(topology, np.where(is_usable, 1.0, np.inf)),
         source[order].astype(np.int32),
@@ -102,6 +109,31 @@ def find_diverse_paths(
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
     return concatenate_paths(shortest, detours.select_demands(np.argsort(order))).paths
+
+
+def find_last_hop_paths(
+    topology: Topology,
+    arc_weight: FloatArray,
+    arc_width: FloatArray,
+    source: IntArray,
+    target: IntArray,
+    path_count: IntArray,
+    max_hops: int,
+) -> PathSet:
+    """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
+    arc = np.flatnonzero(np.isfinite(arc_weight))
+    arc = arc[np.lexsort((-arc_width[arc], topology.arc_head[arc]))].astype(np.int32)
+    offset = build_offsets(np.bincount(topology.arc_head[arc], minlength=topology.site_count))
+    tail = topology.arc_tail[arc].astype(np.uint32)
+    found_count, hop_count, path_arc = search_last_hop_paths(
+        build_graph(topology, arc_weight),
+        source.astype(np.int32),
+        target.astype(np.int32),
+        path_count.astype(np.int32),
+        Graph(offset.astype(np.uint32), arc, tail, arc_weight[arc].astype(np.float64)),
+        int(max_hops),
+    )
+    return CompiledPathSet(build_offsets(found_count), build_offsets(hop_count), path_arc)
 
 
 def add_priced_paths(
@@ -136,17 +168,9 @@ def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
 
 
 def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
-    """Return each path's index in ``reference``, or -1. The sets' demands may differ.
-
-    Paths are compared by a 64-bit hash of their arcs, which also determine their endpoints.
-    """
-    arc_count = max(paths.arc.max(initial=0), reference.arc.max(initial=0)) + 1
-    arc_key = np.random.PCG64(0).random_raw(int(arc_count)).view(np.int64)
-    return match_keys(
-        hash_paths(paths.path_offset, paths.arc, arc_key),
-        hash_paths(reference.path_offset, reference.arc, arc_key),
-        np.full(4 << reference.path_count.bit_length(), -1, np.int32),
-    )
+    """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
+    table = np.full(4 << reference.path_count.bit_length(), -1, np.int32)
+    return match_keys(compile_paths(paths).path_key, compile_paths(reference).path_key, table)
 
 
 def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
@@ -158,28 +182,30 @@ def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray
 
 def concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
     """Like ``merge_paths``, for sets that have no path in common."""
-    first_index = np.arange(first.path_count) + second.demand_offset[first.path_demand]
-    second_index = np.arange(second.path_count) + first.demand_offset[second.path_demand + 1]
+    first_index = np.arange(first.path_count) + second.demand_offset.take(first.path_demand)
+    second_index = np.arange(second.path_count) + first.demand_offset[1:].take(second.path_demand)
     order = np.empty(first.path_count + second.path_count, np.int32)
     order[np.concatenate([first_index, second_index])] = np.arange(len(order))
     offset = np.concatenate([first.path_offset[:-1], second.path_offset + len(first.arc)])
-    path_offset, hops = select_rows(offset, order)
-    arc = np.concatenate([first.arc, second.arc]).take(hops)
-    paths = PathSet(first.demand_offset + second.demand_offset, path_offset, arc)
+    both = CompiledPathSet(
+        build_offsets(np.array([len(order)])), offset, np.append(first.arc, second.arc)
+    )
+    paths = both.gather_paths(first.demand_offset + second.demand_offset, order)
     return MergedPaths(paths, first_index, second_index)
 
 
-def _build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
+def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
     if not np.all(arc_weight >= 0):
         raise ValueError(f"arc_weight must be non-negative, but its minimum is {arc_weight.min()}")
+    offset, arc, head = _build_adjacency(topology)
+    return Graph(offset, arc, head, arc_weight.take(arc).astype(np.float64))
+
+
+@lru_cache(maxsize=4)
+def _build_adjacency(topology: Topology) -> tuple[IntArray, IntArray, IntArray]:
     arc = np.argsort(topology.arc_tail, kind="stable")
     offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.site_count))
-    return Graph(
-        offset.astype(np.uint32),
-        arc.astype(np.int32),
-        topology.arc_head[arc].astype(np.uint32),
-        arc_weight[arc].astype(np.float64),
-    )
+    return offset.astype(np.uint32), arc.astype(np.int32), topology.arc_head[arc].astype(np.uint32)
 
 
 def _compute_distances_to_sites(topology: Topology, arc_weight: FloatArray) -> FloatArray:

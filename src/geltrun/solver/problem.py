@@ -39,7 +39,7 @@ class FlowProblem:
     @cached_property
     def demand_gbps(self) -> FloatArray:
         """[demand], the total width of the tiers."""
-        demand_gbps: FloatArray = self.tier_gbps.sum(axis=1, dtype=float)
+        demand_gbps: FloatArray = np.einsum("dt->d", self.tier_gbps, dtype=float)
         return demand_gbps
 
     def check_arrays(self) -> None:
@@ -93,6 +93,12 @@ class FlowSolution:
     upper_bound: float  # on the objective of any feasible flow
     status: SolverStatus
     iteration_count: int
+
+    @cached_property
+    def split(self) -> FloatArray:
+        """[path], the flow as a fraction of the total width of its demand's tiers."""
+        size_gbps = self.problem.demand_gbps.take(self.problem.paths.path_demand)
+        return self.flow_gbps / np.where(size_gbps > 0, size_gbps, np.inf)
 
     @property
     def gap(self) -> float:

@@ -37,6 +37,8 @@ ACTIVITY_DECAY = 0.5
 MIN_ACTIVITY = 0.01
 # A limit price of 1 raises an arc's penalty by this multiple, so high prices are reached sooner.
 BOTTLENECK_WEIGHT = 1.5
+# Above this limit price the penalty grows in proportion, for traffic of a higher priority.
+HIGH_PRICE = 3.0
 PREFETCH_DISTANCE = 8  # in demands
 PREFETCH_HOPS = 5
 ONE = cast(int, np.uint64(1))  # has the type of a block count
@@ -208,7 +210,7 @@ def prepare_arcs(
     for arc in range(len(limit_price)):
         limit, load = arc_table[arc, LIMIT], state[arc, LOAD]
         multiplier, curvature = max(limit_price[arc], 0.0), derivative[arc, CURVATURE_TERM]
-        weight = 1 + BOTTLENECK_WEIGHT * min(multiplier, 1.0)
+        weight = 1 + BOTTLENECK_WEIGHT * max(min(multiplier, 1.0), multiplier / HIGH_PRICE)
         penalty = derivative[arc, LIMIT_TERM] = overload_price * weight / max(limit, MIN_DIVISOR)
         is_active = max(multiplier, load - limit) > 0
         activity[arc] = 1.0 if is_active else max(ACTIVITY_DECAY * activity[arc], MIN_ACTIVITY)

@@ -11,8 +11,8 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray, compact_indexes
 from geltrun.model.packing import EPSILON_GBPS, PROTECTED_FRACTION
 from geltrun.model.paths import PathSet
-from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.paths import compute_demand_minimum
+from geltrun.te.pairs import SliceTraffic
 from geltrun.te.sampled_program import (
     SAMPLE_COUNT,
     Division,
@@ -31,22 +31,22 @@ _MIN_SPLIT = 0.05  # an idle path with a lower mean split remains a standby
 
 def refine_division(
     division: Division,
-    estimate: DemandEstimate,
+    traffic: SliceTraffic,
     paths: PathSet,
     entry_arc: IntArray,
     arc_cost: FloatArray,
     limit_price: FloatArray,
     step_count: int,
 ) -> Division:
-    """``paths`` are over entries. The returned flows may exceed the allowances slightly."""
+    """Refine the lowest class. ``paths`` are over entries. The flows may exceed the allowances."""
     flow_gbps, entry_gbps = division
-    rate_gbps, demand = estimate.demands.rate_gbps, paths.path_demand
+    rate_gbps, demand = traffic.class_gbps[-1], paths.path_demand
     entry_price = np.minimum(limit_price, 1.0)[entry_arc]
     path_cost = paths.sum_along_paths(arc_cost[entry_arc])
     path_price = path_cost + paths.sum_along_paths(entry_price)
     least_price = np.minimum(compute_demand_minimum(paths, path_price), 1.0)
     is_variable = rate_gbps[demand] * len(rate_gbps) >= _MIN_RELATIVE_RATE * rate_gbps.sum()
-    if step_count == 0 or not is_variable.any():
+    if not is_variable.any():
         return division
 
     # The problem omits each pair's protected traffic, and the allowance that carries it.
@@ -57,7 +57,7 @@ def refine_division(
     selected = paths.select_paths(is_variable)
     pairs = np.flatnonzero(np.diff(selected.demand_offset))
     entries, hop_entry = compact_indexes(selected.arc)
-    sampled_gbps = rate_gbps[pairs, None] * _sample_errors(estimate.log_deviation[pairs])
+    sampled_gbps = rate_gbps[pairs, None] * _sample_errors(traffic.log_deviation[pairs])
     program = SampledProgram(
         replace(selected, arc=hop_entry).select_demands(pairs),
         1 - path_cost[is_variable],

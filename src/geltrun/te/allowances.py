@@ -5,6 +5,8 @@ nothing between headends, so one array operation serves all headends.
 """
 
 from collections.abc import Sequence
+from dataclasses import replace
+from itertools import pairwise
 
 import numpy as np
 
@@ -12,115 +14,133 @@ from geltrun.model.arrays import FloatArray, IntArray, compact_indexes, sum_by_i
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
-    compute_spare,
     grow_flows,
+    limit_flows,
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import Allowance, PolicyTable, Routing
-from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.model.plan import Allowance, Routing
 from geltrun.te.allowance_refinement import refine_division
+from geltrun.te.pairs import SliceTraffic
+from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.policies import build_policy_tables
+from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.sampled_program import Division
 
-# Of an entry's variance. Heavy-tailed errors favour small entries, so it is below 1/2.
-_CLAIM_EXPONENT = 0.45
-# Spare budget beyond this hedge is divided evenly, because an idle pair has no variance.
-_MAX_HEDGE_DEVIATIONS = 20.0
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
-_GROWTH_ROUNDS = 4
+_GROWTH_ROUNDS = 2
 
 
 def build_routings(
     sites: Sequence[int],
-    estimate: DemandEstimate,
-    paths: PathSet,
-    flow_gbps: FloatArray,
+    traffic: SliceTraffic,
+    selection: PolicyPaths,
     capacity_gbps: FloatArray,
     share: FloatArray,
-    arc_cost: FloatArray,
-    limit_price: FloatArray,
-    refinement_steps: int,
+    settings: PlannerSettings,
 ) -> dict[int, Routing]:
-    """Divide all of ``share`` among the headends that have a path on each arc.
+    """Divide all of ``share`` among the headends that have a path on each arc."""
+    sites, paths, arc_count = sorted(sites), selection.paths, len(capacity_gbps)
+    first_demand = np.searchsorted(traffic.demands.source, np.array(sites, np.int32))
+    hop_count = np.diff(paths.path_offset[paths.demand_offset[first_demand]], append=len(paths.arc))
+    first_key = np.arange(len(sites) + 1) * arc_count
+    entry_key, hop_entry = compact_indexes(first_key[:-1].repeat(hop_count) + paths.arc)
+    entry_offset = np.searchsorted(entry_key, first_key)
+    entry_arc = entry_key - first_key[:-1].repeat(np.diff(entry_offset))
+    entry_paths = replace(paths, arc=hop_entry.astype(np.int32))
 
-    A headend gets its expected load, and a part of the remainder that grows with its variance.
-    That division is then refined on sampled demands.
-    """
-    sites, demands = sorted(sites), estimate.demands
-    arc_count = len(capacity_gbps)
-    hop_row = np.searchsorted(sites, demands.source)[paths.path_demand][paths.hop_path]
-    entry_key, hop_entry = compact_indexes(hop_row * arc_count + paths.arc)
-    entry_row, entry_arc = np.divmod(entry_key, max(arc_count, 1))
-    entry_paths = PathSet(paths.demand_offset, paths.path_offset, hop_entry)
-
-    # Flow above the estimate returns to the spare budget, because a headend pools its hedges.
-    expected = np.minimum(demands.rate_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS), 1.0)
-    flow_gbps = flow_gbps * expected[paths.path_demand]
-    spare_gbps = compute_spare(paths, flow_gbps, share * capacity_gbps)
-    variance = _compute_variance(estimate, entry_paths, entry_arc, flow_gbps, spare_gbps)
-    entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_key))
-    entry_gbps += _divide_spare(spare_gbps, entry_arc, variance)
-    division = Division(flow_gbps, entry_gbps)
-    flow_gbps, entry_gbps = refine_division(
-        division, estimate, entry_paths, entry_arc, arc_cost, limit_price, refinement_steps
+    # Flow above the estimate returns to the spare budget, because a headend pools its headroom.
+    total_gbps = selection.class_flow_gbps.sum(axis=0)
+    flow_gbps = limit_flows(paths, total_gbps, traffic.demands.rate_gbps)
+    entry_gbps = _divide_budget(
+        traffic,
+        entry_paths,
+        entry_arc,
+        flow_gbps,
+        selection.repair_gbps,
+        share * capacity_gbps,
+        settings,
     )
-    fraction = entry_gbps / capacity_gbps[entry_arc]
-    total = sum_by_index(entry_arc, fraction, arc_count)
-    fraction *= (USABLE_FRACTION * share / (total + EPSILON_GBPS))[entry_arc]
+    class_flow_gbps = _scale_classes(selection.class_flow_gbps, flow_gbps)
+    if settings.refinement_steps:
+        fixed_gbps = entry_paths.compute_arc_load(class_flow_gbps[:-1].sum(axis=0), len(entry_arc))
+        class_flow_gbps[-1], entry_gbps = refine_division(
+            Division(class_flow_gbps[-1], np.maximum(entry_gbps - fixed_gbps, 0.0)),
+            traffic, entry_paths, entry_arc,
+            selection.arc_cost, selection.limit_price, settings.refinement_steps,
+        )  # fmt: skip
+        entry_gbps = entry_gbps + fixed_gbps
+    arc_gbps = sum_by_index(entry_arc, entry_gbps, arc_count)
+    fraction = entry_gbps * (USABLE_FRACTION * share / (arc_gbps + EPSILON_GBPS))[entry_arc]
 
     budget_gbps = USABLE_FRACTION * fraction * capacity_gbps[entry_arc]
-    is_used = flow_gbps > 0
-    used_paths = entry_paths.select_paths(is_used)
-    used_gbps = shrink_flows(used_paths, flow_gbps[is_used], budget_gbps)
-    flow_gbps[is_used] = grow_flows(used_paths, used_gbps, budget_gbps, _GROWTH_ROUNDS)
+    class_flow_gbps = _fit_flows(entry_paths, class_flow_gbps, budget_gbps)
+    tables = build_policy_tables(sites, traffic.demands, paths, class_flow_gbps)
     routings = {}
-    for row, site in enumerate(sites):
-        entries = np.flatnonzero((entry_row == row) & (fraction > 0))
+    for site, (start, end) in zip(sites, pairwise(entry_offset), strict=True):
+        entries = start + np.flatnonzero(fraction[start:end] > 0)
         allowance = Allowance(entry_arc[entries].astype(np.int32), fraction[entries])
-        routings[site] = Routing(build_policies(site, demands, paths, flow_gbps), allowance)
+        routings[site] = Routing(tables[site], allowance)
     return routings
 
 
-def _divide_spare(spare_gbps: FloatArray, entry_arc: IntArray, variance: FloatArray) -> FloatArray:
-    """Return each entry's part of ``spare_gbps[arc]``: a hedge, and an even part of the rest."""
-
-    def divide_by_claim(arc_gbps: FloatArray, claim: FloatArray) -> FloatArray:
-        total_claim = sum_by_index(entry_arc, claim, len(arc_gbps))
-        return arc_gbps[entry_arc] * claim / total_claim[entry_arc]
-
-    deviation_gbps = sum_by_index(entry_arc, np.sqrt(variance), len(spare_gbps))
-    hedge_gbps = np.minimum(spare_gbps, _MAX_HEDGE_DEVIATIONS * deviation_gbps)
-    entry_gbps = divide_by_claim(hedge_gbps, variance**_CLAIM_EXPONENT + EPSILON_GBPS)
-    return entry_gbps + divide_by_claim(spare_gbps - hedge_gbps, np.ones(len(entry_arc)))
+def _scale_classes(class_flow_gbps: FloatArray, total_gbps: FloatArray) -> FloatArray:
+    scaled: FloatArray = class_flow_gbps * (
+        total_gbps / (class_flow_gbps.sum(axis=0) + EPSILON_GBPS)
+    )
+    return scaled
 
 
-def _compute_variance(
-    estimate: DemandEstimate,
+def _fit_flows(paths: PathSet, class_flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+    """Return the rate limits of the paths: their flows, scaled to fill the budget."""
+    flow_gbps = class_flow_gbps.sum(axis=0)
+    used_paths, used = paths.select_paths(flow_gbps > 0), np.flatnonzero(flow_gbps > 0)
+    used_gbps = shrink_flows(used_paths, flow_gbps[used], budget_gbps)
+    flow_gbps[used] = grow_flows(used_paths, used_gbps, budget_gbps, _GROWTH_ROUNDS)
+    return _scale_classes(class_flow_gbps, flow_gbps)
+
+
+def _divide_budget(
+    traffic: SliceTraffic,
     entry_paths: PathSet,
     entry_arc: IntArray,
     flow_gbps: FloatArray,
-    spare_gbps: FloatArray,
+    repair_gbps: FloatArray,
+    budget_gbps: FloatArray,
+    settings: PlannerSettings,
 ) -> FloatArray:
-    """Return the variance of each entry's need, in Gbps squared.
+    """Return each entry's Gbps: its expected load, headroom, and an even part of the rest."""
 
-    A path needs a hedge for its own flow, and for its part of a burst of its demand. A burst
+    def sum_by_arc(entry_value: FloatArray) -> FloatArray:
+        return sum_by_index(entry_arc, entry_value, len(budget_gbps))
+
+    def divide_by_claim(arc_gbps: FloatArray, claim: FloatArray) -> FloatArray:
+        return claim * (arc_gbps / (sum_by_arc(claim) + EPSILON_GBPS))[entry_arc]
+
+    entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
+    spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), settings.reserve * budget_gbps)
+    variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
+    # A failure moves all of the primaries on one link at once, so their flows add linearly.
+    variance += (
+        settings.repair_weight * entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
+    ) ** 2
+    max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
+    headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
+    entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
+    return entry_gbps + divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
+
+
+def _compute_variance(
+    traffic: SliceTraffic, entry_paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray
+) -> FloatArray:
+    """Return the variance of each entry's need, given the ``spare_gbps[entry]`` of its arc.
+
+    A path needs headroom for its own flow, and for its part of a burst of its demand. A burst
     spreads over the demand's paths in proportion to their spare budget.
     """
-    demand = entry_paths.path_demand
-    rate_gbps = estimate.demands.rate_gbps[demand]
-    width_gbps = entry_paths.compute_path_minimum(spare_gbps[entry_arc]) + _MIN_WIDTH * rate_gbps
+    demand = entry_paths.path_demand.astype(np.intp)
+    rate_gbps = traffic.demands.rate_gbps[demand]
+    width_gbps = entry_paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps
     burst_gbps = rate_gbps * width_gbps / entry_paths.sum_by_demand(width_gbps)[demand]
-    variance = ((flow_gbps + burst_gbps) * estimate.log_deviation[demand]) ** 2
-    return entry_paths.compute_arc_load(variance, len(entry_arc))
-
-
-def build_policies(
-    site: int, demands: Demands, paths: PathSet, flow_gbps: FloatArray
-) -> PolicyTable:
-    """Return one policy for each demand from ``site`` that has a path."""
-    first, last = np.searchsorted(demands.source, [site, site + 1])
-    offset = paths.demand_offset[first : last + 1]
-    selected = first + np.flatnonzero(np.diff(offset))
-    return PolicyTable.from_flows(
-        demands.target[selected], paths.select_demands(selected), flow_gbps[offset[0] : offset[-1]]
-    )
+    variance = ((flow_gbps + burst_gbps) * traffic.log_deviation[demand]) ** 2
+    return entry_paths.compute_arc_load(variance, len(spare_gbps))

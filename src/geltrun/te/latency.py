@@ -1,5 +1,7 @@
 """Latency in units that do not depend on a network's extent. Routers import it, so numpy only."""
 
+from functools import lru_cache
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
@@ -10,6 +12,7 @@ _HOP_LATENCY_FRACTION = 0.01
 _SAMPLE_SITE_COUNT = 16
 
 
+@lru_cache(maxsize=2)
 def compute_relative_latency(topology: Topology) -> FloatArray:
     """Return each arc's latency over the mean lowest latency between sites; always positive."""
     sites = np.arange(topology.site_count)
@@ -21,4 +24,6 @@ def compute_relative_latency(topology: Topology) -> FloatArray:
         ):
             np.minimum.at(row, topology.arc_head, via_ms)
     mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
-    return topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+    latency = topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+    latency.flags.writeable = False  # every caller receives this array
+    return latency

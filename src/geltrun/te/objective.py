@@ -1,23 +1,17 @@
-"""The terms of the planner's objective: utility tiers, latency cost and link penalty."""
+"""The terms of the planner's objective: utility tiers and the squared-utilization penalty."""
 
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.packing import PROTECTED_FRACTION
-from geltrun.model.topology import Topology
-from geltrun.solver.paths import compute_distances
+from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 
 # Expected delivered traffic is concave in a rate limit, with slope P(demand > limit). The tiers
 # approximate that slope for a heavy-tailed error. Each ends at a multiple of the log deviation.
 _TIER_END_DEVIATIONS = np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5])
 _TIER_VALUE = np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07])
-_MAX_LOG_HEDGE = 1.5
-_PROTECTED_VALUE = 3.0
-# Of the mean latency between sites. It breaks ties, also where every latency is 0.
-_HOP_LATENCY_FRACTION = 0.01
-_LATENCY_SAMPLE_SITES = 16
+MAX_LOG_HEADROOM = 1.5
 
 
 class Utility(NamedTuple):
@@ -25,23 +19,17 @@ class Utility(NamedTuple):
     tier_value: FloatArray  # [tier]
 
 
-def build_hedged_utility(rate_gbps: FloatArray, log_deviation: FloatArray) -> Utility:
-    log_end = np.clip(
-        np.outer(log_deviation, _TIER_END_DEVIATIONS), -_MAX_LOG_HEDGE, _MAX_LOG_HEDGE
-    )
-    tier_end = np.insert(np.exp(log_end), 0, PROTECTED_FRACTION, axis=1)
-    tier_gbps = rate_gbps[:, None] * np.diff(tier_end, prepend=0.0)
-    return Utility(tier_gbps, np.insert(_TIER_VALUE, 0, _PROTECTED_VALUE))
-
-
-def compute_relative_latency(topology: Topology) -> FloatArray:
-    """Return each arc's latency over the mean lowest latency between sites; always positive."""
-    sites = np.arange(topology.site_count)
-    sample = sites[:: max(len(sites) // _LATENCY_SAMPLE_SITES, 1)]
-    source, target = np.repeat(sample, len(sites)), np.tile(sites, len(sample))
-    latency_ms = compute_distances(topology, topology.arc_latency_ms, source, target)
-    mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
-    return topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+def build_utility(
+    rate_gbps: FloatArray,
+    log_deviation: FloatArray,
+    priority_gbps: FloatArray,
+    priority_value: float = DEFAULT_PLANNER_SETTINGS.protected_value,
+) -> Utility:
+    """Return the expected delivered traffic, with ``priority_value`` for the first part."""
+    log_end = np.outer(_TIER_END_DEVIATIONS, log_deviation)
+    end_gbps = rate_gbps * np.exp(log_end.clip(-MAX_LOG_HEADROOM, MAX_LOG_HEADROOM))
+    end_gbps = np.vstack([0 * priority_gbps, priority_gbps, np.maximum(end_gbps, priority_gbps)])
+    return Utility(np.diff(end_gbps, axis=0).T.copy(), np.append(priority_value, _TIER_VALUE))
 
 
 def compute_curvature(
@@ -52,3 +40,15 @@ def compute_curvature(
     mean_capacity_gbps = float(capacity_gbps.sum()) / max(int(is_live.sum()), 1)
     divisor = np.where(is_live & is_regularized, capacity_gbps**2, np.inf)
     return link_penalty * mean_capacity_gbps / divisor
+
+
+def compute_slice_curvature(
+    budget_gbps: FloatArray, is_regularized: BoolArray | bool, settings: PlannerSettings
+) -> FloatArray:
+    """Return the curvature of ``penalty / 2 * sum(load^2 / budget)``.
+
+    Summed over the slices, that is at least ``penalty / 2 * sum(capacity * utilization^2)``, with
+    equality if shares follow loads. So no controller needs the other slices' loads.
+    """
+    penalty = settings.budget_penalty + settings.link_penalty * is_regularized
+    return penalty / np.where(budget_gbps > 0, budget_gbps, np.inf)

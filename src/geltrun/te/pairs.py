@@ -1,11 +1,14 @@
-"""Extend a demand estimate to every pair that a slice's headends can source."""
+"""The traffic that one slice plans: one demand per pair of sites, with the rate of each class."""
 
 from collections.abc import Sequence
+from dataclasses import dataclass
 
 import numpy as np
 
-from geltrun.model.arrays import take_matches
-from geltrun.model.traffic import DemandEstimate, Demands, match_pairs
+from geltrun.model.arrays import FloatArray
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.deployment import Network
+from geltrun.model.traffic import DemandEstimate, Demands
 
 # An idle or unobserved pair is planned at this fraction of the mean rate of a pair.
 _MIN_RATE_FRACTION = 1e-3
@@ -14,19 +17,41 @@ _MIN_LOG_DEVIATION = 0.01
 _UNOBSERVED_LOG_DEVIATION = 0.5
 
 
+@dataclass(frozen=True, eq=False)
+class SliceTraffic:
+    demands: Demands  # the sum of the classes
+    class_gbps: FloatArray  # [class, pair]; one row without classes
+    log_deviation: FloatArray  # [pair]
+
+    @property
+    def has_classes(self) -> bool:
+        return len(self.class_gbps) > 1
+
+
 def complete_estimate(
-    estimate: DemandEstimate, sites: Sequence[int], site_count: int
-) -> DemandEstimate:
-    """Return an estimate with a positive rate for every pair from ``sites`` to another site."""
-    source = np.repeat(np.sort(np.array(sites, np.int32)), site_count)
-    target = np.tile(np.arange(site_count, dtype=np.int32), len(sites))
-    source, target = source[source != target], target[source != target]
-    index = match_pairs(source, target, estimate.demands)
-    rate_gbps = take_matches(estimate.demands.rate_gbps, index, 0.0)
-    min_rate_gbps = max(_MIN_RATE_FRACTION * rate_gbps.sum() / max(len(index), 1), _MIN_RATE_GBPS)
-    rate_gbps = np.maximum(rate_gbps, min_rate_gbps)
-    deviation = take_matches(estimate.log_deviation, index, _UNOBSERVED_LOG_DEVIATION)
-    deviation = np.maximum(deviation, _MIN_LOG_DEVIATION)
+    estimate: DemandEstimate, sites: Sequence[int], network: Network
+) -> SliceTraffic:
+    """Return a positive rate for every class of every pair from ``sites`` to another site."""
+    site_count, sources = network.topology.site_count, np.sort(np.array(sites, np.int32))
+    site_row = np.full(site_count, -1)
+    site_row[sources] = np.arange(len(sources))
+    known = estimate.demands
+    index = np.flatnonzero((site_row >= 0).take(known.source) & (known.source != known.target))
+    known = known.select_pairs(index)
+    row, target = np.nonzero(sources[:, None] != np.arange(site_count))
+    pair = site_row[known.source] * (site_count - 1) + known.target - (known.target > known.source)
+    has_classes = known.has_classes or network.has_classes
+    cell = known.pair_class.astype(np.intp) * has_classes * len(target) + pair
+
+    class_gbps = np.zeros((CLASS_COUNT if has_classes else 1, len(target)))
+    class_gbps.put(cell, known.rate_gbps)
+    min_rate_gbps = _MIN_RATE_FRACTION * class_gbps.sum() / max(class_gbps.size, 1)
+    class_gbps = np.maximum(class_gbps, max(min_rate_gbps, _MIN_RATE_GBPS))
+    rate_gbps = class_gbps.sum(axis=0)
+    class_deviation = np.full(class_gbps.shape, _UNOBSERVED_LOG_DEVIATION)
+    class_deviation.put(cell, np.maximum(estimate.log_deviation[index], _MIN_LOG_DEVIATION))
+    deviation = (class_deviation * class_gbps).sum(axis=0) / rate_gbps
     # A pair's deviation rests on few samples, so it is shrunk toward the traffic-weighted mean.
     deviation = np.sqrt(deviation * np.sum(deviation * rate_gbps / rate_gbps.sum()))
-    return DemandEstimate(estimate.cycle, Demands(source, target, rate_gbps), deviation)
+    demands = Demands(sources[row], target.astype(np.int32), rate_gbps)
+    return SliceTraffic(demands, class_gbps, deviation)

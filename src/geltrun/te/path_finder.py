@@ -1,121 +1,130 @@
 """The paths that a plan may use: live, within the segment depth, and around drained sites."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import (
-    BoolArray,
-    FloatArray,
-    IntArray,
-    build_offsets,
-    expand_offsets,
-    sum_by_index,
-)
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
-from geltrun.model.traffic import Demands, match_pairs
-from geltrun.solver.paths import compute_demand_minimum, merge_paths, search_paths
-
-_MIN_PRICED_GAIN = 0.01
+from geltrun.model.traffic import Demands
+from geltrun.solver.compiled_paths import compile_paths
+from geltrun.solver.paths import (
+    concatenate_paths,
+    find_last_hop_paths,
+    match_paths,
+    merge_paths,
+    search_paths,
+)
+from geltrun.solver.standbys import find_standbys
+from geltrun.te.latency import compute_relative_latency
 
 
 @dataclass(frozen=True, eq=False)
 class PathFinder:
-    """Every result is grouped by ``demands``."""
+    """Every result is grouped by ``demands``, which has no classes."""
 
     network: Network
     demands: Demands
     capacity_gbps: FloatArray  # [arc], 0 if dead or drained
     drained_sites: frozenset[int] = frozenset()  # they source and sink traffic, but relay none
 
-    def collect_paths(self, candidates: PathSet, arc_weight: FloatArray) -> PathSet:
-        """Return each demand's shortest path, followed by its other usable candidates."""
-        shortest = self._search_paths(arc_weight, self.demands.source, self.demands.target)
-        return merge_paths(shortest, self.select_usable_paths(candidates)).paths
+    @cached_property
+    def shortest_paths(self) -> PathSet:
+        """Each demand's path of the lowest latency."""
+        return self.find_cheapest_paths(self.network.topology.arc_latency_ms)
 
-    def select_usable_paths(self, paths: PathSet) -> PathSet:
+    def collect_paths(self, candidates: PathSet) -> PathSet:
+        """Return each demand's path of least latency cost, and then its other usable candidates."""
+        cheapest = self.find_cheapest_paths(compute_relative_latency(self.network.topology))
+        return merge_paths(cheapest, self.select_usable_paths(candidates)).paths
+
+    def select_usable_paths(self, paths: PathSet, is_selected: BoolArray | bool = True) -> PathSet:
         """``paths`` may cover any pairs, in ascending order of (source, target)."""
-        topology = self.network.topology
-        source = topology.arc_tail[paths.arc[paths.path_offset[:-1]]]
-        target = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]]
-        demand = match_pairs(source, target, self.demands)
-        paths, demand = paths.select_paths(demand >= 0), demand[demand >= 0]
-        is_hop_blocked = self._is_from_drained_site[paths.arc]
-        is_hop_blocked[paths.path_offset[:-1]] = False
-        is_hop_blocked |= self.capacity_gbps[paths.arc] == 0
-        return self._group_unblocked_paths(paths, demand, is_hop_blocked)
-
-    def add_priced_paths(
-        self, paths: PathSet, arc_weight: FloatArray, min_gain: float = _MIN_PRICED_GAIN
-    ) -> PathSet:
-        """Add each demand's shortest path where it improves on all of the demand's paths."""
-        best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
-        added = self._search_paths(
-            arc_weight, self.demands.source, self.demands.target, best_weight - min_gain
+        topology, paths = self.network.topology, compile_paths(paths)
+        first_arc = paths.arc.take(paths.path_offset[:-1])
+        last_arc = paths.arc.take(paths.path_offset[1:] - 1)
+        demand = self._find_demands(
+            topology.arc_tail.take(first_arc), topology.arc_head.take(last_arc)
         )
-        return merge_paths(paths, added).paths
+        # Only the first arc may leave a drained site.
+        is_drained = self._is_from_drained_site
+        blocked_count = paths.sum_along_paths(is_drained + 2.0 * (self.capacity_gbps == 0))
+        is_usable = is_selected & (demand >= 0) & (blocked_count == is_drained.take(first_arc))
+        index = np.flatnonzero(is_usable)
+        path_count = np.bincount(demand[index], minlength=len(self.demands.source))
+        return paths.gather_paths(build_offsets(path_count), index)
+
+    def find_cheapest_paths(
+        self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf
+    ) -> PathSet:
+        """Return each demand's path of least weight, if that is below ``max_weight``."""
+        network, pairs = self.network, (self.demands.source, self.demands.target)
+
+        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
+            limit = np.where(is_searched, max_weight, 0.0)
+            return search_paths(network.topology, weight, *pairs, network.max_segment_depth, limit)[
+                0
+            ]
+
+        return self._search_around_drains(search, arc_weight)
 
     def find_last_hop_paths(
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
     ) -> PathSet:
         """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
-        topology, target = self.network.topology, self.demands.target
-        arcs = np.flatnonzero(np.isfinite(arc_weight) & ~self._is_from_drained_site)
-        arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head[arcs]))]
-        degree = np.bincount(topology.arc_head[arcs], minlength=topology.site_count)
-        offset = build_offsets(np.minimum(path_count, degree[target]))
-        demand = expand_offsets(offset)
-        rank = np.arange(len(demand)) - offset[demand]
-        last_arc = arcs[build_offsets(degree)[target[demand]] + rank]
+        topology, depth = self.network.topology, self.network.max_segment_depth
+        pairs = self.demands.source, self.demands.target
 
-        source, last_site = self.demands.source[demand], topology.arc_tail[last_arc]
-        prefixes = self._search_paths(arc_weight, source, last_site, reserved_hops=1)
-        prefix_offset = prefixes.path_offset[prefixes.demand_offset]
-        paths = PathSet(
-            offset,
-            build_offsets(np.diff(prefix_offset) + 1),
-            np.insert(prefixes.arc, prefix_offset[1:], last_arc),
-        )
-        # Block a prefix that passes the target, and a last hop that no prefix reaches.
-        hop_tail = topology.arc_tail[paths.arc]
-        is_hop_blocked = hop_tail == target[demand][paths.hop_path]
-        is_hop_blocked[paths.path_offset[:-1]] |= hop_tail[paths.path_offset[:-1]] != source
-        return self._group_unblocked_paths(paths, demand, is_hop_blocked)
+        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
+            count = path_count * is_searched
+            return find_last_hop_paths(topology, weight, budget_gbps, *pairs, count, depth)
+
+        return self._search_around_drains(search, arc_weight)
+
+    def find_standbys(
+        self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
+    ) -> PathSet:
+        """Return up to ``path_count[demand]`` paths that avoid the risks of their primary."""
+        topology, depth = self.network.topology, self.network.max_segment_depth
+
+        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
+            return find_standbys(
+                topology,
+                weight,
+                primaries.select_paths(is_searched.take(primaries.path_demand)),
+                path_count,
+                depth,
+            )
+
+        paths = self._search_around_drains(search, arc_weight)
+        return paths.select_paths(match_paths(paths, paths) == np.arange(paths.path_count))
 
     @cached_property
     def _is_from_drained_site(self) -> BoolArray:
         return np.isin(self.network.topology.arc_tail, list(self.drained_sites))
 
-    def _group_unblocked_paths(
-        self, paths: PathSet, path_demand: IntArray, is_hop_blocked: BoolArray
+    def _find_demands(self, source: IntArray, target: IntArray) -> IntArray:
+        """Return each pair's index in ``demands``, or -1. Row 0 is for sites without a demand."""
+        demands, site_count = self.demands, self.network.topology.site_count
+        is_source = np.bincount(demands.source, minlength=site_count) > 0
+        row_start = np.cumsum(is_source) * is_source * site_count
+        table = np.full(row_start.max() + site_count, -1)
+        table[row_start.take(demands.source) + demands.target] = np.arange(len(demands.source))
+        return table.take(row_start.take(source) + target)
+
+    def _search_around_drains(
+        self, search: Callable[[FloatArray, BoolArray], PathSet], arc_weight: FloatArray
     ) -> PathSet:
-        is_usable = sum_by_index(paths.hop_path, is_hop_blocked * 1.0, paths.path_count) == 0
-        selected = paths.select_paths(is_usable)
-        path_count = np.bincount(path_demand[is_usable], minlength=len(self.demands.source))
-        return PathSet(build_offsets(path_count), selected.path_offset, selected.arc)
-
-    def _search_paths(
-        self,
-        arc_weight: FloatArray,
-        source: IntArray,
-        target: IntArray,
-        max_weight: FloatArray | float = np.inf,
-        reserved_hops: int = 0,
-    ) -> PathSet:
-        topology = self.network.topology
-        max_hops = self.network.max_segment_depth - reserved_hops
-
-        def search_around(is_blocked: BoolArray, source: IntArray, target: IntArray) -> PathSet:
-            weight = np.where(is_blocked | (self.capacity_gbps == 0), np.inf, arc_weight)
-            return search_paths(topology, weight, source, target, max_hops, max_weight)[0]
-
-        paths = search_around(self._is_from_drained_site, source, target)
-        for site in sorted(self.drained_sites):
-            # Only its own demands may leave a drained site. The others become self pairs here.
-            is_blocked = self._is_from_drained_site & (topology.arc_tail != site)
-            own_target = np.where(source == site, target, site)
-            own_paths = search_around(is_blocked, np.full_like(source, site), own_target)
-            paths = merge_paths(paths, own_paths).paths
+        """Call ``search`` with weights and a mask of demands, once more per drained source."""
+        tail, source = self.network.topology.arc_tail, self.demands.source
+        live_weight = np.where(self.capacity_gbps > 0, arc_weight, np.inf)
+        weight = np.where(self._is_from_drained_site, np.inf, live_weight)
+        is_drained = np.isin(source, list(self.drained_sites))
+        paths = search(weight, ~is_drained)
+        for site in np.unique(source[is_drained]):
+            own_paths = search(np.where(tail == site, live_weight, weight), source == site)
+            paths = concatenate_paths(paths, own_paths).paths
         return paths

@@ -2,7 +2,6 @@
 
 from collections.abc import Sequence
 from dataclasses import replace
-from functools import cached_property
 
 import numpy as np
 from numpy.typing import ArrayLike
@@ -12,15 +11,18 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.solver.column_generation import finish_solve
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import match_paths
-from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
-from geltrun.te.allowances import build_policies
-from geltrun.te.objective import compute_curvature, compute_relative_latency
+from geltrun.solver.problem import FlowProblem, FlowSolution
+from geltrun.te.allocation import Allocation
+from geltrun.te.latency import compute_relative_latency
+from geltrun.te.objective import compute_curvature
 from geltrun.te.pairs import complete_estimate
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.plan_check import PlanningError, verify_paths
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
+from geltrun.te.policies import build_policy_tables
 from geltrun.te.slice_routing import SliceRouting, route_slice
 
 __all__ = ["Planner", "PlanningError", "SliceRouting"]
@@ -43,7 +45,7 @@ class Planner:
         self._settings = settings
         self._network_solution: FlowSolution | None = None
         self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
-        self._slice_solution: FlowSolution | None = None
+        self._allocation: Allocation | None = None
 
     def compute_routings(
         self,
@@ -72,15 +74,15 @@ class Planner:
         result = route_slice(
             self._network,
             estimate,
-            self._model.paths,
+            self._model,
             capacity_gbps,
             available_share,
             sites,
             drained_sites=drained_sites,
-            previous=self._slice_solution,
+            previous=self._allocation,
             settings=self._settings,
         )
-        self._slice_solution = result.solution
+        self._allocation = result.allocation
         return result
 
     def solve_network(
@@ -90,6 +92,7 @@ class Planner:
         drained_sites: frozenset[int] = frozenset(),
     ) -> FlowSolution:
         """Route every slice's demands at full capacity, as this controller sees them."""
+        demands = demands.merge_classes()
         inputs: tuple[ArrayLike, ...] = (
             demands.source,
             demands.target,
@@ -100,14 +103,15 @@ class Planner:
             paths = self._network_solution.problem.paths
         else:
             finder = PathFinder(self._network, demands, capacity_gbps, drained_sites)
-            paths = finder.collect_paths(self._model.paths, self._arc_cost)
+            paths = finder.collect_paths(self._model.paths)
         # The anchor is the lowest-latency path. It depends on no history, so controllers with
         # equal views solve equal problems.
         is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]
         settings = self._settings
+        arc_cost = settings.latency_cost * compute_relative_latency(self._network.topology)
         problem = FlowProblem(
             paths,
-            paths.sum_along_paths(self._arc_cost),
+            paths.sum_along_paths(arc_cost),
             demands.rate_gbps[:, None],
             np.ones(1),
             capacity_gbps,
@@ -116,15 +120,10 @@ class Planner:
             settings.split_penalty,
             demands.rate_gbps[paths.path_demand] * is_shortest,
         )
-        solver_settings = SolverSettings(settings.gap_tolerance, settings.max_iterations)
-        self._network_solution = solve_flows(problem, self._network_solution, solver_settings)
+        solution = solve_flows(problem, self._network_solution, settings.network_solver)
+        self._network_solution = finish_solve(solution, settings.network_solver)
         self._path_inputs = inputs
         return self._network_solution
-
-    @cached_property
-    def _arc_cost(self) -> FloatArray:
-        """Not in ``__init__``, where loading the first kernel would delay the fences."""
-        return self._settings.latency_cost * compute_relative_latency(self._network.topology)
 
     def _build_unlimited_routings(
         self,
@@ -134,19 +133,20 @@ class Planner:
         drained_sites: frozenset[int],
     ) -> dict[int, Routing]:
         """Return the splits of ``solution``. A pair without flow takes its lowest-latency path."""
-        demands = complete_estimate(estimate, sites, self._network.topology.site_count).demands
+        traffic = complete_estimate(estimate, sites, self._network)
+        demands = traffic.demands
         finder = PathFinder(self._network, demands, solution.problem.limit_gbps, drained_sites)
-        paths = finder.collect_paths(self._model.paths, self._arc_cost)
+        paths = finder.collect_paths(self._model.paths)
         flow_gbps = take_matches(
             solution.flow_gbps, match_paths(paths, solution.problem.paths), 0.0
         )
         is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
         flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
+        class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}
-        for site in sites:
-            policies = build_policies(site, demands, paths, flow_gbps)
-            verify_paths(self._network, site, policies)
-            policies = replace(policies, rate_limit_gbps=np.full(len(policies.endpoint), np.inf))
+        for site, table in build_policy_tables(sites, demands, paths, class_flow_gbps).items():
+            verify_paths(self._network, site, table)
+            policies = replace(table, rate_limit_gbps=np.full(len(table.endpoint), np.inf))
             routings[site] = Routing(policies, Allowance.from_dense(np.zeros(0)))
         return routings
 

@@ -1,24 +1,54 @@
-"""The planner's parameters. Values and costs are relative to one Gbps of delivered traffic."""
+"""The planner's parameters. Values and costs are relative to one Gbps of delivered traffic.
+
+``docs/mathematics.md`` has the formulas, and ``journal/planner-speed.md`` the measured effects.
+"""
 
 from dataclasses import dataclass
+
+from geltrun.solver.problem import SolverSettings
 
 
 @dataclass(frozen=True)
 class PlannerSettings:
-    link_penalty: float = 0.02  # of the whole-network solve, for an arc of the mean capacity
-    budget_penalty: float = 0.03  # the marginal cost of load on an arc whose budget is full
-    split_penalty: float = 0.02  # of the whole-network solve
-    churn_penalty: float = 0.1  # the split penalty of the own-slice solve, around the last plan
+    # The objective.
     latency_cost: float = 0.05  # of a path with the mean latency between sites
-    is_hedged: bool = True
-    path_rounds: int = 2  # of path generation per cycle
-    cold_path_rounds: int = 12  # of path generation without a previous solution
-    standby_count: int = 2  # candidates of weight 0 per policy, for local repair
-    burst_path_count: int = 6  # paths with distinct last hops, for a pair of the mean rate
-    refinement_steps: int = 40  # of the allowances, on sampled demands
-    gap_tolerance: float = 2e-4  # of the whole-network solve
-    slice_gap_tolerance: float = 1e-3
-    max_iterations: int = 400
+    link_penalty: float = 0.02  # the marginal cost of squared utilization on a full regularized arc
+    budget_penalty: float = 0.015  # the same on every arc; it spreads the headroom for bursts
+    churn_penalty: float = 0.1  # on the squared distance from the last plan's splits
+    split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
+    protected_value: float = 3.0  # of the protected part of each demand
+    deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
+
+    # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
+    default_value: float = 16.0
+    interactive_headroom: float = 4.0  # in log deviations; lower classes of the pair use it
+    congestion_cost: float = 0.1  # the part of the lower classes' prices that interactive pays
+
+    # Column generation. A round runs if its paths would gain round_gain of the total demand.
+    path_rounds: int = 8
+    cold_path_rounds: int = 16  # without a previous solution
+    min_path_gain: float = 0.01
+    round_gain: float = 2e-3
+    idle_path_margin: float = 0.05  # an idle path stays while it is this close to the cheapest
+    slice_solver: SolverSettings = SolverSettings(1e-3, 400)  # noqa: RUF009 (immutable)
+    network_solver: SolverSettings = SolverSettings(2e-4, 400)  # noqa: RUF009 (immutable)
+
+    # Paths of weight 0, for a pair of the mean rate. Counts follow the square root of the rate.
+    standby_count: float = 2.0  # they avoid the primary's bundles, groups and sites
+    max_standby_count: int = 4
+    burst_path_count: float = 6.0  # they have distinct last hops
+    max_burst_path_count: int = 12
+    narrowness_cost: float = 0.05  # of an arc with the mean budget; steers them to wide arcs
+
+    # Allowances. Heavy-tailed errors favour small claims, so the exponent is below 1/2.
+    variance_exponent: float = 0.45
+    max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
+    repair_weight: float = 0.0
+    reserve: float = 0.0
+    # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
+    # and nothing at peak load, but triple the planning time, so only safe plans use them. Enable
+    # them where plans are rarely replaced. See journal/sampled-allowances.md.
+    refinement_steps: int = 0
 
 
 DEFAULT_PLANNER_SETTINGS = PlannerSettings()

@@ -104,7 +104,7 @@ def test_pair_does_not_starve_on_a_detour_that_no_sample_trained():
     result = route_slice(
         deployment.network,
         DemandEstimate(0, history.get_demands(0), np.full(2, 0.1)),
-        deployment.planning_model.paths,
+        deployment.planning_model,
         topology.compute_arc_capacity([0]),
         deployment.share[0],
         sites=[0],

@@ -19,7 +19,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import concatenate_paths
-from geltrun.solver.problem import FlowSolution
+from geltrun.te.allocation import Allocation
 from geltrun.te.offline.routing import round_flows, route_demands
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.prices import Prices
@@ -35,7 +35,7 @@ class NetworkRouting:
     topology: Topology  # with the live capacity
     paths: PathSet
     flow_gbps: FloatArray  # [path], positive and within capacity
-    solutions: tuple[FlowSolution, ...]  # [slice]
+    allocations: tuple[Allocation, ...]  # [slice]
     prices: Prices | None  # of the dynamic shares
 
     @cached_property
@@ -70,13 +70,16 @@ class Predictor:
         network = self._build_network(topology)
         share, prices = self._settle_shares(capacity_gbps, previous)
         demand_slice = network.site_slice[self.demands.source]
-        solutions = []
+        allocations, rounded = [], []
         for index, slice_share in enumerate(share):
             demands = self.demands.select_pairs(demand_slice == index)
             limit_gbps = self.max_utilization * slice_share * capacity_gbps
             finder = PathFinder(network, demands, limit_gbps, self.drained_sites)
-            solutions.append(route_demands(finder, previous.solutions[index] if previous else None))
-        slice_paths, slice_flow_gbps = zip(*map(round_flows, solutions), strict=True)
+            allocations.append(
+                route_demands(finder, previous.allocations[index] if previous else None)
+            )
+            rounded.append(round_flows(finder, allocations[-1]))
+        slice_paths, slice_flow_gbps = zip(*rounded, strict=True)
         paths = reduce(
             lambda first, second: concatenate_paths(first, second).paths,
             (
@@ -87,7 +90,7 @@ class Predictor:
         flow_gbps = np.empty(paths.path_count)
         order = np.argsort(demand_slice[paths.path_demand], kind="stable")
         flow_gbps[order] = np.concatenate(slice_flow_gbps)
-        return NetworkRouting(topology, paths, flow_gbps, tuple(solutions), prices)
+        return NetworkRouting(topology, paths, flow_gbps, tuple(allocations), prices)
 
     def _build_network(self, topology: Topology) -> Network:
         if self.deployment is not None:

@@ -104,9 +104,8 @@ def rank_bundle_upgrades(
     """
     baseline = predictor.predict_baseline(topology)
     is_full = np.zeros(topology.arc_count, bool)
-    for solution in baseline.solutions:
-        load_gbps = solution.problem.paths.compute_arc_load(solution.flow_gbps, topology.arc_count)
-        is_full |= compute_utilization(load_gbps, solution.problem.limit_gbps) > FULL_UTILIZATION
+    for each in baseline.allocations:
+        is_full |= compute_utilization(each.load_gbps, each.budget_gbps) > FULL_UTILIZATION
     bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
     evaluate = partial(_evaluate_upgrade, predictor, baseline, added_gbps)
     upgrades = _evaluate_cases(predictor, evaluate, bundles, worker_count, show_progress)

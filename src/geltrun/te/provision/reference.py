@@ -1,17 +1,15 @@
 """The reference routing: the regularized optimum of the whole network for the forecast."""
 
-from dataclasses import replace
-
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
-from geltrun.solver.flows import solve_flows
+from geltrun.solver.column_generation import generate_columns
 from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
-from geltrun.te.objective import compute_relative_latency
+from geltrun.te.latency import compute_relative_latency
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS
 
 # Far above the planner's: evenly loaded arcs leave each slice the same headroom everywhere.
@@ -31,25 +29,29 @@ def solve_reference_routing(
     arc_cost[capacity_gbps == 0] = np.inf
     pairs = forecast.source, forecast.target
     paths = find_diverse_paths(topology, arc_cost, *pairs, paths_per_demand, max_segment_depth)
-    problem = FlowProblem(
-        paths,
-        paths.sum_along_paths(arc_cost),
-        tier_gbps=forecast.rate_gbps[:, None],
-        # The penalty alone must not make the longest path unprofitable.
-        tier_value=np.array([1 + LINK_PENALTY * max_segment_depth / 2]),
-        limit_gbps=capacity_gbps,
-        curvature=LINK_PENALTY / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
-        background_gbps=np.zeros(topology.arc_count),
-        split_penalty=SPLIT_PENALTY,
-    )
-    solution = solve_flows(problem, None, SOLVER_SETTINGS)
-    for _ in range(PATH_ROUND_COUNT):
-        paths = add_priced_paths(
-            topology, paths, solution.price + arc_cost, *pairs, max_segment_depth, MIN_PATH_GAIN
+
+    def build_problem(paths: PathSet, _: FlowSolution | None) -> FlowProblem:
+        return FlowProblem(
+            paths,
+            paths.sum_along_paths(arc_cost),
+            tier_gbps=forecast.rate_gbps[:, None],
+            # The penalty alone must not make the longest path unprofitable.
+            tier_value=np.array([1 + LINK_PENALTY * max_segment_depth / 2]),
+            limit_gbps=capacity_gbps,
+            curvature=LINK_PENALTY / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
+            background_gbps=np.zeros(topology.arc_count),
+            split_penalty=SPLIT_PENALTY,
+        )
+
+    def add_paths(solution: FlowSolution) -> PathSet:
+        paths, weight = solution.problem.paths, solution.price + arc_cost
+        return add_priced_paths(
+            topology, paths, weight, *pairs, max_segment_depth, MIN_PATH_GAIN
         ).paths
-        problem = replace(problem, paths=paths, path_cost=paths.sum_along_paths(arc_cost))
-        solution = solve_flows(problem, solution, SOLVER_SETTINGS)
-    return solution
+
+    return generate_columns(
+        paths, build_problem, add_paths, None, SOLVER_SETTINGS, PATH_ROUND_COUNT
+    )
 
 
 def select_candidates(reference: FlowSolution, paths_per_demand: int) -> PathSet:

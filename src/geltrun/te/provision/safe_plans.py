@@ -9,12 +9,14 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, PlanningModel
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import DemandEstimate
+from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.provision.workers import Workers
 from geltrun.te.slice_routing import route_slice
 
-# A headend pools its policies' rates, so each pair is hedged by less than its forecast error.
+# A headend pools its policies' rates, so each pair gets less headroom than its forecast error.
 FORECAST_MARGIN = 1.1
 LOG_DEVIATION = 0.15
+SAFE_SETTINGS = PlannerSettings(round_gain=1e-4, refinement_steps=40)
 
 
 def compute_safe_routings(
@@ -29,8 +31,11 @@ def compute_safe_routings(
 def _route_forecast(
     network: Network, model: PlanningModel, slice_index: int, share: FloatArray
 ) -> dict[int, Routing]:
-    demands = replace(model.forecast, rate_gbps=FORECAST_MARGIN * model.forecast.rate_gbps)
+    forecast = model.build_estimate().demands
+    demands = replace(forecast, rate_gbps=FORECAST_MARGIN * forecast.rate_gbps)
     estimate = DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION))
     capacity_gbps = network.topology.compute_arc_capacity()
     sites = network.find_slice_sites(slice_index)
-    return route_slice(network, estimate, model.paths, capacity_gbps, share, sites).routings
+    return route_slice(
+        network, estimate, model, capacity_gbps, share, sites, settings=SAFE_SETTINGS
+    ).routings

@@ -14,12 +14,13 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, PlanningModel
-from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.packing import EPSILON_GBPS, PROTECTED_FRACTION
 from geltrun.model.traffic import TrafficSeries
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
-from geltrun.te.objective import build_hedged_utility, compute_relative_latency
+from geltrun.te.latency import compute_relative_latency
+from geltrun.te.objective import build_utility
 from geltrun.te.provision.stress import Stress, draw_samples
 from geltrun.te.provision.workers import Workers
 
@@ -130,7 +131,8 @@ class SlicePricer:
         problem = FlowProblem(
             paths,
             paths.sum_along_paths(self._arc_cost),
-            *build_hedged_utility(rate_gbps, self._log_deviation),
+            # Not capped by a path's budget, which would lower the value of a small share.
+            *build_utility(rate_gbps, self._log_deviation, PROTECTED_FRACTION * rate_gbps),
             limit_gbps=budget_gbps,
             curvature=zeros,
             background_gbps=zeros,

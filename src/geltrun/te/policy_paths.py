@@ -1,0 +1,85 @@
+"""Select each policy's paths: those with flow, and those that its headend may need later."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, build_offsets, sum_by_index
+from geltrun.model.paths import PathSet
+from geltrun.solver.compiled_paths import compile_paths
+from geltrun.solver.paths import compute_demand_minimum, merge_paths
+from geltrun.te.allocation import Allocation
+from geltrun.te.latency import compute_relative_latency
+from geltrun.te.path_finder import PathFinder
+from geltrun.te.planner_settings import PlannerSettings
+
+MAX_PATHS_PER_POLICY = 16
+
+
+class PolicyPaths(NamedTuple):
+    paths: PathSet  # of each pair of sites; its classes have the same paths
+    class_flow_gbps: FloatArray  # [class, path]
+    repair_gbps: FloatArray  # [path], what a standby receives if the primary fails
+    arc_cost: FloatArray  # [arc], of latency
+    limit_price: FloatArray  # [arc], of the budget
+
+
+def select_policy_paths(
+    finder: PathFinder, allocation: Allocation, budget_gbps: FloatArray, settings: PlannerSettings
+) -> PolicyPaths:
+    """Add the lowest-latency path, standbys for failures, and paths for bursts."""
+    with np.errstate(divide="ignore"):
+        narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
+    arc_cost = settings.latency_cost * compute_relative_latency(finder.network.topology)
+    arc_weight = allocation.price + arc_cost + settings.narrowness_cost * narrowness
+    # Large pairs lose the most to failures and bursts, and get the most paths.
+    rate_gbps = finder.demands.rate_gbps
+    size = np.sqrt(rate_gbps * len(rate_gbps) / rate_gbps.sum())
+    standby_count = np.ceil(settings.standby_count * size).clip(max=settings.max_standby_count)
+    burst_count = (settings.burst_path_count * size).clip(max=settings.max_burst_path_count)
+
+    flow_gbps = allocation.class_flow_gbps.sum(axis=0)
+    primaries, primary_gbps = _select_primaries(allocation.paths, flow_gbps)
+    standbys = finder.find_standbys(arc_weight, primaries, standby_count.astype(np.int32))
+    # A burst is limited by the cut around its target, so each burst path has another last hop.
+    bursts = finder.find_last_hop_paths(arc_weight, budget_gbps, burst_count.astype(np.int32))
+
+    is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
+    paths, kept_index, standby_index = merge_paths(allocation.paths.select_paths(is_kept), standbys)
+    paths, index, _ = merge_paths(paths, bursts)
+    class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
+    class_flow_gbps[:, index[kept_index]] = allocation.class_flow_gbps.compress(is_kept, axis=1)
+    standby_gbps = primary_gbps / np.maximum(np.diff(standbys.demand_offset), 1)
+    repair_gbps = sum_by_index(
+        index[standby_index], standby_gbps.take(standbys.path_demand), paths.path_count
+    )
+    limit_price = allocation.solutions[-1].limit_price
+    return _limit_path_count(
+        PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, limit_price)
+    )
+
+
+def _select_primaries(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
+    """Return each demand's first path with the most flow, if it has any, and that flow."""
+    max_gbps = np.maximum(-compute_demand_minimum(paths, -flow_gbps), 0.0)
+    index = np.flatnonzero((flow_gbps > 0) & (flow_gbps == max_gbps.take(paths.path_demand)))
+    index = index[np.diff(paths.path_demand[index], prepend=-1) > 0]
+    return compile_paths(paths).gather_paths(build_offsets((max_gbps > 0) * 1), index), max_gbps
+
+
+def _limit_path_count(selection: PolicyPaths) -> PolicyPaths:
+    """Keep each demand's first path, and then those with the most planned or repaired flow."""
+    paths, class_flow_gbps, repair_gbps, *_ = selection
+    is_excessive = (np.diff(paths.demand_offset) > MAX_PATHS_PER_POLICY).take(paths.path_demand)
+    if not is_excessive.any():
+        return selection
+    ranked = paths.select_paths(is_excessive)
+    importance = (class_flow_gbps.sum(axis=0) + repair_gbps)[is_excessive]
+    importance[np.diff(ranked.path_demand, prepend=-1) > 0] = np.inf
+    is_kept = ~is_excessive
+    is_kept[is_excessive] = ranked.rank_paths(-importance) < MAX_PATHS_PER_POLICY
+    return selection._replace(
+        paths=paths.select_paths(is_kept),
+        class_flow_gbps=class_flow_gbps.compress(is_kept, axis=1),
+        repair_gbps=repair_gbps[is_kept],
+    )

@@ -1,0 +1,56 @@
+"""The floor against starvation serves every pair, and lets no large demand evict small ones."""
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from geltrun.model.settings import Mode
+from geltrun.router.headend import fit_policies
+from geltrun.te.planner import Planner
+from tests.router.test_headend import build_policies, fit_and_admit
+from tests.te.test_planner import build_config, build_estimate
+from tests.topologies import build_topology
+
+TRIANGLE = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
+LARGE_RATES_GBPS = [900, 9000, 9e6]
+
+
+@pytest.mark.parametrize("large_gbps", LARGE_RATES_GBPS)
+def test_plan_carries_small_demands_beside_a_large_one(large_gbps):
+    rates = {("s0", "s1"): large_gbps, ("s0", "s2"): 100, ("s2", "s1"): 100}
+    plan = api.plan_traffic(TRIANGLE, api.build_demands(TRIANGLE, rates))
+    assert [each.carried_gbps for each in plan.demands] == pytest.approx([100] * 3, rel=1e-3)
+
+
+@pytest.mark.parametrize("large_gbps", LARGE_RATES_GBPS)
+def test_controller_carries_small_demands_beside_a_large_one(large_gbps):
+    estimate = build_estimate({(0, 1): large_gbps, (0, 2): 100, (2, 1): 100})
+    config, capacity_gbps = build_config(TRIANGLE, estimate), TRIANGLE.compute_arc_capacity()
+    planner = Planner(config, Mode.BUDGETED)
+    for _ in range(3):
+        result = planner.compute_routings(estimate, capacity_gbps, config.share, [0, 1, 2])
+        admitted_gbps = 0.0
+        for site, offered_gbps in enumerate(estimate.demands.to_dense(3)):
+            routing = result.routings[site]
+            budget_gbps = routing.allowance.to_dense(TRIANGLE.arc_count) * capacity_gbps
+            policies = fit_policies(routing.policies, budget_gbps, offered_gbps, config.network)
+            admitted_gbps += policies.compute_path_flow(offered_gbps).sum()
+        assert admitted_gbps == pytest.approx(300, rel=3e-3)
+
+
+@pytest.mark.parametrize("large_gbps", LARGE_RATES_GBPS)
+def test_headend_carries_small_demands_beside_a_large_one(large_gbps):
+    policies = build_policies([[[0], [1, 2]], [[1]], [[2]]], [1, 1, 1, 1], [200, 100, 100])
+    flow_gbps = fit_and_admit(policies, [100] * 3, [large_gbps, 100, 100])
+    assert flow_gbps.sum() == pytest.approx(300, rel=0.01)
+
+
+def test_plan_gives_a_large_demand_its_floor_behind_short_pairs():
+    rates = {("s0", "s1"): 2000, ("s0", "s2"): 100, ("s2", "s1"): 100}
+    plan = api.plan_traffic(TRIANGLE, api.build_demands(TRIANGLE, rates), down_links=[0])
+    assert [each.carried_gbps for each in plan.demands] == pytest.approx([40, 60, 60], rel=1e-2)
+
+
+def test_headend_gives_its_floor_to_a_pair_that_outgrew_its_plan():
+    policies = build_policies([[[0, 1, 2]], [[0]], [[1]], [[2]]], [1] * 4, [0.01] + [99.99] * 3)
+    assert fit_and_admit(policies, [100] * 3, [100, 500, 500, 500])[0] == pytest.approx(2, rel=0.01)
