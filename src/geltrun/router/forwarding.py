@@ -174,7 +174,9 @@ class Forwarding:
         self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
         if not self._is_trusted:
             self.allowance = NO_ALLOWANCE
-        policies = fit_policies(routing.policies, self._compute_budget(), self._measured_gbps)
+        network = migration.build_forwarding_config(self._config).network
+        budget_gbps = self._compute_budget()
+        policies = fit_policies(routing.policies, budget_gbps, self._measured_gbps, network)
         if kind is ForwardingKind.REPAIR and (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
