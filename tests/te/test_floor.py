@@ -1,6 +1,5 @@
 """The floor against starvation serves every pair, and lets no large demand evict small ones."""
 
-import numpy as np
 import pytest
 
 from geltrun import api
