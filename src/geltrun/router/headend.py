@@ -26,7 +26,7 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import PolicyTable
+from geltrun.model.plan import WEIGHT_TOTAL, PolicyTable
 
 MAX_SCALING_ROUNDS = 30
 SCALING_TOLERANCE = 1e-3  # of the demand, on the loads' distance from their budgets
@@ -75,7 +75,9 @@ def fit_policies(
 
     budget_gbps = budget_gbps * USABLE_FRACTION
     arc_latency_ms = network.topology.arc_latency_ms[used_arcs] if network else 0 * budget_gbps
-    traffic = _Traffic(paths, split, paths.sum_along_paths(arc_latency_ms), demand_gbps)
+    # Rounding the weights down costs a policy less than one unit per path.
+    routed_gbps = demand_gbps * (1 + np.diff(paths.demand_offset) / WEIGHT_TOTAL)
+    traffic = _Traffic(paths, split, paths.sum_along_paths(arc_latency_ms), routed_gbps)
     admitted_gbps = np.minimum(demand_gbps, limit_gbps)
     width_gbps = compute_width(paths, budget_gbps)
     floor_gbps = compute_floor(demand_gbps, width_gbps)
@@ -88,7 +90,7 @@ def fit_policies(
             paths, traffic.add_flows(0 * split, budget_gbps), min_gbps, budget_gbps
         )
     if is_within_budget:
-        served_gbps = paths.sum_by_demand(flow_gbps) * (1 - LOSS_TOLERANCE)
+        served_gbps = np.minimum(paths.sum_by_demand(flow_gbps), demand_gbps) * (1 - LOSS_TOLERANCE)
         floor_gbps = np.minimum(served_gbps, floor_gbps)
         gain_gbps = np.bincount(policies.policy_class, served_gbps - admitted_gbps).cumsum()
         if np.all(gain_gbps <= 0) and np.all(admitted_gbps >= floor_gbps):
