@@ -33,23 +33,19 @@ DEFAULT_WORKLOADS = (
 FAULT_KINDS = "none", "links", "controllers"
 CYCLE_COUNT = LEASE_CYCLES + 2
 FAILURE_OFFSET_S = 140.0
-GROUP_BUNDLE_COUNT = 3
 
 
 def list_link_faults(scenario: Scenario) -> list[Fault]:
-    """Fail the largest bundle, the one with the most capacity times latency, and then a group.
-
-    The group is a conduit: the longest bundles of the site that has the most.
-    """
+    """Fail the largest bundle, the largest by capacity times latency, and the largest group."""
     topology = scenario.topology
     bundle_gbps, latency_ms = topology.compute_arc_capacity()[::2], topology.arc_latency_ms[::2]
-    hub_bundles = topology.find_outgoing_arcs(int(np.bincount(topology.arc_tail).argmax())) // 2
-    group = hub_bundles[np.argsort(-latency_ms[hub_bundles])][:-1][:GROUP_BUNDLE_COUNT]
-    failures = [bundle_gbps.argmax()], [(bundle_gbps * latency_ms).argmax()], group
+    bundles = bundle_gbps.argmax(), (bundle_gbps * latency_ms).argmax()
+    failures = [np.flatnonzero(topology.link_bundle == bundle) for bundle in bundles]
+    failures.append(max(topology.group_links.values(), key=len, default=()))
     return [
         Fault(FaultKind.LINK_DOWN, int(link), 2 * index, 2 * index + 1, offset_s=FAILURE_OFFSET_S)
-        for index, bundles in enumerate(failures)
-        for link in np.flatnonzero(np.isin(topology.link_bundle, bundles))
+        for index, links in enumerate(failures)
+        for link in links
     ]
 
 

@@ -6,12 +6,17 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import TrafficClass
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.traffic import Demands, TrafficSeries
 
 PEAK_ROW_FRACTION = 0.15
 # Every pair is assumed to have made one further log change of this size, for short histories.
 PRIOR_LOG_CHANGE = 0.15
 MAX_LOG_CHANGE = 1.0
+# A pair without history gets this part of its gravity rate, and all of them at most this part of
+# the forecast's total.
+UNSEEN_PAIR_FRACTION = 0.3
+MAX_UNSEEN_TOTAL = 0.01
 
 
 def remove_self_pairs(history: TrafficSeries) -> TrafficSeries:
@@ -34,6 +39,20 @@ def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatAr
     rate_gbps = compute_forecast(history).split_by_class(forecast)
     rate_gbps[TrafficClass.DEFAULT, ~rate_gbps.any(axis=0)] = 1.0
     return np.asarray(rate_gbps / rate_gbps.sum(axis=0))
+
+
+def add_unseen_pairs(forecast: Demands, site_count: int) -> Demands:
+    """Give every pair without traffic an interactive rate, from a gravity model."""
+    rate_gbps = forecast.to_dense(site_count).swapaxes(1, 2)
+    pair_gbps = rate_gbps.sum(axis=2)
+    total_gbps = pair_gbps.sum() + EPSILON_GBPS
+    added_gbps = np.outer(pair_gbps.sum(axis=1), pair_gbps.sum(axis=0)) * (pair_gbps == 0)
+    np.fill_diagonal(added_gbps, 0.0)
+    max_scale = MAX_UNSEEN_TOTAL * total_gbps / (added_gbps.sum() + EPSILON_GBPS)
+    added_gbps *= min(UNSEEN_PAIR_FRACTION / total_gbps, max_scale)
+    rate_gbps[:, :, TrafficClass.INTERACTIVE] += added_gbps
+    source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
+    return Demands(source, target, rate_gbps[rate_gbps > 0], pair_class.astype(np.int8))
 
 
 def compute_log_deviation(history: TrafficSeries) -> FloatArray:

@@ -10,6 +10,7 @@ from geltrun.model.deployment import Network, PlanningModel
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.te.planner_settings import PlannerSettings
+from geltrun.te.provision.forecast import add_unseen_pairs
 from geltrun.te.provision.workers import Workers
 from geltrun.te.slice_routing import route_slice
 
@@ -32,6 +33,9 @@ def _route_forecast(
     network: Network, model: PlanningModel, slice_index: int, share: FloatArray
 ) -> dict[int, Routing]:
     forecast = model.build_estimate().demands
+    if forecast.has_classes:
+        # No controller will add paths or allowance for a new pair's interactive traffic.
+        forecast = add_unseen_pairs(forecast, network.topology.site_count)
     demands = replace(forecast, rate_gbps=FORECAST_MARGIN * forecast.rate_gbps)
     estimate = DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION))
     capacity_gbps = network.topology.compute_arc_capacity()

@@ -16,12 +16,14 @@ from collections.abc import Sequence
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import TrafficClass
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
+_MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
 
 
 class ClaimModel:
@@ -41,8 +43,8 @@ class ClaimModel:
         self._head_row = self._site_row[topology.arc_head]
         self._neighbour_groups = [np.append(self._head_row, 0)[arcs] for arcs in self._arc_groups]
         self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
-        self._arc_cost = settings.latency_cost * compute_relative_latency(topology)
-        self._arc_cost += settings.hop_cost
+        self._latency = compute_relative_latency(topology)
+        self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
         self.set_capacity(topology.compute_arc_capacity())
 
     def set_capacity(
@@ -59,17 +61,31 @@ class ClaimModel:
         idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
         self._drop_weight = idle_total * np.exp(-self._settings.drop_price) + _MIN_WEIGHT
         self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
+        self._max_idle_cost = -np.log(idle_total.min(where=self._is_routed, initial=0.5))
 
     def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return ``claim_gbps[class, arc]`` of ``rate_gbps[class, source, site]``."""
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
         weight = self._idle_weight * np.exp(-np.outer(sensitivity, price))
-        return np.array(list(map(self._assign_traffic, rate_gbps, weight)))
+        drop_weight = [self._drop_weight] * len(rate_gbps)
+        if len(rate_gbps) > 1:
+            weight[TrafficClass.INTERACTIVE] *= self._compute_interactive_factor()
+            drop_weight[TrafficClass.INTERACTIVE] = np.array(_MIN_WEIGHT)
+        return np.array(list(map(self._assign_traffic, rate_gbps, weight, drop_weight)))
 
-    def _assign_traffic(self, rate_gbps: FloatArray, weight: FloatArray) -> FloatArray:
+    def _compute_interactive_factor(self) -> FloatArray:
+        """Return a factor on each arc's weight, limited so that no pair's walks underflow."""
+        settings = self._settings
+        max_cost = settings.latency_cost * max(_MAX_COST / self._max_idle_cost, 1.0)
+        added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
+        return np.asarray(np.exp(-added_cost * self._latency))
+
+    def _assign_traffic(
+        self, rate_gbps: FloatArray, weight: FloatArray, drop_weight: FloatArray
+    ) -> FloatArray:
         upstream = self._sum_walks(_reverse_arcs(weight), self._is_source)
         unit_gbps = self._is_routed * rate_gbps.T[self._row_site]
-        unit_gbps /= np.maximum(upstream, self._drop_weight)
+        unit_gbps /= np.maximum(upstream, drop_weight)
         downstream = self._sum_walks(weight, unit_gbps)
         upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
         load_gbps: FloatArray = weight * np.einsum(
