@@ -1,11 +1,13 @@
 """The public Python API: plans and what-if questions for one matrix. See docs/planning.md."""
 
 from collections.abc import Collection, Mapping
+from dataclasses import replace
 from pathlib import Path
 from typing import TypedDict, Unpack
 
 import numpy as np
 
+from geltrun.model.classes import CLASS_NAMES, LatencyBound
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_load
@@ -20,6 +22,7 @@ from geltrun.solver.peak_utilization import compute_least_peak_utilization
 from geltrun.storage import deployment as deployment_files
 from geltrun.te.offline.prediction import Predictor, find_routed_demands
 from geltrun.te.offline.traffic_plan import (
+    ClassSummary,
     DemandPlan,
     LinkLoad,
     PathSplit,
@@ -37,10 +40,12 @@ from geltrun.te.offline.what_if import (
 )
 
 __all__ = [
+    "ClassSummary",
     "DemandPlan",
     "Demands",
     "FailureImpact",
     "InputError",
+    "LatencyBound",
     "LinkLoad",
     "PathSplit",
     "PlanSummary",
@@ -62,11 +67,19 @@ __all__ = [
 ]
 
 
-def build_demands(topology: Topology, rate_gbps: Mapping[tuple[str, str], float]) -> Demands:
-    """Return the matrix for rates keyed by (source name, target name)."""
-    source = np.array([topology.get_site_index(name) for name, _ in rate_gbps], np.int32)
-    target = np.array([topology.get_site_index(name) for _, name in rate_gbps], np.int32)
+def build_demands(
+    topology: Topology,
+    rate_gbps: Mapping[tuple[str, str], float] | Mapping[tuple[str, str, str], float],
+) -> Demands:
+    """Return the matrix for rates keyed by names: (source, target), or (source, target, class)."""
+    source = np.array([topology.get_site_index(key[0]) for key in rate_gbps], np.int32)
+    target = np.array([topology.get_site_index(key[1]) for key in rate_gbps], np.int32)
     series = TrafficSeries(source, target, np.array([list(rate_gbps.values())], float), 0.0, 1.0)
+    if any(key[2:] for key in rate_gbps):
+        names = [(*key, "default")[2] for key in rate_gbps]
+        if unknown_names := set(names) - set(CLASS_NAMES):
+            raise InputError(f"class is {min(unknown_names)!r}; expected {', '.join(CLASS_NAMES)}")
+        series = replace(series, traffic_class=np.fromiter(map(CLASS_NAMES.index, names), np.int8))
     return normalize_traffic("demands", series, topology).get_demands(0)
 
 
@@ -94,6 +107,7 @@ class PlanOptions(Conditions, total=False):
     max_utilization: float  # of every link; default 1
     deployment: Deployment | None  # route inside its slices' shares; default: one central solve
     share_mode: ShareMode  # of the deployment; default DYNAMIC
+    latency_bound: LatencyBound  # of interactive traffic; default: the deployment's, if any
 
 
 def read_deployment(directory: Path | str) -> Deployment:
@@ -164,7 +178,6 @@ def _apply_conditions(
     check_load(load)
     links = set(map(topology.get_link_index, conditions.get("down_links", ())))
     links.update(*map(topology.get_group_links, conditions.get("down_groups", ())))
-    demands = demands.merge_classes()
     demands = demands.select_pairs(find_routed_demands(demands))
     return topology.fail_links(links), demands.build_demands(load * demands.rate_gbps)
 
@@ -186,4 +199,6 @@ def _build_predictor(
             )
     damaged, demands = _apply_conditions(topology, demands, options, PlanOptions.__optional_keys__)
     share_mode = ShareMode(options.get("share_mode", ShareMode.DYNAMIC))
-    return Predictor(demands, deployment, max_utilization, share_mode), damaged
+    return Predictor(
+        demands, deployment, max_utilization, share_mode, options.get("latency_bound")
+    ), damaged

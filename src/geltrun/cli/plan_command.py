@@ -43,6 +43,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         default=api.ShareMode.DYNAMIC,
         help="of --deployment (default: %(default)s)",
     )
+    for option, metavar in ("--latency-factor", "FACTOR"), ("--latency-slack-ms", "MS"):
+        summary = "of interactive traffic's latency bound (default: as deployed or in the scenario)"
+        add(option, type=float, default=argparse.SUPPRESS, metavar=metavar, help=summary)
     add("--top", type=parse_count, default=10, metavar="N", help="rows of each table")
     add("--json", action="store_true", help="print every link, demand and path as JSON")
     add = parser.add_argument_group(
@@ -75,16 +78,22 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def run_command(arguments: argparse.Namespace) -> int:
-    topology, demands = _read_inputs(arguments)
+    topology, demands, bound = _read_inputs(arguments)
     down_links = list(arguments.fail_link)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
     conditions = api.Conditions(
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
+    deployment = arguments.deployment and api.read_deployment(arguments.deployment)
+    bound = (deployment and deployment.network.latency_bound) or bound
     baseline_options = api.PlanOptions(
         max_utilization=arguments.max_utilization,
-        deployment=arguments.deployment and api.read_deployment(arguments.deployment),
+        deployment=deployment,
+        latency_bound=api.LatencyBound(
+            getattr(arguments, "latency_factor", bound.factor),
+            getattr(arguments, "latency_slack_ms", bound.slack_ms),
+        ),
         share_mode=arguments.shares,
     )
     options: api.PlanOptions = {**baseline_options, **conditions}
@@ -104,7 +113,7 @@ def run_command(arguments: argparse.Namespace) -> int:
             topology, demands, arguments.upgrades, **execution, **options
         )
     if arguments.json:
-        results |= {"links": plan.links, "demands": plan.demands}
+        results |= {"classes": plan.classes, "links": plan.links, "demands": plan.demands}
         print(msgspec.json.encode(results).decode())
     else:
         print(*_format_sections(plan, results, arguments), sep="\n\n")
@@ -118,6 +127,8 @@ def _format_sections(
     yield plan_text.format_summaries(
         {"baseline": baseline, "what-if": plan.summary} if baseline else {"plan": plan.summary}
     )
+    if plan.classes.keys() - {"default"}:
+        yield plan_text.format_classes(plan)
     if arguments.lowest_peak:
         yield f"Lowest possible peak utilization: {results['lowest_peak_utilization']:.1%}"
     if "failures" in results:
@@ -130,7 +141,9 @@ def _format_sections(
         yield plan_text.format_demands(plan, arguments.top)
 
 
-def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Demands]:
+def _read_inputs(
+    arguments: argparse.Namespace,
+) -> tuple[api.Topology, api.Demands, api.LatencyBound]:
     if arguments.network.is_dir():
         topology = read_topology(arguments.network)
         traffic_path = arguments.traffic or arguments.network / "traffic.npz"
@@ -149,4 +162,8 @@ def _read_inputs(arguments: argparse.Namespace) -> tuple[api.Topology, api.Deman
         if cycle > int(row_cycle[-1]):
             raise api.InputError(f"--cycle is {cycle}; {traffic_path} has 0 to {row_cycle[-1]}")
         total_gbps[row_cycle != cycle] = -1
-    return topology, traffic.get_demands(int(total_gbps.argmax()))
+    return (
+        topology,
+        traffic.get_demands(int(total_gbps.argmax())),
+        settings.get("latency_bound", api.LatencyBound()),
+    )

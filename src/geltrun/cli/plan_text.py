@@ -27,6 +27,15 @@ def format_summaries(summaries: dict[str, api.PlanSummary]) -> str:
     return _format_table(rows, {"": "left"} | dict.fromkeys(summaries, "right"))
 
 
+def format_classes(plan: api.TrafficPlan) -> str:
+    rows = [
+        [name, *(SUMMARY_ROWS[field][1](value) for field, value in vars(summary).items())]
+        for name, summary in plan.classes.items()
+    ]
+    columns = dict.fromkeys(["offered Gbps", "carried Gbps", "latency stretch"], "right")
+    return _format_table(rows, {"class": "left"} | columns)
+
+
 def format_links(plan: api.TrafficPlan, row_count: int) -> str:
     rows = [
         [
@@ -44,7 +53,9 @@ def format_links(plan: api.TrafficPlan, row_count: int) -> str:
 def format_demands(plan: api.TrafficPlan, row_count: int) -> str:
     rows = [
         [
-            f"{demand.source} > {demand.target}",
+            f"{demand.source} > {demand.target} ({demand.traffic_class})".removesuffix(
+                " (default)"
+            ),
             format_number(demand.offered_gbps),
             format_number(demand.carried_gbps),
             "\n".join(f"{' > '.join(path.sites)} ({path.fraction:.1%})" for path in demand.paths),

@@ -85,6 +85,27 @@ def test_the_lowest_peak_utilization_may_exceed_one(conditions, expected):
     assert utilization == pytest.approx(expected, rel=2e-3)
 
 
+def test_classes_are_carried_in_order_of_priority():
+    rate_gbps = {("s0", "s1", "bulk"): 30, ("s0", "s1", "interactive"): 18, ("s0", "s3"): 4}
+    plan = api.plan_traffic(TOPOLOGY, api.build_demands(TOPOLOGY, rate_gbps))
+    expected = pytest.approx({"interactive": 18, "default": 4, "bulk": 8}, rel=1e-3)
+    assert {name: each.carried_gbps for name, each in plan.classes.items()} == expected
+    assert {each.traffic_class: each.carried_gbps for each in plan.demands} == expected
+    assert plan.classes["interactive"].latency_stretch == pytest.approx(1, rel=1e-3)
+
+
+def test_the_command_plans_and_sweeps_a_file_with_classes(deployment, tmp_path, capsys):
+    write_scenario(SCENARIO, tmp_path)
+    write_deployment(deployment, tmp_path / "deployment")
+    traffic_path = tmp_path / "traffic.csv"
+    traffic_path.write_text("source,target,rate_gbps,class\ns1,s3,20,bulk\ns1,s3,4,voice")
+    options = ["--traffic-class=voice=interactive", "--sweep", "--upgrades", "--lowest-peak"]
+    options += [f"--traffic={traffic_path}", f"--deployment={tmp_path / 'deployment'}"]
+    assert main(["plan", str(tmp_path), *options]) == 0
+    assert "interactive 4.00 4.00 1.000" in " ".join(capsys.readouterr().out.split())
+    assert main(["plan", str(tmp_path), "--latency-factor=0.5"]) == 2
+
+
 def test_a_misspelled_option_is_refused():
     with pytest.raises(TypeError, match="down_link"):
         api.plan_traffic(TOPOLOGY, DEMANDS, down_link=[0])

@@ -12,6 +12,7 @@ from functools import cached_property, reduce
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, build_offsets
+from geltrun.model.classes import LatencyBound
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
@@ -56,6 +57,7 @@ class Predictor:
     deployment: Deployment | None = None
     max_utilization: float = 1.0
     share_mode: ShareMode = ShareMode.DYNAMIC
+    latency_bound: LatencyBound | None = None  # replaces the deployment's
     drained_sites: frozenset[int] = frozenset()
 
     def predict_baseline(self, topology: Topology) -> NetworkRouting:
@@ -68,6 +70,8 @@ class Predictor:
         """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
         capacity_gbps = topology.compute_arc_capacity()
         network = self._build_network(topology)
+        if self.latency_bound and self.demands.has_classes:
+            network = replace(network, latency_bound=self.latency_bound)
         share, prices = self._settle_shares(capacity_gbps, previous)
         demand_slice = network.site_slice[self.demands.source]
         allocations, rounded = [], []
@@ -129,11 +133,7 @@ def predict_delivery(
     drained_sites: Collection[int] = (),
     share_mode: ShareMode = ShareMode.DYNAMIC,
 ) -> FloatArray:
-    """Return the delivered Gbps of each pair of ``demands.merge_classes()``.
-
-    ``down_links`` holds the failed and the drained links.
-    """
-    demands = demands.merge_classes()
+    """Return each demand's delivered Gbps. ``down_links`` holds failed and drained links."""
     is_routed = find_routed_demands(demands)
     predictor = Predictor(
         demands.select_pairs(is_routed),

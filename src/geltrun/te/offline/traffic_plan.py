@@ -6,7 +6,8 @@ from itertools import pairwise
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, select_rows
+from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.solver.paths import compute_distances
@@ -30,6 +31,14 @@ class DemandPlan:
     offered_gbps: float
     carried_gbps: float
     paths: tuple[PathSplit, ...]  # empty if nothing is carried
+    traffic_class: str = "default"
+
+
+@dataclass(frozen=True)
+class ClassSummary:
+    offered_gbps: float
+    carried_gbps: float
+    latency_stretch: float
 
 
 @dataclass(frozen=True, slots=True)
@@ -59,6 +68,7 @@ class TrafficPlan:
 
     summary: PlanSummary
     links: tuple[LinkLoad, ...]
+    classes: dict[str, ClassSummary]  # by name, for each class that has traffic
     _matrix: Demands = field(repr=False)
     _routing: NetworkRouting = field(repr=False)
 
@@ -75,7 +85,7 @@ class TrafficPlan:
         _, path_indexes = select_rows(routing.paths.demand_offset, rows)
         paths, flow_gbps = routing.paths.select_demands(rows), routing.flow_gbps[path_indexes]
         return _build_demand_plans(
-            Demands(matrix.source[rows], matrix.target[rows], matrix.rate_gbps[rows]),
+            matrix.select_pairs(rows),
             replace(routing, paths=paths, flow_gbps=flow_gbps),
         )
 
@@ -84,26 +94,47 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
     """``topology`` is ``intact`` after the failures."""
     demands, routing = predictor.demands, predictor.predict_baseline(topology)
     capacity_gbps = topology.compute_arc_capacity()
-    load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
-    utilization = compute_utilization(load_gbps, capacity_gbps)
+    links = _build_link_loads(routing)
     distance_ms = compute_lowest_latency(topology, demands)
-    intact_distance_ms = compute_lowest_latency(intact, demands)
-    min_delay = float(routing.flow_gbps @ intact_distance_ms[routing.paths.path_demand])
+    intact_distance_ms = np.nan_to_num(compute_lowest_latency(intact, demands), posinf=0)
+
+    def summarize_demands(is_selected: BoolArray | bool) -> ClassSummary:
+        carried_gbps = routing.carried_gbps * is_selected
+        min_delay = float(carried_gbps @ intact_distance_ms)
+        return ClassSummary(
+            float(np.sum(demands.rate_gbps * is_selected)),
+            float(carried_gbps.sum()),
+            float(carried_gbps @ routing.latency_ms) / min_delay if min_delay else 1.0,
+        )
+
+    total = summarize_demands(True)
+    classes = {
+        CLASS_NAMES[each]: summarize_demands(demands.pair_class == each)
+        for each in np.unique(demands.pair_class)
+    }
     upper_bound_gbps = float(demands.rate_gbps[np.isfinite(distance_ms)].sum())
     if routing.flow_gbps.sum() < (1 - BOUND_TOLERANCE) * upper_bound_gbps:
         limit_gbps = predictor.max_utilization * capacity_gbps
-        optimum = maximize_throughput(topology, limit_gbps, demands, gap_tolerance=BOUND_TOLERANCE)
+        optimum = maximize_throughput(
+            topology, limit_gbps, demands.merge_classes(), gap_tolerance=BOUND_TOLERANCE
+        )
         upper_bound_gbps = optimum.upper_bound_gbps
     summary = PlanSummary(
-        offered_gbps=float(demands.rate_gbps.sum()),
-        carried_gbps=float(routing.flow_gbps.sum()),
+        offered_gbps=total.offered_gbps,
+        carried_gbps=total.carried_gbps,
         unreachable_gbps=float(demands.rate_gbps[np.isinf(distance_ms)].sum()),
         upper_bound_gbps=upper_bound_gbps,
-        max_utilization=float(utilization.max(initial=0)),
-        latency_stretch=float(load_gbps @ topology.arc_latency_ms) / min_delay
-        if min_delay
-        else 1.0,
+        max_utilization=max((link.utilization for link in links), default=0.0),
+        latency_stretch=total.latency_stretch,
     )
+    return TrafficPlan(summary, links, classes, demands, routing)
+
+
+def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
+    topology = routing.topology
+    capacity_gbps = topology.compute_arc_capacity()
+    load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
+    utilization = compute_utilization(load_gbps, capacity_gbps)
     names = np.array(topology.site_names, object)
     columns = (
         names[topology.arc_tail],
@@ -112,8 +143,7 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
         load_gbps,
         utilization,
     )
-    links = tuple(map(LinkLoad, *(column.tolist() for column in columns)))
-    return TrafficPlan(summary, links, demands, routing)
+    return tuple(map(LinkLoad, *(column.tolist() for column in columns)))
 
 
 def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
@@ -138,5 +168,8 @@ def _build_demand_plans(demands: Demands, routing: NetworkRouting) -> tuple[Dema
         )
     )
     columns = names[demands.source], names[demands.target], demands.rate_gbps, carried_gbps
+    class_names = np.array(CLASS_NAMES, object)[demands.pair_class]
     demand_splits = (splits[start:end] for start, end in pairwise(paths.demand_offset.tolist()))
-    return tuple(map(DemandPlan, *(column.tolist() for column in columns), demand_splits))
+    return tuple(
+        map(DemandPlan, *(column.tolist() for column in columns), demand_splits, class_names)
+    )
