@@ -32,7 +32,7 @@ from geltrun.te.traffic_change import has_traffic_changed
 TELEMETRY_WAIT_S = 1.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays, and how
 # long restored capacity waits for its shares. Nothing is lost meanwhile that was carried before.
-SHARE_TRANSFER_S = 0.6
+SHARE_TRANSFER_S = 1.2
 HEAL_DELAY_S = 2.0
 MIN_BUDGET_CHANGE = 0.005  # of the slice's budget, summed over the arcs
 
@@ -83,11 +83,13 @@ class PlanningScheduler:
         self._share = (
             np.where(share > 0, share, self._share) if granted_units else self._config.share
         )
-        change_gbps = np.abs(self._share - self._planned_share) @ self._capacity_gbps
-        is_changed = change_gbps > MIN_BUDGET_CHANGE * (self._planned_share @ self._capacity_gbps)
-        if is_changed and "shares" not in self._triggered_at_s:
+        change_gbps = (self._share - self._planned_share) * self._capacity_gbps
+        deadband_gbps = MIN_BUDGET_CHANGE * (self._planned_share @ self._capacity_gbps)
+        if np.abs(change_gbps).sum() > deadband_gbps:
+            self._request_job("shares", now_s, SHARE_TRANSFER_S)
+        if np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
-            self._request_job("shares", now_s, max(delay_s, SHARE_TRANSFER_S))
+            self._request_job("shares", now_s, delay_s)
 
     def set_unresponsive_sites(self, sites: frozenset[int], now_s: float) -> None:
         self._set_inputs(replace(self._inputs, unresponsive_sites=sites), "router_state", now_s)

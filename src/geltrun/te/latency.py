@@ -15,6 +15,15 @@ _SAMPLE_SITE_COUNT = 16
 @lru_cache(maxsize=2)
 def compute_relative_latency(topology: Topology) -> FloatArray:
     """Return each arc's latency over the mean lowest latency between sites; always positive."""
+    latency_ms = compute_sample_latency(topology)
+    mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
+    latency = topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
+    latency.flags.writeable = False  # every caller receives this array
+    return latency
+
+
+def compute_sample_latency(topology: Topology) -> FloatArray:
+    """Return the lowest ``latency_ms[sample site, site]``; inf where there is no path."""
     sites = np.arange(topology.site_count)
     sample = sites[:: max(len(sites) // _SAMPLE_SITE_COUNT, 1)]
     latency_ms = np.where(sample[:, None] == sites, 0.0, np.inf)
@@ -23,7 +32,4 @@ def compute_relative_latency(topology: Topology) -> FloatArray:
             (via_ms := row[topology.arc_tail] + topology.arc_latency_ms) < row[topology.arc_head]
         ):
             np.minimum.at(row, topology.arc_head, via_ms)
-    mean_latency_ms = float(latency_ms[np.isfinite(latency_ms)].mean()) or 1.0
-    latency = topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
-    latency.flags.writeable = False  # every caller receives this array
-    return latency
+    return latency_ms

@@ -41,7 +41,7 @@ class Relay:
         self._relays: dict[int, float] = {site: math.inf}  # likewise
         self._epoch_at_s = now_s + timing.epoch_s / 2
         self._rates_at_s = self._report_at_s = self._update_at_s = math.inf
-        self._updated_at_s = -math.inf
+        self._updated_at_s = self._view_changed_at_s = -math.inf
         self._adopt_view(view)
 
     @property
@@ -50,6 +50,7 @@ class Relay:
 
     def set_view(self, view: NetworkView, now_s: float) -> None:
         self._adopt_view(view)
+        self._view_changed_at_s = now_s
         self._rounds.set_view(view)
         self._forget_peers(now_s)
         self._schedule_report(is_urgent=True, now_s=now_s)
@@ -146,8 +147,8 @@ class Relay:
         self._report_at_s = min(self._report_at_s, self._compute_send_time(is_urgent, now_s))
 
     def _schedule_update(self, is_urgent: bool, now_s: float) -> None:
-        earliest_at_s = self._updated_at_s + self._timing.update_interval_s
-        send_at_s = max(self._compute_send_time(is_urgent, now_s), earliest_at_s)
+        interval_s = self._timing.get_update_interval(now_s - self._view_changed_at_s)
+        send_at_s = max(self._compute_send_time(is_urgent, now_s), self._updated_at_s + interval_s)
         self._update_at_s = min(self._update_at_s, send_at_s)
 
     def _collect_rates(self) -> None:

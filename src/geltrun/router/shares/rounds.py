@@ -18,16 +18,19 @@ from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ROUND_TIMEOUT_S
 from geltrun.router.shares.view import NetworkView
 from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.division import divide_arcs
 from geltrun.te.shares.prices import Prices
 from geltrun.te.traffic_change import has_traffic_changed
 
 # Publications fall on multiples of this, so that relays with the same cause choose the same round.
 PUBLICATION_PERIOD = 6
 # The least rounds before each publication. The first one after a failure stops most of the loss.
-TRAFFIC_ROUNDS = (15,)
+TRAFFIC_ROUNDS = (21,)
 LINK_STATE_ROUNDS = (4, 22)
 # Above this residual the prices have not converged, and the next epoch continues the rounds.
 MAX_RESIDUAL = 0.004
+# Claims are published only if this fraction of some class's would not fit the present shares.
+MIN_UNMET_CLAIM = 0.002
 
 
 class PricingRounds:
@@ -146,6 +149,23 @@ class PricingRounds:
             # Without a reachable slice's claims the shares stay, and the next epoch tries again.
             self._residual = math.inf
         elif self._round_index in self._publication_rounds:
-            self.published_claim = compute_utilization(claim_gbps, view.capacity_gbps)
+            claim = compute_utilization(claim_gbps, view.capacity_gbps)
+            if _exceeds_deadband(self.published_claim, claim, view.capacity_gbps):
+                self.published_claim = claim
         self._publication_rounds.discard(self._round_index)
         self._round_index, self.timeout_at_s = self._round_index + 1, math.inf
+
+
+def _exceeds_deadband(
+    published_claim: FloatArray | None, claim: FloatArray, capacity_gbps: FloatArray
+) -> bool:
+    """Compare the parts of the shares that follow from claims alone."""
+    if published_claim is None or published_claim.shape != claim.shape:
+        return True
+    no_share = np.zeros(claim.shape[1:])
+    present, proposed = (divide_arcs(each, no_share, no_share) for each in (published_claim, claim))
+    cumulative_claim = claim.cumsum(axis=0)
+    unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)
+    return bool(
+        np.any((unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1) @ capacity_gbps > 0)
+    )

@@ -37,12 +37,11 @@ class ShareTiming:
     @property
     def batch_delay_s(self) -> float:
         """How long a relay collects changes before it forwards them."""
-        return self.epoch_s / 200
+        return self.epoch_s / 300
 
-    @property
-    def update_interval_s(self) -> float:
-        """The least time between a relay's updates, since each makes its members refit."""
-        return self.epoch_s / 40
+    def get_update_interval(self, link_state_age_s: float) -> float:
+        """Return the least time between a relay's updates, each of which makes members refit."""
+        return self.epoch_s / (70 if link_state_age_s < self.epoch_s / 4 else 20)
 
     @property
     def renewal_delay_s(self) -> float:

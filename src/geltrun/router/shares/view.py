@@ -8,8 +8,11 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
+from geltrun.model.topology import Topology
+from geltrun.te.latency import compute_sample_latency
 
-# The routers of each slice that may be its relay: the first ones that are reachable.
+# The routers of each slice that may be its relay: the most central reachable ones, since a round
+# takes the longest delay between two relays.
 RELAY_CANDIDATE_COUNT = 2
 
 
@@ -27,7 +30,14 @@ class NetworkView:
 
     def find_relay_candidates(self, site: int, slice_index: int) -> list[int]:
         is_candidate = self.find_reachable_sites(site) & (self.network.site_slice == slice_index)
-        return [int(each) for each in np.flatnonzero(is_candidate)[:RELAY_CANDIDATE_COUNT]]
+        sites = _sort_by_centrality(self.network.topology)
+        return [int(each) for each in sites[is_candidate[sites]][:RELAY_CANDIDATE_COUNT]]
+
+
+@lru_cache(maxsize=1)
+def _sort_by_centrality(topology: Topology) -> IntArray:
+    latency_ms = compute_sample_latency(topology)
+    return np.argsort(np.nan_to_num(latency_ms**2, posinf=0.0).sum(axis=0), kind="stable")
 
 
 @lru_cache(maxsize=4)

@@ -15,6 +15,7 @@ class Prices:
     def __init__(self, arc_count: int, settings: ShareRuleSettings = DEFAULT_SHARE_RULE) -> None:
         self._settings = settings
         self.price: FloatArray = np.zeros(arc_count)
+        self._penalty: FloatArray = np.zeros(arc_count)
         self._step: FloatArray = np.zeros(arc_count)
 
     def update(self, claim_gbps: FloatArray, capacity_gbps: FloatArray) -> float:
@@ -28,6 +29,7 @@ class Prices:
         penalty = is_shared * np.interp(
             utilization, [settings.min_penalized_utilization, 1.0], [0.0, settings.link_penalty]
         )
+        self._penalty = penalty = self._penalty + settings.penalty_gain * (penalty - self._penalty)
         residual = np.abs(np.maximum(log_excess, penalty - self.price)) @ total_gbps
         price = np.maximum(self.price + log_excess + settings.momentum * self._step, penalty)
         step = np.clip(price - self.price, -settings.max_momentum_step, settings.max_momentum_step)

@@ -19,6 +19,7 @@ class ShareRuleSettings:
     max_log_excess: float = 3.0
     # The marginal cost of the squared-utilization penalty on a full arc that slices share.
     link_penalty: float = 0.7
+    penalty_gain: float = 0.2  # per round; at 1, arcs in series oscillate
     min_penalized_utilization: float = 0.3
     max_dominant_share: float = 0.95
     # By class. Traffic without classes has the last value of each.
