@@ -51,6 +51,8 @@ def shrink_flows(paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray)
 
 def compute_spare(paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
     """Return each arc's unused budget."""
+    if not flow_gbps.any():
+        return budget_gbps
     return np.maximum(budget_gbps - paths.compute_arc_load(flow_gbps, len(budget_gbps)), 0.0)
 
 

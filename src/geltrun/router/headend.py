@@ -28,8 +28,8 @@ from geltrun.model.packing import (
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import WEIGHT_TOTAL, PolicyTable
 
-MAX_SCALING_ROUNDS = 30
-SCALING_TOLERANCE = 1e-3  # of the demand, on the loads' distance from their budgets
+MAX_SCALING_ROUNDS = 22
+SCALING_TOLERANCE = 2e-3  # of the demand, on the loads' distance from their budgets
 SCALING_MOMENTUM = 0.8
 MAX_MOMENTUM_STEP = 0.7
 MAX_ARC_PRICE = 70.0
@@ -151,6 +151,11 @@ class _Traffic:
         """Return ``flow_gbps`` plus nearly the most that fits, on the allowed paths."""
         paths, spare_gbps = self.paths, compute_spare(self.paths, flow_gbps, budget_gbps)
         unserved_gbps = np.maximum(self.demand_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+        added_gbps: FloatArray = unserved_gbps[paths.path_demand] * self.split * is_allowed
+        if added_gbps.sum() >= USABLE_FRACTION * unserved_gbps.sum() and np.all(
+            paths.compute_arc_load(added_gbps, len(spare_gbps)) <= spare_gbps
+        ):
+            return flow_gbps + added_gbps
         width_gbps = paths.compute_path_minimum(spare_gbps) * is_allowed
         # Traffic that the paths cannot carry must not strengthen a policy against the others.
         unserved_gbps = np.minimum(unserved_gbps, paths.sum_by_demand(width_gbps))
