@@ -16,7 +16,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import TrafficClass
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -61,24 +60,28 @@ class ClaimModel:
         idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
         self._drop_weight = idle_total * np.exp(-self._settings.drop_price) + _MIN_WEIGHT
         self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
-        self._max_idle_cost = -np.log(idle_total.min(where=self._is_routed, initial=0.5))
+        self._interactive_weights: tuple[FloatArray, FloatArray] | None = None
 
     def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return ``claim_gbps[class, arc]`` of ``rate_gbps[class, source, site]``."""
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
-        weight = self._idle_weight * np.exp(-np.outer(sensitivity, price))
-        drop_weight = [self._drop_weight] * len(rate_gbps)
+        idle_weight, drop_weight = [self._idle_weight], [self._drop_weight]
         if len(rate_gbps) > 1:
-            weight[TrafficClass.INTERACTIVE] *= self._compute_interactive_factor()
-            drop_weight[TrafficClass.INTERACTIVE] = np.array(_MIN_WEIGHT)
+            self._interactive_weights = self._interactive_weights or self._weigh_interactive_walks()
+            idle_weight = [self._interactive_weights[0], *idle_weight * 2]
+            drop_weight = [self._interactive_weights[1], *drop_weight * 2]
+        weight = idle_weight * np.exp(-np.outer(sensitivity, price))
         return np.array(list(map(self._assign_traffic, rate_gbps, weight, drop_weight)))
 
-    def _compute_interactive_factor(self) -> FloatArray:
-        """Return a factor on each arc's weight, limited so that no pair's walks underflow."""
+    def _weigh_interactive_walks(self) -> tuple[FloatArray, FloatArray]:
+        """Return the idle and drop weights, at a latency cost at which no pair underflows."""
         settings = self._settings
-        max_cost = settings.latency_cost * max(_MAX_COST / self._max_idle_cost, 1.0)
+        pair_cost = -np.log(self._drop_weight.min(where=self._is_routed, initial=0.5))
+        max_cost = settings.latency_cost * max(_MAX_COST / pair_cost, 1.0)
         added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
-        return np.asarray(np.exp(-added_cost * self._latency))
+        weight = self._idle_weight * np.exp(-added_cost * self._latency)
+        total = self._sum_walks(_reverse_arcs(weight), self._is_source)
+        return weight, total * np.exp(-settings.drop_price) + _MIN_WEIGHT
 
     def _assign_traffic(
         self, rate_gbps: FloatArray, weight: FloatArray, drop_weight: FloatArray

@@ -10,7 +10,7 @@ FLOOR_FRACTION = 0.1
 class ShareRuleSettings:
     hop_cost: float = 3.0
     latency_cost: float = 8.0  # of a path with the mean latency between sites
-    # Interactive traffic must claim the arcs within its latency bound, and is never dropped.
+    # Interactive traffic must claim the arcs within its latency bound.
     interactive_latency_cost: float = 48.0
     drop_price: float = 30.0  # a pair's claim falls once its routes cost this much more than idle
     target_utilization: float = 0.99
