@@ -177,7 +177,12 @@ def test_later_ballot_fences_a_racing_commit(world):
     assert {state.selection for state in list_states(world)} == {Selection("contended")}
 
 
-def test_race_overloads_a_link_without_the_fence(world, monkeypatch):
+def test_race_overloads_a_link_without_ballots(world, monkeypatch):
+    def skip_ballot(ballot, version):
+        ballot._version = version
+        yield from ()
+
+    monkeypatch.setattr(Ballot, "acquire", skip_ballot)
     monkeypatch.setattr(IntentReplica, "select_accepted", lambda _, write, nonce: write.records)
     with pytest.raises(InvariantError, match=r"capacity|policer"):
         race_commit_with_finish(world)
