@@ -52,4 +52,4 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 def choose_cycle_seconds(scenario: Scenario) -> float:
     core_count = len(os.sched_getaffinity(0))
-    return 1 + math.ceil(2 * CPU_S_PER_PAIR * len(scenario.traffic.source) / core_count) / 2
+    return 2 + math.ceil(2 * CPU_S_PER_PAIR * len(scenario.traffic.source) / core_count) / 2

@@ -14,6 +14,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
 from geltrun.storage.deployment import check_replaceable, read_deployment, write_deployment
@@ -58,6 +59,12 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         choices=[mode.value for mode in Mode],
         default=Mode.BUDGETED,
         help="only budgeted, the default, prevents overload",
+    )
+    parser.add_argument(
+        "--shares",
+        choices=[ShareMode.DYNAMIC.value, ShareMode.STATIC.value],
+        default=ShareMode.DYNAMIC,
+        help="whether the slices' shares of each link follow traffic (default: %(default)s)",
     )
     parser.add_argument(
         "--deployment",
@@ -130,6 +137,7 @@ def prepare_run(
         has_gnmi_reads=arguments.gnmi_reads,
         gnmi_max_updates=arguments.gnmi_max_updates,
         gobgp_port=arguments.gobgp_port,
+        share_mode=ShareMode(arguments.shares if arguments.mode == Mode.BUDGETED else "static"),
     )
     return PreparedRun(
         scenario, deployment, directory, cycle_count, settings.replace_cycle(interval_s)

@@ -97,6 +97,7 @@ class RouterState:
     sent_byte_count: IntArray  # [outgoing arc]
     dropped_byte_count: IntArray  # [outgoing arc], by the policer or for lack of capacity
     delivered_gbps: float  # traffic whose endpoint is this router
+    policer_share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned ones
 
 
 @dataclass(frozen=True)

@@ -4,6 +4,7 @@ Every message carries state and not a delta, so it may be lost, repeated, reorde
 During a migration, the sender's topology may have more or fewer sites and arcs than the receiver's.
 """
 
+import math
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -31,6 +32,7 @@ class RouterShares:
     # Its slice's share of each arc as uint16 units, 0 without a grant. Empty in mode STATIC.
     granted_units: bytes
     policer_share: FloatArray  # [slice, outgoing arc]
+    expires_at_s: float = math.inf  # no later than the end of any grant's lease
 
 
 def decode_granted_share(granted_units: bytes, arc_count: int) -> FloatArray:

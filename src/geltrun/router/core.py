@@ -190,7 +190,7 @@ class Router:
             if not np.array_equal(shares.policer_share, self._logged_policer_share):
                 self._log(events.SharesChanged(now_s, shares.policer_share))
             self.shares, self._logged_policer_share = shares, shares.policer_share
-            self.forwarding.set_granted_units(shares.granted_units)
+            self.forwarding.set_granted_units(shares.granted_units, shares.expires_at_s)
 
     def get_share_conditions(self) -> ShareConditions:
         database, intent = self._database, self._database.intent

@@ -17,6 +17,9 @@ class DataPlaneListener(Protocol):
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         """Take the rate offered to each endpoint, and the router's links that have no signal."""
 
+    def receive_reading(self, reading_gbps: FloatArray) -> None:
+        """Take a measurement of the offered rates that other nodes may learn; NaN where lost."""
+
 
 class DataPlane:
     """A data plane without traffic. A driver overrides the methods that its device supports.

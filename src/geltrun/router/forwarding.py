@@ -50,7 +50,7 @@ class Forwarding:
         site_count = migration.build_forwarding_config(config).network.topology.site_count
         self._offered_gbps: FloatArray = np.zeros(site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
-        self._granted_units = b""
+        self._granted_units, self._grants_expire_at_s = b"", math.inf
         self._pool_at_s = math.inf
         self.policies = NO_POLICIES
         self.allowance = NO_ALLOWANCE
@@ -59,10 +59,10 @@ class Forwarding:
     def expires_at_s(self) -> float:
         """When the data plane must stop admitting by the policies, even if no timer has run.
 
-        A bridge fits the safe allowance as well, so only a plan's policies expire.
+        A bridge fits the safe allowance as well, so its policies expire only with a grant.
         """
         kind, end_s = self._get_lease_state()
-        return end_s if kind is ForwardingKind.PLAN else math.inf
+        return min(end_s if kind is ForwardingKind.PLAN else math.inf, self._grants_expire_at_s)
 
     def start_lease(
         self, record: RouterRecord, is_trusted: bool, now_s: float, step_s: float = 0.0
@@ -92,8 +92,12 @@ class Forwarding:
             self._link_state, self._is_trusted = link_state, is_trusted
             self._refit_policies(ForwardingKind.REPAIR)
 
-    def set_granted_units(self, granted_units: bytes) -> None:
-        if granted_units != self._granted_units:
+    def set_granted_units(self, granted_units: bytes, expires_at_s: float) -> None:
+        has_expired, self._grants_expire_at_s = (
+            self._grants_expire_at_s <= self._now_s,
+            expires_at_s,
+        )
+        if has_expired or granted_units != self._granted_units:
             self._granted_units = granted_units
             self._refit_policies(ForwardingKind.REPAIR)
 
@@ -149,7 +153,7 @@ class Forwarding:
         return self._link_state.drained_sites - {self._config.site}
 
     def _set_time(self, now_s: float) -> None:
-        """If the bridge timer is late, log that the data plane has already expired the policies."""
+        """If a timer is late, log that the data plane has already expired the policies."""
         expires_at_s = self.expires_at_s
         if self._now_s < expires_at_s < now_s - TIMER_LATENESS * self._settings.clock_error_s:
             limit_gbps = np.zeros_like(self.policies.rate_limit_gbps)
@@ -170,6 +174,7 @@ class Forwarding:
         share = migration.compute_usable_share(self._config)
         if self._granted_units:
             granted_share = decode_granted_share(self._granted_units, len(share))
+            granted_share *= self._now_s < self._grants_expire_at_s
             share = np.maximum(granted_share, FLOOR_FRACTION * share)
         self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
         if not self._is_trusted:

@@ -5,7 +5,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import AsyncGenerator, Collection
+from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 
@@ -22,6 +22,7 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.clock import MAX_READING_INTERVAL_S, ClockReading
@@ -29,6 +30,7 @@ from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.sequencer import Sequencer
+from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import StoreError
@@ -48,6 +50,7 @@ class RouterRuntime:
         log: EventLogWriter,
         data_plane: DataPlane,
         load_config: LoadConfig = refuse_migration,
+        send_share_message: Callable[[int, ShareMessage, bytes], None] = lambda *_: None,
     ) -> None:
         reading = _read_clocks()
         now_s = reading.now_s
@@ -66,7 +69,9 @@ class RouterRuntime:
             load_config,
             store.is_current,
         )
-        self._sequencer = Sequencer(self._core, settings, log.append, reading)
+        agent = ShareAgent(self._core.get_share_conditions(), settings, now_s, is_first_start)
+        self._sequencer = Sequencer(self._core, settings, log.append, reading, agent)
+        self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()
         self.data_plane = data_plane
@@ -129,6 +134,15 @@ class RouterRuntime:
             adjacency.set_signal(not adjacency.links.issubset(failed_links))
         self._update_own_links(now_s)
         self._publish_changes(now_s)
+
+    def receive_reading(self, reading_gbps: FloatArray) -> None:
+        self._sequencer.receive_reading(reading_gbps, self._read_clock())
+        self._reschedule_timers()
+
+    def receive_share_message(self, message: ShareMessage, causal_context: bytes) -> None:
+        self.data_plane.merge_causal_context(causal_context)
+        self._sequencer.receive_share_message(message, self._read_clock())
+        self._publish_changes(self._read_clock())
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
@@ -199,7 +213,7 @@ class RouterRuntime:
     def _follow_config(self, now_s: float) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
         self.data_plane.set_config(self._core.forwarding_config, now_s)
-        self.data_plane.set_policer_share(self._core.shares.policer_share, now_s)
+        self._policer_share: FloatArray | None = None
         self._throttle.topology = self.topology
         self.adjacencies = {
             neighbour: self.adjacencies.get(neighbour)
@@ -267,6 +281,13 @@ class RouterRuntime:
             self.data_plane.set_down_links(self._unused_links, now_s)
         forwarding = self._core.forwarding
         self.data_plane.set_policies(forwarding.policies, forwarding.expires_at_s, now_s)
+        if self._core.shares.policer_share is not self._policer_share:
+            self._policer_share = self._core.shares.policer_share
+            self.data_plane.set_policer_share(self._policer_share, now_s)
+        if output.envelopes:
+            causal_context = self.data_plane.get_causal_context()
+            for receiver, message in output.envelopes:
+                self._send_share_message(receiver, message, causal_context)
         if output.status:
             self._push_status(output.status, now_s)
         self._reschedule_timers()

@@ -34,6 +34,7 @@ from geltrun.protocols.rpc.generated import (
     forwarding_pb2_grpc,
     operations_pb2_grpc,
 )
+from geltrun.protocols.rpc.share_streams import ShareSender, ShareService
 from geltrun.protocols.rpc.streams import (
     ForwardingClient,
     authorize_sender,
@@ -70,8 +71,15 @@ async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -
 
     store = MarkedStore(SqliteStore(context.store_path), context.store_path)
     data_plane = build_data_plane(context, build_forwarding_config(config))
+    share_sender = ShareSender(context)
     runtime = RouterRuntime(
-        config, context.settings, store, context.event_log, data_plane, load_config
+        config,
+        context.settings,
+        store,
+        context.event_log,
+        data_plane,
+        load_config,
+        share_sender.send_message,
     )
     context.sample_sources.append(
         lambda: collect_router_samples(data_plane.config, runtime.get_state())
@@ -88,10 +96,14 @@ async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -
         )
         GnmiService(context, lambda: data_plane.config, runtime.get_state).add_to_server(server)
         DeploymentFileService(context).add_to_server(server)
+        ShareService(
+            context, lambda: data_plane.config.network, runtime.receive_share_message
+        ).add_to_server(server)
 
     async with (
         context.serve(add_services),
         AsyncExitStack() as stack,
+        share_sender.tasks,
         asyncio.TaskGroup() as tasks,
     ):
         if context.has_unix_streams:

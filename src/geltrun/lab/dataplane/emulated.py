@@ -47,7 +47,7 @@ class EmulatedDataPlane(DataPlane):
         self._flows_changed = defaultdict[int, asyncio.Event](asyncio.Event)
         # A restarted neighbour can open a stream before the keepalive has ended its previous one.
         self._latest_flow_call: dict[NodeId, Call] = {}
-        self._wake_at_s = -math.inf
+        self._wake_at_s = self._reading_at_s = -math.inf
         self._deadline_moved = asyncio.Event()
 
     async def run(self, listener: DataPlaneListener) -> None:
@@ -57,6 +57,10 @@ class EmulatedDataPlane(DataPlane):
                 if effective_at_s <= now_s:
                     self._conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
                     listener.set_conditions(conditions.offered_gbps, conditions.down_links)
+            reading = self._conditions.get_reading(now_s)
+            if reading and reading.arrives_at_s != self._reading_at_s:
+                self._reading_at_s = reading.arrives_at_s
+                listener.receive_reading(reading.rate_gbps)
             self._update_ingress(now_s)
             for neighbour, update in self._forwarder.advance(time.time()).items():
                 self._flow_updates[neighbour] = update
@@ -189,7 +193,9 @@ class EmulatedDataPlane(DataPlane):
         self._forwarder.set_ingress(self.policies, offered_gbps, self._expires_at_s, now_s)
 
     def _get_next_deadline(self) -> float:
-        return min([self._forwarder.get_next_deadline(), *self._scheduled_conditions])
+        arrivals_s = (each.arrives_at_s for each in self._conditions.readings)
+        reading_at_s = next((each for each in arrivals_s if each > self._reading_at_s), math.inf)
+        return min(self._forwarder.get_next_deadline(), reading_at_s, *self._scheduled_conditions)
 
     def _reschedule_timer(self) -> None:
         if self._get_next_deadline() < self._wake_at_s:

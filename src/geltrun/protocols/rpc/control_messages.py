@@ -7,6 +7,8 @@ refusal.
 
 from collections.abc import Iterable
 
+import numpy as np
+
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
 from geltrun.model.messages import (
@@ -138,6 +140,7 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         intent=encode_intent(status.advertisements),
         software_version=status.software_version,
         clock_s=status.clock_s,
+        granted_units=status.granted_units,
     )
 
 
@@ -159,6 +162,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         ),
         software_version=message.software_version,
         clock_s=message.clock_s,
+        granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
     )
 
 
@@ -182,6 +186,7 @@ def decode_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertis
 
 
 def encode_state(state: RouterState) -> control_pb2.RouterState:
+    share = state.policer_share
     return control_pb2.RouterState(
         status=encode_status(state.status),
         policies=_encode_policies(state.policies),
@@ -198,6 +203,7 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         sent_byte_count=pack_array(state.sent_byte_count, UINT64),
         dropped_byte_count=pack_array(state.dropped_byte_count, UINT64),
         delivered_gbps=state.delivered_gbps,
+        policer_share=b"" if share is None else pack_array(share, FLOAT64),
         has_classes=state.offered_gbps.ndim == 2,
     )
 
@@ -213,6 +219,9 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
     outgoing_arc = unpack_array(message, "outgoing_arc", INT32)
     arc_count = len(outgoing_arc)
     shape, size = (message.slice_count, arc_count), message.slice_count * arc_count
+    share = None
+    if message.policer_share:
+        share = unpack_rates(message, "policer_share", size).reshape(shape)
     return RouterState(
         status=decode_status(message.status),
         policies=_decode_policies(message.policies),
@@ -228,6 +237,7 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         sent_byte_count=unpack_array(message, "sent_byte_count", UINT64, arc_count),
         dropped_byte_count=unpack_array(message, "dropped_byte_count", UINT64, arc_count),
         delivered_gbps=message.delivered_gbps,
+        policer_share=share,
     )
 
 

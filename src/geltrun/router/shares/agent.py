@@ -85,7 +85,7 @@ class ShareAgent:
             self._policer_share = self._provisioned_share
         self._owner = ShareOwner(earlier_grant, timing)
         self._target = self._provisioned_share
-        self._granted_units, self._expires_at_s = self._held.compute_leased_units(start_at_s)
+        self._expire_grants(start_at_s)
         self.shares = RouterShares(b"", self._policer_share)  # replaced only when they change
         self._publish_shares()
         self._issue_at_s = math.inf
@@ -177,12 +177,21 @@ class ShareAgent:
         self._policer_share = resize_with_zeros(self._policer_share, len(self._arcs))
         self._expires_at_s, self._is_report_due = now_s, True
 
+    def _expire_grants(self, now_s: float) -> None:
+        guard_s = self._timing.expiry_guard_s
+        self._granted_units, self._lease_end_s = self._held.compute_leased_units(now_s + guard_s)
+        self._expires_at_s = max(self._lease_end_s - guard_s, math.nextafter(now_s, math.inf))
+
     def _publish_shares(self) -> None:
-        units, policer_share = self._granted_units, self._policer_share
+        shares = RouterShares(self._granted_units, self._policer_share, self._lease_end_s)
         if self._conditions.mode is ShareMode.STATIC:
-            units, policer_share = b"", self._static_policer_share
-        if (units, id(policer_share)) != (self.shares.granted_units, id(self.shares.policer_share)):
-            self.shares = RouterShares(units, policer_share)
+            shares = RouterShares(b"", self._static_policer_share)
+        if (
+            shares.granted_units != self.shares.granted_units
+            or shares.policer_share is not self.shares.policer_share
+            or shares.expires_at_s != self.shares.expires_at_s
+        ):
+            self.shares = shares
 
     def _load_config(self, config: RouterConfig) -> None:
         forwarding_config = build_forwarding_config(config)
@@ -199,7 +208,7 @@ class ShareAgent:
 
     def _run_timers(self, now_s: float) -> list[Envelope]:
         if now_s >= self._expires_at_s:
-            self._granted_units, self._expires_at_s = self._held.compute_leased_units(now_s)
+            self._expire_grants(now_s)
         if now_s >= self._relay_timeout_at_s:
             self._check_relay(now_s)
         if now_s >= self._get_issue_time():

@@ -5,9 +5,9 @@ from dataclasses import dataclass
 from geltrun.model.settings import ClusterSettings
 
 EPOCH_SCENARIO_S = 10.0
-LEASE_EPOCHS = 4
+LEASE_EPOCHS = 5
 # Also in a run whose cycles are compressed, the lease outlasts a neighbour's hold time.
-MIN_LEASE_S = 8.0
+MIN_LEASE_S = 10.0
 ROUND_TIMEOUT_S = 1.0
 # Of the clock error: two clocks' offsets, and the lateness of a timer.
 _CLOCK_MARGIN = 2.25
@@ -32,7 +32,12 @@ class ShareTiming:
     @property
     def peer_timeout_s(self) -> float:
         """After this long without news, a member or a relay is replaced or forgotten."""
-        return self.lease_s / 2
+        return 0.4 * self.lease_s
+
+    @property
+    def expiry_guard_s(self) -> float:
+        """A headend gives a grant up this early, since at its expiry all its policies stop."""
+        return self.lease_s / 10
 
     @property
     def batch_delay_s(self) -> float:

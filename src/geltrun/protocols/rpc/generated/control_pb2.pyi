@@ -191,7 +191,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -204,6 +204,7 @@ class RouterStatus(_message.Message):
     CLOCK_S_FIELD_NUMBER: _ClassVar[int]
     INTENT_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    GRANTED_UNITS_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -216,14 +217,15 @@ class RouterStatus(_message.Message):
     clock_s: float
     intent: _containers.RepeatedCompositeFieldContainer[IntentRecord]
     software_version: str
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ...) -> None: ...
+    granted_units: bytes
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...
 
 class RouterState(_message.Message):
-    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes")
+    __slots__ = ("status", "policies", "allowance", "time_s", "offered_gbps", "offered_byte_count", "admitted_byte_count", "outgoing_arc", "capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "sent_byte_count", "dropped_byte_count", "delivered_gbps", "slice_count", "has_classes", "policer_share")
     STATUS_FIELD_NUMBER: _ClassVar[int]
     POLICIES_FIELD_NUMBER: _ClassVar[int]
     ALLOWANCE_FIELD_NUMBER: _ClassVar[int]
@@ -240,6 +242,7 @@ class RouterState(_message.Message):
     DELIVERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     SLICE_COUNT_FIELD_NUMBER: _ClassVar[int]
     HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
+    POLICER_SHARE_FIELD_NUMBER: _ClassVar[int]
     status: RouterStatus
     policies: PolicyTable
     allowance: Allowance
@@ -256,4 +259,5 @@ class RouterState(_message.Message):
     delivered_gbps: float
     slice_count: int
     has_classes: bool
-    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ...) -> None: ...
+    policer_share: bytes
+    def __init__(self, status: _Optional[_Union[RouterStatus, _Mapping]] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., time_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., offered_byte_count: _Optional[bytes] = ..., admitted_byte_count: _Optional[bytes] = ..., outgoing_arc: _Optional[bytes] = ..., capacity_gbps: _Optional[bytes] = ..., slice_load_gbps: _Optional[bytes] = ..., policer_drop_gbps: _Optional[bytes] = ..., sent_byte_count: _Optional[bytes] = ..., dropped_byte_count: _Optional[bytes] = ..., delivered_gbps: _Optional[float] = ..., slice_count: _Optional[int] = ..., has_classes: bool = ..., policer_share: _Optional[bytes] = ...) -> None: ...

@@ -46,7 +46,7 @@ class SharesServicer(object):
 
     def StreamShares(self, request_iterator, context):
         """A long-lived stream with the metadata `geltrun-sender`. Messages carry state, so a sender skips
-        superseded ones. It has its own connection, so that link state never queues behind it.
+        superseded ones. Link state has its own stream, and never queues behind this one.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

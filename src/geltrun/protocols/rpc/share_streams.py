@@ -1,0 +1,116 @@
+"""Carries a router's share messages: service ``Shares`` of ``shares.proto``, and its clients."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Callable
+from contextlib import suppress
+
+import grpc
+
+from geltrun.model.codec import encode_value
+from geltrun.model.deployment import Network
+from geltrun.model.node import NodeId, Role
+from geltrun.model.shares import ShareMessage
+from geltrun.node.context import Call, NodeContext
+from geltrun.protocols.rpc.generated import shares_pb2, shares_pb2_grpc
+from geltrun.protocols.rpc.share_messages import decode_share_message
+from geltrun.protocols.rpc.streams import (
+    REOPEN_DELAY_S,
+    SENDER_METADATA_KEY,
+    authorize_sender,
+    consume_stream,
+)
+
+# A connection is closed after this long without a message, or without progress.
+IDLE_TIMEOUT_S = 60.0
+
+logger = logging.getLogger(__name__)
+
+
+class ShareSender:
+    """Keeps the newest unsent message of each type for each receiver, and connects on demand."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self.tasks = asyncio.TaskGroup()  # the caller enters it
+        self._mailboxes: dict[int, _Mailbox] = {}
+
+    def send_message(self, receiver: int, message: ShareMessage, causal_context: bytes) -> None:
+        if receiver not in self._mailboxes:
+            self._mailboxes[receiver] = _Mailbox()
+            self.tasks.create_task(self._serve_mailbox(receiver))
+        self._mailboxes[receiver].messages[type(message)] = message, causal_context
+        self._mailboxes[receiver].has_messages.set()
+
+    async def _serve_mailbox(self, receiver: int) -> None:
+        node = NodeId(Role.ROUTER, receiver)
+        if str(node) not in self._context.connector.inventory.entries:
+            self._context = self._context.reload_inventory()
+        async with self._context.open_channel(node) as channel:
+            stub = shares_pb2_grpc.SharesStub(channel)
+            with suppress(TimeoutError):
+                while True:
+                    await self._run_stream(stub, self._mailboxes[receiver])
+                    await asyncio.sleep(REOPEN_DELAY_S)
+            del self._mailboxes[receiver]
+
+    async def _run_stream(self, stub: shares_pb2_grpc.SharesStub, mailbox: "_Mailbox") -> None:
+        metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
+        call = stub.StreamShares(metadata=metadata, wait_for_ready=True)
+        try:
+            while True:
+                async with asyncio.timeout(IDLE_TIMEOUT_S):
+                    await call.wait_for_connection()
+                    await mailbox.has_messages.wait()
+                    if call.done():
+                        return
+                    await call.write(mailbox.take_envelope())
+        except (grpc.aio.AioRpcError, asyncio.InvalidStateError) as error:
+            logger.debug("a share stream ended: %s", error)
+        finally:
+            call.cancel()
+
+
+class _Mailbox:
+    def __init__(self) -> None:
+        self.messages: dict[type, tuple[ShareMessage, bytes]] = {}
+        self.has_messages = asyncio.Event()
+
+    def take_envelope(self) -> shares_pb2.ShareEnvelope:
+        message, causal_context = self.messages.pop(next(iter(self.messages)))
+        if not self.messages:
+            self.has_messages.clear()
+        return shares_pb2.ShareEnvelope(
+            message=encode_value(message), causal_context=causal_context
+        )
+
+
+class ShareService:
+    def __init__(
+        self,
+        context: NodeContext,
+        get_network: Callable[[], Network],
+        receive_message: Callable[[ShareMessage, bytes], None],
+    ) -> None:
+        self._context = context
+        self._get_network = get_network
+        self._receive_message = receive_message
+
+    def add_to_server(self, server: grpc.aio.Server) -> None:
+        shares_pb2_grpc.add_SharesServicer_to_server(self, server)
+
+    async def StreamShares(  # noqa: N802 (gRPC dictates the name)
+        self, envelopes: AsyncIterator[shares_pb2.ShareEnvelope], call: Call
+    ) -> shares_pb2.ShareStreamEnd:
+        def handle_envelope(envelope: shares_pb2.ShareEnvelope) -> None:
+            network, site = self._get_network(), self._context.node.index
+            if sender.index < network.topology.site_count:
+                message = decode_share_message(envelope.message, network, sender.index, site)
+                self._receive_message(message, envelope.causal_context)
+
+        site_count = self._get_network().topology.site_count
+        sender = await authorize_sender(
+            self._context, call, [NodeId(Role.ROUTER, site) for site in range(site_count)]
+        )
+        await consume_stream(envelopes, sender, handle_envelope)
+        return shares_pb2.ShareStreamEnd()
