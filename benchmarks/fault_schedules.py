@@ -12,6 +12,7 @@ from tabulate import tabulate
 from tqdm import tqdm
 
 from benchmarks.simulated_run import provision_scenario
+from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import (
     Bounds,
     Deviations,
@@ -82,6 +83,10 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--schedules", type=int, default=100_000, help="1 also prints every event")
     parser.add_argument("--real-planner", action="store_true", help="on the demo network")
     parser.add_argument("--operator", action="store_true", help="also drain, freeze and migrate")
+    parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
+    parser.add_argument(
+        "--mixed", action="store_true", help="plain, --operator and --shares by seed"
+    )
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument(
         "--shard",
@@ -97,10 +102,14 @@ def main(argv: Sequence[str] | None = None) -> None:
         bounds = Bounds(*arguments.exhaustive)
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
     else:
-        schedule_type = OperatorSchedule if arguments.operator else FaultSchedule
+        types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
+        if not arguments.mixed:
+            types = [types[2 if arguments.shares else arguments.operator]]
         network = build_demo_network() if arguments.real_planner else None
         jobs = [
-            joblib.delayed(check_schedule)(schedule_type, seed, network, arguments.schedules == 1)
+            joblib.delayed(check_schedule)(
+                types[seed % len(types)], seed, network, arguments.schedules == 1
+            )
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
         ]
     index, shard_count = arguments.shard

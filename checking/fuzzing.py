@@ -25,6 +25,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 
 # Short cycles make a clock error and a retry a large part of a lease.
@@ -48,6 +49,9 @@ class RandomEnvironment(Environment):
                 "message_loss": 0.4,
                 "message_delay": 0.3,
                 "message_duplication": 0.3,
+                "share_message_loss": 0.5,
+                "share_message_delay": 0.3,
+                "share_message_duplication": 0.1,
                 "slow_write": 0.2,
                 "failed_write": 0.1,
                 "crash_in_write": 0.06,
@@ -60,10 +64,13 @@ class RandomEnvironment(Environment):
                 "clock_error": 8.0,
             }.items()
         }
+        # A slow channel leaves time for fewer rounds of prices, which are most of the CPU time.
+        self._share_delay_s = generator.choice([0.0] + [0.4] * 9)
         self.is_healed = False
         self.last_fault_end_s = 0.0
         self.fault_count: Counter[str] = Counter()
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
+        self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by site
         self.full_disks: list[NodeId] = []
         self.clock_faults_s: dict[NodeId, float] = {}
         self.restored_machines: set[Machine] = set()  # at their next crash
@@ -78,12 +85,12 @@ class RandomEnvironment(Environment):
         return duration_s
 
     def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
-        if (sender, receiver) in self.blocked_channels or self._draw_fault("message_loss"):
-            return ()
-        delay_s = self._draw_delay("message_delay")
-        if self._draw_fault("message_duplication"):
-            return delay_s, self.draw_duration()
-        return (delay_s,)
+        return () if (sender, receiver) in self.blocked_channels else self._draw_copies("message")
+
+    def draw_share_delays(self, receiver: int, message: ShareMessage) -> tuple[float, ...]:
+        is_blocked = (message.sender, receiver) in self.blocked_share_channels
+        delays_s = () if is_blocked else self._draw_copies("share_message")
+        return tuple(self._share_delay_s + each for each in delays_s)
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
         if node in self.full_disks:
@@ -124,6 +131,14 @@ class RandomEnvironment(Environment):
         error_s = fraction * SETTINGS.clock_error_s * self._draw_fault("clock_error")
         return error_s + self.clock_faults_s.get(node, 0.0)
 
+    def _draw_copies(self, kind: str) -> tuple[float, ...]:
+        if self._draw_fault(f"{kind}_loss"):
+            return ()
+        delay_s = self._draw_delay(f"{kind}_delay")
+        if self._draw_fault(f"{kind}_duplication"):
+            return delay_s, self.draw_duration()
+        return (delay_s,)
+
     def _draw_fault(self, kind: str) -> bool:
         if self.is_healed or self._generator.random() >= self._probabilities[kind]:
             return False
@@ -160,6 +175,7 @@ class FaultSchedule:
             "router_pause": self._pause_router,
             "wrong_clock": self._set_wrong_clock,
             "partition": self._start_partition,
+            "share_partition": self._block_share_channels,
             "full_disk": self._fill_disk,
             "link_failure": self._fail_link,
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
@@ -295,6 +311,14 @@ class FaultSchedule:
                 (blocked_channels.append if is_blocked else blocked_channels.remove)(channel)
 
         return self._toggle_fault(FaultKind.CONTROLLER_PARTITION, index, set_blocked)
+
+    def _block_share_channels(self) -> Action | None:
+        if not self.world.share_network:
+            return None
+        pairs = product(range(self.world.scenario.topology.site_count), repeat=2)
+        channels = {pair for pair in pairs if self._generator.random() < 0.3}
+        self.environment.blocked_share_channels |= channels
+        return partial(self.environment.blocked_share_channels.difference_update, channels)
 
     def _fill_disk(self) -> Action:
         node = self._generator.choice(list(self.world.machines))

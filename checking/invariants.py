@@ -33,9 +33,11 @@ from geltrun.lab.simulation.world import World
 from geltrun.model import events
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, PolicyTable
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.router.clock import MAX_READING_INTERVAL_S
+from geltrun.router.liveness import HOLD_TIME_S
 
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
@@ -68,13 +70,14 @@ class CheckedWorld(World):
         slices: Collection[int],
         environment: Environment,
         build_controller: BuildController,
+        has_share_agents: bool = False,
     ) -> None:
         self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
         self.event_count = 0
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
-        self._checked_states: dict[int, tuple[PolicyTable, Allowance]] = {}
+        self._checked_states: dict[int, tuple[object, ...]] = {}
         self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
         self._pauses_s: dict[int, tuple[float, float]] = {}  # by site, the last (start, end)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
@@ -88,6 +91,7 @@ class CheckedWorld(World):
             lambda writer: partial(self._observe_event, writer),
             environment,
             build_controller,
+            has_share_agents,
         )
 
     def run_until(self, end_s: float) -> None:
@@ -114,13 +118,19 @@ class CheckedWorld(World):
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
     def set_router_paused(self, router: RouterProcess, is_paused: bool) -> None:
+        def update_liveness() -> None:
+            if router.is_alive and self._pauses_s[site] is pause_s:
+                self.link_layer.set_unresponsive(site, is_paused)
+
         if not router.is_alive:
             return
         now_s, site = self.scheduler.now_s, router.node.index
         start_s, end_s = self._pauses_s.get(site, (now_s, now_s))
         start_s = now_s if end_s + REPAIR_DEADLINE_S <= now_s else start_s
-        self._pauses_s[site] = start_s, math.inf if is_paused else now_s
+        self._pauses_s[site] = pause_s = start_s, math.inf if is_paused else now_s
         router.set_paused(is_paused)
+        hold_time_s = HOLD_TIME_S + MAX_READING_INTERVAL_S
+        self.scheduler.call_later(hold_time_s * is_paused, update_liveness)
         self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
 
     def stop_router(self, site: int) -> None:
@@ -129,7 +139,7 @@ class CheckedWorld(World):
 
     def get_allowance(self, router: RouterProcess) -> Allowance:
         """Return what the router's data plane admits, whether or not its timers have run."""
-        has_expired = router.read_clock() >= router.core.forwarding.expires_at_s
+        has_expired = self.scheduler.now_s >= router.expires_at_s
         return NO_ALLOWANCE if has_expired else router.core.allowance
 
     def format_history(self) -> str:
@@ -205,7 +215,8 @@ class CheckedWorld(World):
             step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
             if step_count != router.step_count or self.scheduler.now_s >= due_at_s:
                 self._checked_steps[router] = router.step_count, self._check_lease(router)
-            state = router.core.policies, router.core.allowance
+            core = router.core
+            state = core.policies, core.allowance, core.shares, router.synchronizer.down_links
             if self._checked_states.get(site) != state:
                 self._checked_states[site] = state
                 self._check_share(router.slice_index)

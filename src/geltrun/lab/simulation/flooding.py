@@ -58,6 +58,7 @@ class LinkLayer:
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
+        self._unresponsive_sites: set[int] = set()
         self.adjacency_change_count = 0
 
     def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
@@ -70,6 +71,7 @@ class LinkLayer:
 
     def detach_speaker(self, site: int) -> None:
         del self._speakers[site]
+        self._unresponsive_sites.discard(site)
         self._update_neighbours(site)
 
     def set_link_failure(self, link: int, is_failed: bool) -> None:
@@ -77,6 +79,13 @@ class LinkLayer:
         source, target = self._link_ends[link]
         if source != target:
             self._update_adjacency(source, target)
+
+    def set_unresponsive(self, site: int, is_unresponsive: bool) -> None:
+        """The neighbours' hold time for a paused router expires, while its streams stay open."""
+        sites = self._unresponsive_sites
+        (sites.add if is_unresponsive else sites.discard)(site)
+        for neighbour in self._links[site]:
+            self._scheduler.call_later(0.0, partial(self._report_down_links, neighbour))
 
     def find_adjacent_arcs(self) -> list[bool]:
         """Return for each arc whether it has a live link between two running routers."""
@@ -114,9 +123,11 @@ class LinkLayer:
 
     def _report_down_links(self, site: int) -> None:
         if site in self._speakers:
-            self._speakers[site].set_down_links(
-                [link for other in self._links[site] for link in self._list_down_links(site, other)]
-            )
+            down_links = []
+            for other, links in self._links[site].items():
+                is_unresponsive = other in self._unresponsive_sites
+                down_links += links if is_unresponsive else self._list_down_links(site, other)
+            self._speakers[site].set_down_links(down_links)
 
     def _send_update(
         self, sender: int, receiver: int, advertisements: list[Advertisement] | None = None

@@ -166,6 +166,7 @@ class RouterProcess(Process):
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
+        self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         agent = None
         if world.share_network:
             conditions = self.core.get_share_conditions()
@@ -220,6 +221,7 @@ class RouterProcess(Process):
     def _execute_step(self, step: Step, now_s: float) -> float:
         step(self.sequencer.observe_clock(self._read_clocks()))
         output = self.sequencer.advance(now_s)
+        self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
         if output.record is not None:
             self._start_write(output.record)
         if output.status:

@@ -45,7 +45,7 @@ class ShareNetwork:
         self._environment = environment
         self.link_layer = link_layer
         self.scheduler = scheduler
-        self._readings = RouterReadings(scenario)
+        self.readings = RouterReadings(scenario)
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
@@ -80,9 +80,9 @@ class ShareNetwork:
         def deliver_readings() -> None:
             self._schedule_reading(index + 1)
             for site, speaker in list(self.speakers.items()):
-                speaker.receive_reading(self._readings.read_site(site, index))
+                speaker.receive_reading(self.readings.read_site(site, index))
 
-        arrival_s = self.settings.get_time(0, self._readings.get_arrival_time(index))
+        arrival_s = self.settings.get_time(0, self.readings.get_arrival_time(index))
         self.scheduler.call_at(arrival_s, deliver_readings)
 
 

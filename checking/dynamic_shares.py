@@ -1,0 +1,103 @@
+"""An operator schedule in which the routers run the share protocol on adversarial readings.
+
+It adds two invariants to those of ``checking.operator``, and changes one:
+
+policer  Outside mode static, the shares of an arc's policer sum to at most 1.
+grants   Once the faults have ended, every router soon holds a grant of every arc.
+capacity A router's allowance counts on each arc that its traffic can reach, also while paused.
+"""
+
+import random
+from dataclasses import replace
+
+import numpy as np
+
+from checking.contended_network import (
+    HUB_COUNT,
+    build_adversarial_controller,
+    build_contended_network,
+)
+from checking.fuzzing import SETTINGS
+from checking.invariants import TOLERANCE, CheckedWorld
+from checking.operator import MigratingDeployment, OperatedWorld, OperatorSchedule
+from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.model.arrays import FloatArray
+from geltrun.model.scenario import Scenario
+from geltrun.model.shares import ShareMode, decode_granted_share
+
+# An epoch of the share protocol lasts 5 s, and its lease one cycle.
+SHARE_SETTINGS = replace(SETTINGS, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
+_BUSY_GBPS = 3000.0  # above the capacity of every bundle, so that claims spread to all routes
+
+
+class SwingingReadings(RouterReadings):
+    """One slice at a time claims everything, and the other nothing."""
+
+    def __init__(self, scenario: Scenario, generator: random.Random) -> None:
+        super().__init__(scenario)
+        self._period = generator.choice([2, 5, 12])  # in readings
+
+    def read_site(self, site: int, index: int) -> FloatArray:
+        is_busy = (site < HUB_COUNT) == (index // self._period % 2 == 0)
+        return _BUSY_GBPS * is_busy * (np.arange(self._scenario.topology.site_count) != site)
+
+
+class DynamicShareWorld(OperatedWorld):
+    def run_until_recovered(self, max_cycle_count: int) -> int:
+        cycle_count = super().run_until_recovered(max_cycle_count)
+        for router in self.routers.values():
+            if router.core.get_share_conditions().mode is not ShareMode.STATIC:
+                units = router.core.shares.granted_units
+                share = decode_granted_share(units, self._topology.arc_count)
+                self._check_invariant(bool(share.all()), "grants", router.node, "holds", share)
+        return cycle_count
+
+    def _check_share(self, slice_index: int) -> None:
+        for site, owner in self.routers.items():
+            arcs = self._topology.find_outgoing_arcs(site)
+            total = np.zeros(self._topology.arc_count)
+            for sender in self._find_senders(site):
+                allowance = self.get_allowance(self.routers[sender])
+                total[allowance.arc] += allowance.fraction
+            self._check_invariant(total[arcs].max() <= 1 + TOLERANCE, "capacity", site, total[arcs])
+            mode = owner.core.get_share_conditions().mode
+            if mode is not ShareMode.STATIC:
+                policed = owner.core.shares.policer_share.sum(axis=0)
+                self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
+        modes = {each.core.get_share_conditions().mode for each in self._list_forwarding_routers()}
+        self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
+
+    def _find_senders(self, site: int) -> list[int]:
+        """Return the routers from which each hop up to ``site`` accepts traffic."""
+        senders = [site]
+        for receiver in senders:
+            synchronizer = self.routers[receiver].synchronizer
+            senders.extend(
+                each
+                for each, links in synchronizer.bundles.items()
+                if each in self.routers and each not in senders and links - synchronizer.down_links
+            )
+        return senders
+
+
+class DynamicShareSchedule(OperatorSchedule):
+    def _build_world(self, seed: int, network: object) -> CheckedWorld:
+        generator = self._generator
+        scenario, first = build_contended_network(generator.randint(1, 3), is_saturated=False)
+        self._has_commands = generator.random() < 0.6
+        world = DynamicShareWorld(
+            scenario,
+            MigratingDeployment.from_deployment(first),
+            SHARE_SETTINGS,
+            range(first.network.slice_count),
+            self.environment,
+            build_adversarial_controller,
+            has_share_agents=True,
+        )
+        assert world.share_network
+        world.share_network.readings = SwingingReadings(scenario, generator)
+        return world
+
+    def _start_commands(self) -> None:
+        if self._has_commands:
+            super()._start_commands()
