@@ -163,6 +163,7 @@ class FaultSchedule:
             for index in self.world.controllers
         }
         self._started_spares: set[int] = set()
+        self.has_wrong_clocks = True  # beyond the clock error, which `geltrun verify` assumes
 
     def run(self) -> int:
         """Return the number of cycles that recovery took, or raise ``InvariantError``."""
@@ -268,7 +269,7 @@ class FaultSchedule:
 
         generator, faults_s = self._generator, self.environment.clock_faults_s
         node = generator.choice(self._list_router_machines(self._choose_slice())).node
-        if faults_s.get(node):
+        if faults_s.get(node) or not self.has_wrong_clocks:
             return None
         if node.index in self.world.routers and generator.random() < 0.5:
             self.world.crash_process(self.world.routers[node.index])

@@ -7,6 +7,7 @@ share       On each arc, the allowances of a slice's running routers sum to at m
 limits      A router's rate limits fit its allowance, of the capacity left by failures over 1 s old.
 integrity   A router only accepts or recovers a plan that a controller of its slice sent to it.
 durability  A router that kept its disk recovers no version below the last acknowledged one.
+recovery    A router whose disk lacks an acknowledged plan admits nothing during that plan's lease.
 fencing     While it keeps its disk, a router accepts no lower election ID and no repeated version.
 lease       A plan of cycle t holds until cycle t + 4, and the safe plan from then on.
 quiescence  A router is sent a bounded number of plans per cycle.
@@ -79,6 +80,8 @@ class CheckedWorld(World):
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
         self._checked_states: dict[int, tuple[object, ...]] = {}
         self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
+        self._accepted_plans: dict[int, list[events.PlanAccepted]] = defaultdict(list)  # by site
+        self._acknowledged_indexes: dict[int, int] = {}  # by site, into its accepted plans
         self._pauses_s: dict[int, tuple[float, float]] = {}  # by site, the last (start, end)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
         self._failed_at_s: dict[int, float] = {}  # by link
@@ -128,13 +131,15 @@ class CheckedWorld(World):
         start_s, end_s = self._pauses_s.get(site, (now_s, now_s))
         start_s = now_s if end_s + REPAIR_DEADLINE_S <= now_s else start_s
         self._pauses_s[site] = pause_s = start_s, math.inf if is_paused else now_s
+        self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_paused)
         router.set_paused(is_paused)
         hold_time_s = HOLD_TIME_S + MAX_READING_INTERVAL_S
         self.scheduler.call_later(hold_time_s * is_paused, update_liveness)
         self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
 
     def stop_router(self, site: int) -> None:
-        self._pauses_s.pop(site, None)
+        if self._pauses_s.pop(site, _NO_PAUSE)[1] == math.inf:
+            self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_active=False)
         super().stop_router(site)
 
     def get_allowance(self, router: RouterProcess) -> Allowance:
@@ -170,6 +175,9 @@ class CheckedWorld(World):
                 self._check_invariant(
                     key in self._plan_facts, "durability", event, "was never accepted"
                 )
+                for index, plan in enumerate(self._accepted_plans[event.headend]):
+                    if (plan.election_id, plan.version) == key[1:]:
+                        self._acknowledged_indexes[event.headend] = index
                 facts = self._plan_facts[key]
                 facts.acknowledged_version = max(facts.acknowledged_version, event.version)
                 self._check_invariant(
@@ -207,6 +215,7 @@ class CheckedWorld(World):
             is_lease_valid = event.safe_at_s == safe_at_s and event.cycle <= self.get_cycle()
             self._check_invariant(is_lease_valid, "lease", *details)
             facts.accepted_version = event.version
+            self._accepted_plans[node.index].append(event)
             self._plan_facts[node.index, event.election_id, event.version] = facts
 
     def _check_state(self) -> None:
@@ -221,6 +230,15 @@ class CheckedWorld(World):
                 self._checked_states[site] = state
                 self._check_share(router.slice_index)
                 self._check_limits(router)
+                self._check_recovery(router)
+
+    def _check_recovery(self, router: RouterProcess) -> None:
+        site = router.node.index
+        if site in self._acknowledged_indexes and router.core.allowance.fraction.any():
+            plans = self._accepted_plans[site][self._acknowledged_indexes[site] :]
+            has_ended = self.scheduler.now_s >= plans[0].safe_at_s - self.settings.clock_error_s
+            is_current = router.status.version in (plan.version for plan in plans)
+            self._check_invariant(has_ended or is_current, "recovery", router.status, plans[0])
 
     def _check_lease(self, router: RouterProcess) -> float:
         """Return the time until which the check holds without a step of the router."""

@@ -96,9 +96,9 @@ class Router:
         self._step_s = 0.0  # of the clock, since the last write began
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
-        self._is_first_start = is_first_start and not (stored and stored.plan)
-        self.synchronizer = Synchronizer(topology, config.site, settings, self._is_first_start)
-        has_marker |= self._is_first_start or not self.synchronizer.bundles
+        self.is_first_start = is_first_start and not (stored and stored.plan)
+        self.synchronizer = Synchronizer(topology, config.site, settings, self.is_first_start)
+        has_marker |= self.is_first_start or not self.synchronizer.bundles
         self._recovery = Recovery(config.site, settings, stored, has_marker, now_s)
         self.synchronizer.merge_advertisements(self._record.list_intent())
         self._database = self.synchronizer.database
@@ -157,7 +157,7 @@ class Router:
             return self._refuse_request(request, error.refusal, str(error))
         if next_record is self._record:
             return self._build_reply(request)
-        self._step_s, self._is_first_start = 0.0, False
+        self._step_s, self.is_first_start = 0.0, False
         next_record = self._recovery.begin_write(
             next_record, self.synchronizer.confirmed_sequence, now_s
         )
@@ -195,8 +195,9 @@ class Router:
     def get_share_conditions(self) -> ShareConditions:
         database, intent = self._database, self._database.intent
         mode = intent.share_mode or self._settings.share_mode
+        is_trusted = self._is_caught_up and self.synchronizer.is_clock_confirmed
         return ShareConditions(
-            self.config, database.link_state, mode, self._is_caught_up, intent.frozen_slices
+            self.config, database.link_state, mode, is_trusted, intent.frozen_slices
         )
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
@@ -241,7 +242,7 @@ class Router:
     def advance(self, now_s: float) -> None:
         self._now_s = now_s
         self.forwarding.advance(now_s)
-        if self._is_first_start:
+        if self.is_first_start:
             self._check_first_start()
         synchronize_at_s = min(self.synchronizer.get_next_deadline(), self._intent.load_at_s)
         if now_s >= min(synchronize_at_s, self._get_recovery_deadline()):
@@ -337,7 +338,7 @@ class Router:
         """With a clock that is far behind, a start with an empty disk looks like a first start."""
         latest_s = max(self._now_s, self._settings.epoch_s) + 2 * self._settings.clock_error_s
         if self.synchronizer.latest_clock_s > latest_s + MAX_RESPONSE_DELAY_S or self._step_s > 0:
-            self._is_first_start = self._was_synchronized = False
+            self.is_first_start = self._was_synchronized = False
             self.synchronizer.desynchronize()
             self.synchronizer.doubt_clock()
             self._erase_store("the clock was behind when the store was initialized")

@@ -44,7 +44,9 @@ class DataPlane:
         self.config = config
 
     def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
-        """Replace all policies. From ``expires_at_s`` they admit nothing, with no further call."""
+        """Replace all policies. After ``expires_at_s - now_s`` they must admit nothing, even if
+        the control plane has stopped running.
+        """
         self.policies = policies
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:

@@ -30,7 +30,6 @@ from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.sequencer import Sequencer
-from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import StoreError
@@ -69,8 +68,7 @@ class RouterRuntime:
             load_config,
             store.is_current,
         )
-        agent = ShareAgent(self._core.get_share_conditions(), settings, now_s, is_first_start)
-        self._sequencer = Sequencer(self._core, settings, log.append, reading, agent)
+        self._sequencer = Sequencer(self._core, settings, log.append, reading)
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()

@@ -63,10 +63,9 @@ class Sequencer:
         settings: ClusterSettings,
         log: events.EventSink,
         reading: ClockReading,
-        share_agent: ShareAgent | None = None,
+        has_share_agent: bool = True,
     ) -> None:
-        """Without ``share_agent``, the adapter sets the router's shares."""
-        self.share_agent = share_agent
+        """Without a share agent, the adapter sets the router's shares."""
         self._envelopes: list[Envelope] = []
         self._router = router
         self._settings = settings
@@ -78,6 +77,10 @@ class Sequencer:
         self._held_replies: deque[_HeldReply] = deque(maxlen=2 * MAX_QUEUED_REQUESTS)
         self._overdue_at_s = math.inf
         self._pushed_status: RouterStatus | None = None
+        self._is_clock_doubted = False
+        self.share_agent: ShareAgent | None = None
+        if has_share_agent:
+            self._start_share_agent(reading.now_s, router.is_first_start)
 
     def observe_clock(self, reading: ClockReading) -> float:
         """Return the node clock, after reporting any step or pause to the router."""
@@ -85,8 +88,7 @@ class Sequencer:
             logger.error("the clock stepped by %+.3f s", step_s)
             self._router.record_clock_step(step_s)
             if self.share_agent:
-                conditions = self._router.get_share_conditions()
-                self.share_agent = ShareAgent(conditions, self._settings, reading.now_s, False)
+                self._start_share_agent(reading.now_s)
         if self._clock_monitor.detect_pause(reading) and reading.now_s > self._settings.epoch_s:
             self._router.record_pause(reading.now_s)
         self._advance_shares(reading.now_s)
@@ -107,7 +109,7 @@ class Sequencer:
         self._pushed_status = None
 
     def receive_share_message(self, message: ShareMessage, now_s: float) -> None:
-        if self.share_agent:
+        if self.share_agent and not self._is_clock_doubted:
             self.share_agent.receive_message(message, now_s)
 
     def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -147,8 +149,18 @@ class Sequencer:
             )
         return min([self._router.get_next_deadline(), *deadlines_s])
 
+    def _start_share_agent(self, now_s: float, is_first_start: bool = False) -> None:
+        conditions = self._router.get_share_conditions()
+        self.share_agent = ShareAgent(conditions, self._settings, now_s, is_first_start)
+
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""
+        synchronizer, was_doubted = self._router.synchronizer, self._is_clock_doubted
+        self._is_clock_doubted = (
+            synchronizer.was_clock_doubted and not synchronizer.is_clock_confirmed
+        )
+        if self.share_agent and self._is_clock_doubted != was_doubted:
+            self._start_share_agent(now_s)  # No lease is timed on a doubted clock.
         if agent := self.share_agent:
             self._envelopes += agent.advance(self._router.get_share_conditions(), now_s)
             self._router.set_shares(agent.shares, now_s)

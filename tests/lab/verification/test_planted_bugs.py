@@ -71,6 +71,7 @@ def fall_back_to_no_policies(monkeypatch):
 
 def describe_violations(seed):
     schedule, events = FaultSchedule(seed), defaultdict(list)
+    schedule.has_wrong_clocks = False
     schedule.run()
     world = schedule.world
     for _, writer, event in world.history:

@@ -36,7 +36,6 @@ from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
-from geltrun.router.shares.agent import ShareAgent
 from geltrun.storage.store import StoreError
 
 # One input of a core. Its argument is the node's clock.
@@ -167,12 +166,10 @@ class RouterProcess(Process):
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
-        agent = None
-        if world.share_network:
-            conditions = self.core.get_share_conditions()
-            agent = ShareAgent(conditions, world.settings, now_s, is_first_start)
-        reading = self._read_clocks()
-        self.sequencer = Sequencer(self.core, world.settings, machine.log, reading, agent)
+        has_share_agent = world.share_network is not None
+        self.sequencer = Sequencer(
+            self.core, world.settings, machine.log, self._read_clocks(), has_share_agent
+        )
 
     @property
     def status(self) -> RouterStatus:
