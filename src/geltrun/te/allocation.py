@@ -22,7 +22,7 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.solver.column_generation import finish_solve, generate_columns
-from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
+from geltrun.solver.paths import compute_demand_minimum, concatenate_paths, match_paths, merge_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility
@@ -195,7 +195,7 @@ class _Stage(ABC):
         total_gain = np.minimum(gain, 1.0) @ self.rate_gbps.take(found.path_demand)
         if gain.max(initial=0) < 1 and total_gain <= settings.round_gain * self.rate_gbps.sum():
             return None
-        return merge_paths(problem.paths, found.select_paths(gain > 0)).paths
+        return concatenate_paths(problem.paths, found.select_paths(gain > 0)).paths
 
 
 class _Classless(_Stage):

@@ -15,7 +15,6 @@ from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
     grow_flows,
-    limit_flows,
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
@@ -49,19 +48,10 @@ def build_routings(
     entry_arc = entry_key - first_key[:-1].repeat(np.diff(entry_offset))
     entry_paths = replace(paths, arc=hop_entry.astype(np.int32))
 
-    # Flow above the estimate returns to the spare budget, because a headend pools its headroom.
-    total_gbps = selection.class_flow_gbps.sum(axis=0)
-    flow_gbps = limit_flows(paths, total_gbps, traffic.demands.rate_gbps)
+    class_flow_gbps = selection.class_flow_gbps.copy()
     entry_gbps = _divide_budget(
-        traffic,
-        entry_paths,
-        entry_arc,
-        flow_gbps,
-        selection.repair_gbps,
-        share * capacity_gbps,
-        settings,
+        traffic, entry_paths, entry_arc, selection, share * capacity_gbps, settings
     )
-    class_flow_gbps = _scale_classes(selection.class_flow_gbps, flow_gbps)
     if settings.refinement_steps:
         fixed_gbps = entry_paths.compute_arc_load(class_flow_gbps[:-1].sum(axis=0), len(entry_arc))
         class_flow_gbps[-1], entry_gbps = refine_division(
@@ -84,28 +74,21 @@ def build_routings(
     return routings
 
 
-def _scale_classes(class_flow_gbps: FloatArray, total_gbps: FloatArray) -> FloatArray:
-    scaled: FloatArray = class_flow_gbps * (
-        total_gbps / (class_flow_gbps.sum(axis=0) + EPSILON_GBPS)
-    )
-    return scaled
-
-
 def _fit_flows(paths: PathSet, class_flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
     """Return the rate limits of the paths: their flows, scaled to fill the budget."""
     flow_gbps = class_flow_gbps.sum(axis=0)
     used_paths, used = paths.select_paths(flow_gbps > 0), np.flatnonzero(flow_gbps > 0)
     used_gbps = shrink_flows(used_paths, flow_gbps[used], budget_gbps)
     flow_gbps[used] = grow_flows(used_paths, used_gbps, budget_gbps, _GROWTH_ROUNDS)
-    return _scale_classes(class_flow_gbps, flow_gbps)
+    factor: FloatArray = flow_gbps / (class_flow_gbps.sum(axis=0) + EPSILON_GBPS)
+    return class_flow_gbps * factor
 
 
 def _divide_budget(
     traffic: SliceTraffic,
     entry_paths: PathSet,
     entry_arc: IntArray,
-    flow_gbps: FloatArray,
-    repair_gbps: FloatArray,
+    selection: PolicyPaths,
     budget_gbps: FloatArray,
     settings: PlannerSettings,
 ) -> FloatArray:
@@ -117,12 +100,15 @@ def _divide_budget(
     def divide_by_claim(arc_gbps: FloatArray, claim: FloatArray) -> FloatArray:
         return claim * (arc_gbps / (sum_by_arc(claim) + EPSILON_GBPS))[entry_arc]
 
+    flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
-    spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), settings.reserve * budget_gbps)
+    spare_gbps = np.maximum(
+        budget_gbps - sum_by_arc(entry_gbps), settings.min_spare_fraction * budget_gbps
+    )
     variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
     # A failure moves all of the primaries on one link at once, so their flows add linearly.
     variance += (
-        settings.repair_weight * entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
+        settings.repair_deviation * entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
     ) ** 2
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)

@@ -9,8 +9,8 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 
 # Expected delivered traffic is concave in a rate limit, with slope P(demand > limit). The tiers
 # approximate that slope for a heavy-tailed error. Each ends at a multiple of the log deviation.
-_TIER_END_DEVIATIONS = np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5])
-_TIER_VALUE = np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07])
+_TIER_END_DEVIATIONS = np.array([-0.9, 0.0, 0.6, 2.0])
+_TIER_VALUE = np.array([1.0, 0.8, 0.35, 0.13])
 MAX_LOG_HEADROOM = 1.5
 
 

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
 from geltrun.model.plan import PolicyTable, Routing
@@ -22,8 +22,11 @@ def verify_routings(
         verify_paths(network, site, policies)
         fraction = routing.allowance.to_dense(len(share))
         total_fraction += fraction
-        flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
-        load_gbps = policies.paths.compute_arc_load(flow_gbps, len(share))
+        paths = policies.paths
+        flow_gbps = policies.rate_limit_gbps.take(paths.path_demand) * policies.compute_splits()
+        load_gbps = sum_by_index(
+            paths.arc, flow_gbps.repeat(np.diff(paths.path_offset)), len(share)
+        )
         _verify_bound(f"the load in Gbps of headend {site}", load_gbps, fraction * capacity_gbps)
     _verify_bound("the sum of allowances", total_fraction, share)
 
@@ -31,12 +34,11 @@ def verify_routings(
 def verify_paths(network: Network, headend: int, policies: PolicyTable) -> None:
     """Check that each segment list leads from ``headend`` to its endpoint within the depth."""
     paths, topology = policies.paths, network.topology
-    expected_tail = np.roll(topology.arc_head[paths.arc], 1)
-    expected_tail[paths.path_offset[:-1]] = headend
-    last_site = topology.arc_head[paths.arc[paths.path_offset[1:] - 1]]
-    if np.any(topology.arc_tail[paths.arc] != expected_tail) or np.any(
-        last_site != policies.endpoint[paths.path_demand]
-    ):
+    expected_tail = np.append(np.int32(headend), topology.arc_head.take(paths.arc))
+    last_site = expected_tail.take(paths.path_offset[1:])
+    expected_tail.put(paths.path_offset, headend)
+    is_broken = topology.arc_tail.take(paths.arc) != expected_tail[:-1]
+    if is_broken.any() or (last_site != policies.endpoint.take(paths.path_demand)).any():
         raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
     depth = np.diff(paths.path_offset).max(initial=0)
     if depth > network.max_segment_depth:

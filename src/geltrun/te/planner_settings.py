@@ -17,6 +17,7 @@ class PlannerSettings:
     churn_penalty: float = 0.1  # on the squared distance from the last plan's splits
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
     protected_value: float = 3.0  # of the protected part of each demand
+    max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
 
     # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
@@ -30,21 +31,21 @@ class PlannerSettings:
     min_path_gain: float = 0.01
     round_gain: float = 2e-3
     idle_path_margin: float = 0.05  # an idle path stays while it is this close to the cheapest
-    slice_solver: SolverSettings = SolverSettings(1e-3, 400)  # noqa: RUF009 (immutable)
+    slice_solver: SolverSettings = SolverSettings(3e-3, 400)  # noqa: RUF009 (immutable)
     network_solver: SolverSettings = SolverSettings(2e-4, 400)  # noqa: RUF009 (immutable)
 
     # Paths of weight 0, for a pair of the mean rate. Counts follow the square root of the rate.
-    standby_count: float = 2.0  # they avoid the primary's bundles, groups and sites
-    max_standby_count: int = 4
-    burst_path_count: float = 6.0  # they have distinct last hops
+    standby_count: float = 1.5  # they avoid the primary's bundles, groups and sites
+    max_standby_count: int = 6
+    burst_path_count: float = 4.0  # they have distinct last hops
     max_burst_path_count: int = 12
-    narrowness_cost: float = 0.05  # of an arc with the mean budget; steers them to wide arcs
+    narrowness_cost: float = 0.012  # of an arc with the mean budget; steers them to wide arcs
 
-    # Allowances. Heavy-tailed errors favour small claims, so the exponent is below 1/2.
-    variance_exponent: float = 0.45
+    # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
+    variance_exponent: float = 0.55
     max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
-    repair_weight: float = 0.0
-    reserve: float = 0.0
+    repair_deviation: float = 0.04  # of the flow that standbys receive when their primaries fail
+    min_spare_fraction: float = 0.003  # of a full budget, so that its standbys have an allowance
     # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
     # and nothing at peak load, but triple the planning time, so only safe plans use them. Enable
     # them where plans are rarely replaced. See journal/sampled-allowances.md.

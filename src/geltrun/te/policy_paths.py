@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, build_offsets, sum_by_index
+from geltrun.model.packing import EPSILON_GBPS, compute_spare, limit_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compile_paths
 from geltrun.solver.paths import compute_demand_minimum, merge_paths
@@ -38,7 +39,8 @@ def select_policy_paths(
     standby_count = np.ceil(settings.standby_count * size).clip(max=settings.max_standby_count)
     burst_count = (settings.burst_path_count * size).clip(max=settings.max_burst_path_count)
 
-    flow_gbps = allocation.class_flow_gbps.sum(axis=0)
+    expected_gbps = _compute_expected_flows(finder, allocation, settings.max_stretch)
+    flow_gbps = expected_gbps.sum(axis=0)
     primaries, primary_gbps = _select_primaries(allocation.paths, flow_gbps)
     standbys = finder.find_standbys(arc_weight, primaries, standby_count.astype(np.int32))
     # A burst is limited by the cut around its target, so each burst path has another last hop.
@@ -48,7 +50,7 @@ def select_policy_paths(
     paths, kept_index, standby_index = merge_paths(allocation.paths.select_paths(is_kept), standbys)
     paths, index, _ = merge_paths(paths, bursts)
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
-    class_flow_gbps[:, index[kept_index]] = allocation.class_flow_gbps.compress(is_kept, axis=1)
+    class_flow_gbps[:, index[kept_index]] = expected_gbps.compress(is_kept, axis=1)
     standby_gbps = primary_gbps / np.maximum(np.diff(standbys.demand_offset), 1)
     repair_gbps = sum_by_index(
         index[standby_index], standby_gbps.take(standbys.path_demand), paths.path_count
@@ -57,6 +59,35 @@ def select_policy_paths(
     return _limit_path_count(
         PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, limit_price)
     )
+
+
+def _compute_expected_flows(
+    finder: PathFinder, allocation: Allocation, max_stretch: float
+) -> FloatArray:
+    """Return ``flow_gbps[class, path]`` without headroom and without needless detours.
+
+    Flow above the estimate returns to the spare budget, because a headend pools its headroom. Flow
+    above ``max_stretch`` then moves to its pair's lowest-latency path, as far as that has room.
+    """
+    paths, total_gbps = allocation.paths, allocation.class_flow_gbps.sum(axis=0)
+    flow_gbps = limit_flows(paths, total_gbps, finder.demands.rate_gbps)
+    class_flow_gbps: FloatArray = allocation.class_flow_gbps * (
+        flow_gbps / (total_gbps + EPSILON_GBPS)
+    )
+    shortest = paths.demand_offset.take(paths.path_demand)
+    latency_ms = paths.sum_along_paths(finder.network.topology.arc_latency_ms)
+    detours = np.flatnonzero(
+        (flow_gbps > 0) & (latency_ms > max_stretch * latency_ms.take(shortest))
+    )
+    targets = compile_paths(paths).gather_paths(
+        np.array([0, len(detours)], np.int32), shortest[detours]
+    )
+    spare_gbps = compute_spare(paths, flow_gbps, allocation.budget_gbps)
+    fraction = shrink_flows(targets, flow_gbps[detours], spare_gbps) / flow_gbps[detours]
+    for row in class_flow_gbps:
+        np.add.at(row, shortest[detours], row[detours] * fraction)
+        row[detours] *= 1 - fraction
+    return class_flow_gbps
 
 
 def _select_primaries(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
