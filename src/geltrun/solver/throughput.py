@@ -124,6 +124,9 @@ def maximize_throughput(
     has_paths = np.diff(paths.demand_offset) > 0
     total_gbps = float(demands.rate_gbps[has_paths].sum())
     upper_bound_gbps = tiers.compute_profit(np.where(has_paths, 0.0, np.inf))
+    # Gaps are relative to the total value. Scaled, they allow the same error in Gbps for any tiers.
+    scale = min(total_gbps / upper_bound_gbps, 1.0) if total_gbps > 0 else 1.0
+    gap_tolerance, spread_tolerance = scale * gap_tolerance, scale * SPREAD_GAP_TOLERANCE
     # The solves and the paths not generated may each use a part of the tolerance.
     settings = SolverSettings(gap_tolerance / 4, ROUND_ITERATIONS)
     curvature = SPREAD_PRICE / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
@@ -131,7 +134,7 @@ def maximize_throughput(
         problem = _build_problem(paths, capacity_gbps, tiers)
         flows = solve_flows(replace(problem, curvature=curvature), flows, settings)
         paths, bound_gbps, gain_gbps = generator.exchange_paths(flows, SPREAD_GAP_TOLERANCE)
-        if gain_gbps <= SPREAD_GAP_TOLERANCE * bound_gbps:
+        if gain_gbps <= spread_tolerance * bound_gbps:
             break
     for _ in range(MAX_ROUNDS):
         problem = _build_problem(paths, capacity_gbps, tiers)

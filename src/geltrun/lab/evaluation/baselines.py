@@ -14,7 +14,6 @@ from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, select_rows, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, TrafficClass
-from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.throughput import ThroughputSolution, Tiers, maximize_throughput
@@ -141,14 +140,11 @@ class Baselines:
         return np.diff([*bounds_gbps, optimum_gbps]).clip(0)
 
     def _solve_central(self, capacity_gbps: FloatArray, estimate: Demands) -> ThroughputSolution:
-        merged, tiers, gap_tolerance = estimate.merge_classes(), None, GAP_TOLERANCE
+        merged, tiers = estimate.merge_classes(), None
         if estimate.has_classes:
             tiers = Tiers(estimate.split_by_class(merged).T.copy(), CLASS_VALUE)
-            # The gap is relative to the total value, so the same error in Gbps is a smaller gap.
-            weight = estimate.rate_gbps + EPSILON_GBPS
-            gap_tolerance /= np.average(CLASS_VALUE[estimate.pair_class], weights=weight)
         return maximize_throughput(
-            self._topology, capacity_gbps, merged, self._central, gap_tolerance, tiers=tiers
+            self._topology, capacity_gbps, merged, self._central, GAP_TOLERANCE, tiers=tiers
         )
 
 
