@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compact_indexes
-from geltrun.model.classes import TrafficClass
+from geltrun.model.classes import INTERACTIVE_MARGIN, TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.packing import (
     EPSILON_GBPS,
@@ -35,6 +35,7 @@ MAX_MOMENTUM_STEP = 0.7
 MAX_ARC_PRICE = 70.0
 FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
+SPARE_MARGIN = 0.5  # of interactive traffic
 # Preferences of a policy's traffic for its standby paths and for being dropped. The preferences
 # for its planned paths sum to 1.
 STANDBY_PREFERENCE = 0.03
@@ -172,7 +173,7 @@ class _Traffic:
 def _route_classes(
     traffic: _Traffic, policy_class: IntArray, budget_gbps: FloatArray, network: Network | None
 ) -> FloatArray:
-    """Serve interactive traffic, the floors of bulk traffic, default traffic, and then the rest."""
+    """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk."""
     interactive, default, bulk = (
         traffic.select_policies(policy_class == each) for each in TrafficClass
     )
@@ -186,11 +187,18 @@ def _route_classes(
     spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
     default_gbps = default.add_flows(0 * default.split, spare_gbps)
     default_gbps = default.serve_floors(default_gbps, spare_gbps)
-    bulk_gbps = bulk.add_flows(bulk_gbps, compute_spare(default.paths, default_gbps, budget_gbps))
+    spare_gbps = compute_spare(default.paths, default_gbps, spare_gbps)
+    margin_gbps = shrink_flows(interactive.paths, INTERACTIVE_MARGIN * interactive_gbps, spare_gbps)
+    budget_gbps = compute_spare(default.paths, default_gbps, budget_gbps)
+    budget_gbps = compute_spare(interactive.paths, margin_gbps, budget_gbps)
+    bulk_gbps = bulk.add_flows(bulk_gbps, budget_gbps)
+    # Unused budget raises the interactive limits first.
+    spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
+    margin_gbps += shrink_flows(interactive.paths, SPARE_MARGIN * interactive_gbps, spare_gbps)
 
     flow_gbps = np.empty(traffic.paths.path_count)
     order = np.argsort(policy_class[traffic.paths.path_demand], kind="stable")
-    flow_gbps[order] = np.concatenate([interactive_gbps, default_gbps, bulk_gbps])
+    flow_gbps[order] = np.concatenate([interactive_gbps + margin_gbps, default_gbps, bulk_gbps])
     return flow_gbps
 
 
