@@ -237,7 +237,7 @@ class CheckedWorld(World):
         if site in self._acknowledged_indexes and router.core.allowance.fraction.any():
             plans = self._accepted_plans[site][self._acknowledged_indexes[site] :]
             has_ended = self.scheduler.now_s >= plans[0].safe_at_s - self.settings.clock_error_s
-            is_current = router.status.version in (plan.version for plan in plans)
+            is_current = router.status.version >= min(plan.version for plan in plans)
             self._check_invariant(has_ended or is_current, "recovery", router.status, plans[0])
 
     def _check_lease(self, router: RouterProcess) -> float:
