@@ -1,6 +1,7 @@
 """``geltrun show``: one router, link or demand."""
 
 import argparse
+from dataclasses import dataclass
 
 from geltrun.cli import inspection_options
 from geltrun.cli.exit_status import ExitStatus
@@ -12,8 +13,13 @@ from geltrun.ops.inspection.equipment import (
     describe_link,
     describe_router,
 )
-from geltrun.ops.inspection.search import find_arc
+from geltrun.ops.inspection.search import Match, find_arc, find_matches
 from geltrun.ops.inspection.snapshot import Cluster
+
+
+@dataclass(frozen=True)
+class _SearchResult:
+    matches: list[Match]
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -29,12 +35,21 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         for name in site_arguments:
             subparser.add_argument(name, help="a site's name")
         inspection_options.add_view_arguments(subparser)
+    subparser = subparsers.add_parser("find", help="routers, links and demands by part of a name")
+    subparser.set_defaults(read_view=_read_matches)
+    subparser.add_argument("text", help="part of one or two site names, a circuit ID or a group")
+    inspection_options.add_view_arguments(subparser)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     cluster = inspection_options.read_cluster(arguments)
     inspection_options.print_view(arguments.read_view(cluster, arguments), arguments)
     return ExitStatus.SUCCESS
+
+
+def _read_matches(cluster: Cluster, arguments: argparse.Namespace) -> _SearchResult:
+    topology = take_snapshot(cluster, arguments).cluster.network.topology
+    return _SearchResult(find_matches(topology, arguments.text, arguments.top))
 
 
 def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetail:

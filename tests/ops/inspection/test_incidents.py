@@ -59,6 +59,23 @@ def test_the_traffic_of_a_slice_without_routers_is_unknown(incident, capsys):
     assert [row["offered_gbps"] for row in rows] == [None, 20]
 
 
+def test_a_frozen_plan_ages_although_its_lease_is_renewed(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]] * 4)
+    run.log_router(2, events.IntentChanged(110, (), (), (0,)))
+    run.install_plan(0, 301, 40)
+    assert (
+        read_view(capsys, "status", run.write_directory().root)["slices"][0]["plan_age_cycles"] == 2
+    )
+
+
+def test_show_finds_a_link_by_parts_of_its_names(incident, capsys):
+    matches = read_view(capsys, "show", incident.root, "find", "S0 3")["matches"]
+    assert [(each["subject"], each["sites"]) for each in matches] == [
+        ("link", ["s0", "s3"]),
+        ("demand", ["s0", "s3"]),
+    ]
+
+
 def test_events_lists_what_overlaps_a_period(incident, capsys):
     def list_entries(*options):
         entries = read_view(capsys, "events", incident.root, *options)["events"]

@@ -7,8 +7,10 @@ import signal
 import pytest
 from pytest import approx
 
+from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.ops.inspection import polling
 from geltrun.ops.inspection.demand import describe_demand
 from geltrun.ops.inspection.recording import Recording
@@ -121,6 +123,15 @@ def test_a_frozen_slice_and_a_migrated_topology_are_shown(tmp_path, capsys):
         wait_until(lambda: read_controller_states() == ["up", "up"])
         assert run_command("freeze", directory, "--slice", 1) == 0
         wait_until(lambda: read_controller_states() == ["up", "frozen"])
+        wait_until(
+            lambda: (
+                (read_view(capsys, "status", directory)["slices"][1]["plan_age_cycles"] or 0) > 3
+            )
+        )
+        status = read_view(capsys, "status", directory)
+        assert status["software_versions"] == {SOFTWARE_VERSION: 6}
+        checks = check_run(RunDirectory(directory), EvaluationOptions(has_baselines=False))
+        assert checks.operations["freezes"].status == "held"
 
         links_path, target = tmp_path / "scenario" / "links.csv", tmp_path / "target"
         rows = links_path.read_text().splitlines()

@@ -54,7 +54,7 @@ from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.parallel import create_parallel
 
-# Ranges do not depend on the number of workers, so neither do the baselines' warm starts.
+# With baselines, ranges do not depend on the number of workers, so neither do the warm starts.
 RANGE_COUNT = 48
 MAX_RANGE_PAIR_CYCLES = 250_000
 # Below this many pairs times cycles, starting workers costs more than it saves.
@@ -139,11 +139,17 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
     """Return the verdicts of the report. Only cycles that lose over 5% need a central baseline."""
     options = dataclasses.replace(options, breakdown_cycle_count=0, has_statistics=False)
     evaluation = _Evaluation.from_directory(run_directory, options)
-    history = evaluation.read_history(run_directory)
-    reference = evaluation.read_reference(run_directory, history)
-    replay = dataclasses.replace(
-        evaluation, options=dataclasses.replace(options, has_baselines=False)
+    pair_cycles = (
+        len(evaluation.scenario.traffic.source) * run_directory.read_manifest().cycle_count
     )
+    replay = dataclasses.replace(
+        evaluation,
+        options=dataclasses.replace(options, has_baselines=False),
+        # A worker's start costs as much as the replay of one whole range.
+        worker_count=min(evaluation.worker_count, max(pair_cycles // MAX_RANGE_PAIR_CYCLES, 1)),
+    )
+    history = replay.read_history(run_directory)
+    reference = replay.read_reference(run_directory, history)
     result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
     if solved_cycles := bound_central(history, result):
         solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
@@ -260,7 +266,9 @@ class _Evaluation:
         }
         row_count = self.scenario.rows_per_cycle
         max_length = max(MAX_RANGE_PAIR_CYCLES // max(len(traffic.source), 1), 1)
-        length = min(math.ceil(cycle_count / RANGE_COUNT), max_length)
+        # Each range decodes the logs from their last keyframes, so fewer ranges cost less.
+        range_count = RANGE_COUNT if self.options.has_baselines else self.worker_count
+        length = min(math.ceil(cycle_count / range_count), max_length)
         timelines = [_Timeline(history, site) for site in history.states]
         timeline_cycles = list_timeline_cycles(environment, history.end_s)
         jobs = []

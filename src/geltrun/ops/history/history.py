@@ -181,7 +181,9 @@ def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
     )
     if RUN_SUPERVISOR_NAME in logs.by_writer:
         bound_s = scheduled_s
-    return max(min(max(times_s), bound_s, read_at_s - 2 * settings.clock_error_s), settings.epoch_s)
+    if read_at_s > settings.epoch_s:
+        bound_s = min(bound_s, read_at_s - 2 * settings.clock_error_s)
+    return max(min(max(times_s), bound_s), settings.epoch_s)
 
 
 def _list_deleted_periods(manifest: RunManifest, logs: NodeLogs) -> list[LogGap]:

@@ -13,6 +13,7 @@ import numpy as np
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.intent import IntentKind
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
@@ -189,4 +190,9 @@ def _build_snapshot(
         node_errors=node_errors,
         delivered_gbps=sum(state.delivered_gbps for state in states) if states else None,
         frozen_slices=database.intent.frozen_slices,
+        frozen_at_s={
+            record.key.target: record.version.sequence / 1000  # the command's clock
+            for record in database.intent_records
+            if record.key.kind is IntentKind.FREEZE and record.is_set
+        },
     )

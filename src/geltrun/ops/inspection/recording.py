@@ -144,6 +144,12 @@ class Recording:
             policer_drop_gbps=np.zeros_like(cluster.share),
             node_errors=node_errors,
             frozen_slices=intent.frozen_slices,
+            frozen_at_s={
+                index: new.since_s
+                for old, new in itertools.pairwise(history.intent_changes)
+                for index in (new.frozen_slices - old.frozen_slices) & intent.frozen_slices
+                if new.since_s <= time_s
+            },
             calendar=self.calendar,
             read_estimate=partial(self._read_estimate, time_s),
         )

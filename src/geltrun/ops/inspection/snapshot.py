@@ -98,6 +98,7 @@ class Snapshot:
     node_errors: dict[NodeId, str] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
     frozen_slices: frozenset[int] = frozenset()
+    frozen_at_s: dict[int, float] = field(default_factory=dict)  # by slice, where known
     software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
     calendar: Calendar = field(default_factory=Calendar)
     # Returns the last estimate of a slice's controller. Only the logs have it.

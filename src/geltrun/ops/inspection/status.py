@@ -22,7 +22,7 @@ class SliceRow:
     slice: int
     controller: str  # "up", "frozen" or "unreachable"
     routers: dict[str, int]  # by lease state, or "unreachable"
-    plan_age_cycles: int | None  # of the oldest lease in force; a freeze renews only the lease
+    plan_age_cycles: int | None  # of the oldest plan in force; a freeze renews only its lease
     lease_remaining_s: float | None  # until the first router falls back
     offered_gbps: float | None  # None if no router of the slice answered
     limited_gbps: float | None
@@ -220,14 +220,20 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         plan_cycle = settings.get_cycle(min(lease_ends_s) + settings.cycle_s / 2) - LEASE_CYCLES
         age_cycles = max(snapshot.cycle - plan_cycle, 0)
         remaining_s = min(lease_ends_s) - snapshot.time_s
-    controller_state = "frozen" if slice_index in snapshot.frozen_slices else "up"
+    controller_state = "up"
+    if slice_index in snapshot.frozen_slices:
+        controller_state, frozen_at_s = "frozen", snapshot.frozen_at_s.get(slice_index)
+        if frozen_at_s is None or age_cycles is None:
+            age_cycles = None
+        else:
+            age_cycles = max(age_cycles, snapshot.cycle - settings.get_cycle(frozen_at_s))
     if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors:
         controller_state = "unreachable"
     return SliceRow(
         slice_index,
         controller_state,
         dict(state_counts),
-        None if slice_index in snapshot.frozen_slices else age_cycles,
+        age_cycles,
         remaining_s,
         _sum_known(router.offered_gbps.sum() for router in routers),
         _sum_known((router.offered_gbps - router.admitted_gbps).sum() for router in routers),

@@ -124,7 +124,9 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 site,
             )
     controller_log = history.logs.get_controller_log(slice_index)
-    for rollout in controller_log.select_events(events.RolloutFinished):
+    # Only a cycle's last rollout counts, because the earlier ones may have been superseded.
+    rollouts = {each.cycle: each for each in controller_log.select_events(events.RolloutFinished)}
+    for rollout in rollouts.values():
         for site in rollout.unacknowledged_sites:
             yield build_instant("rollout_incomplete", "plan not acknowledged", rollout), site
 
@@ -132,11 +134,12 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
 def _merge_intervals(
     intervals: Iterable[tuple[_Interval, int]], recording: Recording
 ) -> Iterator[_Interval]:
-    """Join the routers' intervals of one kind that are less than half a cycle apart."""
+    """Join the routers' intervals of one kind that are in the same or adjacent cycles."""
     groups: dict[tuple[str, str], list[tuple[_Interval, set[int]]]] = defaultdict(list)
+    get_cycle, end_s = recording.settings.get_cycle, recording.history.end_s
     for interval, site in sorted(intervals):
         group, sites = groups[interval.kind, interval.detail], {site}
-        if group and interval.start_s < group[-1][0].end_s + recording.settings.cycle_s / 2:
+        if group and get_cycle(interval.start_s) <= get_cycle(min(group[-1][0].end_s, end_s)) + 1:
             previous, sites = group.pop()
             interval = previous._replace(end_s=max(previous.end_s, interval.end_s))
             sites.add(site)

@@ -1,0 +1,36 @@
+# One reading of the logs
+
+## Problem
+
+`status --cycle` and `verify` each rebuilt the state from the logs, and disagreed. `status` knew only supervisors'
+faults and the first deployment. "Settled" was 90% of a cycle in the isolation check, three clock errors before its
+end in the report, and 3% before its end in `status`. `verify` also misjudged three cases:
+
+| Case | Cause | Fix |
+| --- | --- | --- |
+| a router paused for 33 s | only a supervisor's record made a pause | infer it from the logs |
+| a replayer's outage | the controller logged nothing, and so looked paused | it logs `TelemetryMissed` |
+| a clean migration | the controller's core starts again | that start is no fault |
+
+## Decisions
+
+**`ops/history` is the one reader.** It is in `ops` because operators' tools may not import the lab. Inspection
+builds the same `History` without decoding policies, and then decodes them only near the requested instant.
+
+**The pause.** The first guess, a late supervisor record, was wrong: `SIGSTOP` for 33 s under `geltrun run` (`demo`, seed
+101, 4 s cycles) gave no violation. With the supervisor's log removed, as when a whole machine is suspended, the same
+logs violated three promises: limits 0.448% over the shares, a plan kept 17 s past its lease, and 80.8% of central.
+With the inferred pause all three hold, at the figures of the supervised run (97.7%). A late timer alone is not taken as
+evidence, because it would excuse a router that forwards but starves its timers. A neighbour must have lost it too.
+
+**The replayer.** Trusting supervisors to see every controller fault needs no new record, but misses suspended machines
+and partitions. A plain heartbeat would count a partitioned controller as up. So a controller without reads asks its
+routers for their state, and logs whether any replied.
+
+**The incomplete cycle** is replayed up to the end of the logs, and kept out of the means: its first moments precede
+the rollout, and would fail the throughput promise for no fault. A running cluster's logs end when their reading began.
+Otherwise a grow step could be read without the shrink step before it.
+
+## The cost of `verify`
+
+@@
