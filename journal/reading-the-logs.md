@@ -31,6 +31,6 @@ routers for their state, and logs whether any replied.
 the rollout, and would fail the throughput promise for no fault. A running cluster's logs end when their reading began.
 Otherwise a grow step could be read without the shrink step before it.
 
-## The cost of `verify`
-
-@@
+**A restarted owner** polices at the floors while headends still hold its earlier grants, which the check took for an
+excess. Allowing any slice the unassigned capacity needs no state, but would miss one slice above its grant. So the check
+keeps the shares from before the restart, until the owner assigns the capacity again or their lease ends.

@@ -21,6 +21,10 @@ LEASE_CYCLES = 4
 MAX_CLOCK_ERROR_FRACTION = 0.05
 # How late a router may leave an expired plan, as a fraction of the tolerated clock error.
 TIMER_LATENESS = 0.25
+SHARE_EPOCH_SCENARIO_S = 10.0
+SHARE_LEASE_EPOCHS = 4
+# Also in a run whose cycles are compressed, the lease outlasts a neighbour's hold time.
+MIN_SHARE_LEASE_S = 8.0
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
 # However much a run compresses its cycles, messages and solves take real time.
 MIN_REACTION_SCALE = 0.05
@@ -60,6 +64,15 @@ class ClusterSettings:
     def reaction_scale(self) -> float:
         """Node seconds per scenario second, for the timers of reactions inside a cycle."""
         return max(self.cycle_s / self.interval_s, MIN_REACTION_SCALE)
+
+    @property
+    def share_epoch_s(self) -> float:
+        return SHARE_EPOCH_SCENARIO_S * self.reaction_scale
+
+    @property
+    def share_lease_s(self) -> float:
+        """How long a headend may use a granted share without a renewal."""
+        return max(SHARE_LEASE_EPOCHS * self.share_epoch_s, MIN_SHARE_LEASE_S)
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor((time_s - self.epoch_s) / self.cycle_s)

@@ -29,7 +29,7 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
         if site == 2:
             arcs = TOPOLOGY.find_outgoing_arcs(site)
             share[:, arcs] = rng.uniform(0.2, 0.9, (2, 3))
-            state.loads.set_share(arcs, share[:, arcs])
+            state.loads.set_share(arcs, share[:, arcs], share[:, arcs])
         else:
             paths = [(0, 2, 3), (0, 3)] if site == 0 else [(1, 2, 3), (1, 2, 0, 3)]
             tables[site] = build_table(rng.uniform(0, 100), *paths, weights=[4, rng.integers(3)])

@@ -66,6 +66,27 @@ def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
     assert checks.promises["overload"].status == "violated"
 
 
+@pytest.mark.parametrize(
+    ("limit_gbps", "shrunk_at_s", "assigned_at_s", "expected_status"),
+    [
+        (70, 110, 111, "held"),
+        (71, 110, 111, "violated"),
+        (70, 110, 109, "violated"),
+        (70, 190, 191, "violated"),
+    ],
+)
+def test_a_restarted_owners_grants_hold_until_it_assigns_again_or_their_lease_ends(
+    tmp_path, limit_gbps, shrunk_at_s, assigned_at_s, expected_status
+):
+    run = RecordedRun(tmp_path, [[1, 1]] * 2)
+    for time_s, shares in (1, (0.7, 0.3)), (99, (0.05, 0.05)), (assigned_at_s, (0.5, 0.5)):
+        run.log_router(2, events.SharesChanged(time_s, np.tile(shares, (3, 1)).T))
+    run.install_plan(0, 2, 70)
+    run.install_plan(0, 101, limit_gbps)
+    run.install_plan(0, shrunk_at_s, 5)
+    assert run.compute_report().promises["overload"].status == expected_status
+
+
 def test_one_wrong_clock_does_not_extend_a_run_by_years(tmp_path):
     run = build_cluster_run(tmp_path, 2, 200)
     run.log_router(0, events.RecordSaved(1e9))

@@ -8,6 +8,7 @@ import pytest
 from pytest import approx
 
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
+from geltrun.model.events import RolloutFinished
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.software import SOFTWARE_VERSION
@@ -17,7 +18,14 @@ from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import SITE_NAMES, start_tls_cluster, write_bottleneck_scenario
-from tests.commands import read_process_ids, read_view, run_command, start_command, wait_until
+from tests.commands import (
+    list_events,
+    read_process_ids,
+    read_view,
+    run_command,
+    start_command,
+    wait_until,
+)
 
 A, B, C, D = SITE_NAMES
 
@@ -121,6 +129,7 @@ def test_a_frozen_slice_and_a_migrated_topology_are_shown(tmp_path, capsys):
 
     with start_tls_cluster(tmp_path) as directory:
         wait_until(lambda: read_controller_states() == ["up", "up"])
+        wait_until(lambda: len(list_events(directory, "controller-1", RolloutFinished)) > 2)
         assert run_command("freeze", directory, "--slice", 1) == 0
         wait_until(lambda: read_controller_states() == ["up", "frozen"])
         wait_until(

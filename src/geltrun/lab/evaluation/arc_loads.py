@@ -26,7 +26,8 @@ class ArcLoads:
     def __init__(self, conditions: Conditions, share: FloatArray, has_policer: bool) -> None:
         self._conditions = conditions
         self._has_policer = has_policer
-        self.share = share.copy()  # [slice, arc]
+        self.share = share.copy()  # [slice, arc], of the policers
+        self.held_share = share.copy()  # [slice, arc], which bounds the rate limits
         slice_count, arc_count = share.shape
         self._all_arcs = np.arange(arc_count)
         self._load_gbps = np.zeros((slice_count, 2, arc_count))
@@ -47,10 +48,11 @@ class ArcLoads:
         _add_flows(paths.path_offset, paths.arc, flow_gbps, sign, self._load_gbps[slice_index])
         self._changed_arcs[slice_index] = self._all_arcs
 
-    def set_share(self, arcs: IntArray, share: FloatArray) -> None:
-        for index in np.flatnonzero((self.share[:, arcs] != share).any(axis=1)).tolist():
+    def set_share(self, arcs: IntArray, share: FloatArray, held_share: FloatArray) -> None:
+        is_changed = (self.share[:, arcs] != share) | (self.held_share[:, arcs] != held_share)
+        for index in np.flatnonzero(is_changed.any(axis=1)).tolist():
             self._changed_arcs[index] = self._all_arcs if index in self._changed_arcs else arcs
-        self.share[:, arcs] = share
+        self.share[:, arcs], self.held_share[:, arcs] = share, held_share
 
     def apply_changes(self) -> list[int]:
         """Record the peaks of the new state, and return the slices that it changes."""
@@ -60,6 +62,7 @@ class ArcLoads:
                 arcs,
                 self._load_gbps[index],
                 self.share[index],
+                self.held_share[index],
                 conditions.capacity_gbps,
                 self._has_policer,
                 bool(conditions.is_rogue[index]),
@@ -108,6 +111,7 @@ def _update_slice(
     arcs: IntArray,
     load_gbps: FloatArray,
     share: FloatArray,
+    held_share: FloatArray,
     capacity_gbps: FloatArray,
     has_policer: bool,
     is_rogue: bool,
@@ -126,7 +130,8 @@ def _update_slice(
         is_policed[arc] = exceeds_budget
         policed_gbps = budget_gbps if exceeds_budget else admitted_gbps
         limit_gbps = load_gbps[LIMIT, arc] if has_policer and not is_rogue else 0.0
-        excess_gbps = limit_gbps - budget_gbps if limit_gbps - budget_gbps > tolerance_gbps else 0.0
+        excess_gbps = limit_gbps - held_share[arc] * capacity_gbps[arc]
+        excess_gbps = excess_gbps if excess_gbps > tolerance_gbps else 0.0
         peak_excess_gbps[arc] = max(peak_excess_gbps[arc], excess_gbps)
         terms = policed_gbps if is_rogue else admitted_gbps, policed_gbps, limit_gbps, excess_gbps
         for quantity in range(4):

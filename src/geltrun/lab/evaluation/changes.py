@@ -17,6 +17,9 @@ from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
+# A policer whose shares sum to less has only the floors: its owner has forgotten its grants.
+MIN_ASSIGNED_FRACTION = 0.5
+
 
 class StateSelection(NamedTuple):
     states: list[ForwardingState]  # one router's state before a range, then its changes
@@ -33,7 +36,11 @@ class TableChange(NamedTuple):
 class ShareChange(NamedTuple):
     time_s: float
     arcs: IntArray  # one router's outgoing arcs
-    share: FloatArray  # [slice, outgoing arc]
+    share: FloatArray  # [slice, outgoing arc], of the policer
+    held_share: FloatArray | None = None  # what headends may use, if that is not share
+
+    def get_held_share(self) -> FloatArray:
+        return self.share if self.held_share is None else self.held_share
 
 
 Change = TableChange | ShareChange
@@ -43,16 +50,18 @@ class Configuration(NamedTuple):
     """What all routers have programmed."""
 
     tables: list[PolicyTable]  # [site]
-    share: FloatArray  # [slice, arc]
+    share: FloatArray  # [slice, arc], of the policers
+    held_share: FloatArray  # [slice, arc], what headends may use
 
     def apply_changes(self, changes: Sequence[Change]) -> "Configuration":
-        tables, share = list(self.tables), self.share.copy()
+        tables, share, held_share = list(self.tables), self.share.copy(), self.held_share.copy()
         for change in changes:
             if isinstance(change, TableChange):
                 tables[change.site] = change.policies
             else:
                 share[:, change.arcs] = change.share
-        return Configuration(tables, share)
+                held_share[:, change.arcs] = change.get_held_share()
+        return Configuration(tables, share, held_share)
 
 
 def read_changes(
@@ -69,7 +78,9 @@ def read_changes(
         tables = defaultdict(list, {-math.inf: [NO_POLICIES]})  # by logged time
         selected_times_s = set(logged_at_s) | tables.keys()
         shares: list[SharesChanged] = []
-        since_s = min(logged_at_s[0], start_s - environment.skew_s)
+        since_s = min(
+            logged_at_s[0], start_s - environment.skew_s - _get_grant_lifetime(environment)
+        )
         for event in read_events(path, [ForwardingChanged, SharesChanged], since_s):
             if isinstance(event, ForwardingChanged) and event.time_s in selected_times_s:
                 tables[event.time_s].append(event.policies)
@@ -90,13 +101,42 @@ def _list_share_changes(
 ) -> Iterator[ShareChange]:
     """If the clocks differ, a slice has its largest share on any tolerated clock."""
     arcs, skew_s = environment.network.topology.find_outgoing_arcs(site), environment.skew_s
-    shares = [resize_with_zeros(event.share, len(arcs)) for event in events]
-    times_s = np.maximum.accumulate([event.time_s for event in events])
+    changes = _add_held_shares(environment, arcs, events)
     if not skew_s:
-        yield from map(ShareChange, times_s.tolist(), [arcs] * len(shares), shares)
+        yield from changes[1:]
         return
-    shares.insert(0, environment.share[:, arcs])
+    times_s = np.array([change.time_s for change in changes[1:]])
     earliest_s, latest_s = (times_s - skew_s).tolist(), (times_s + skew_s).tolist()
     for time_s in sorted(earliest_s + latest_s):
-        candidates = shares[bisect_right(latest_s, time_s) : bisect_right(earliest_s, time_s) + 1]
-        yield ShareChange(time_s, arcs, np.max(candidates, axis=0))
+        candidates = changes[bisect_right(latest_s, time_s) : bisect_right(earliest_s, time_s) + 1]
+        shares = np.max([(each.share, each.get_held_share()) for each in candidates], axis=0)
+        yield ShareChange(time_s, arcs, *shares)
+
+
+def _add_held_shares(
+    environment: Environment, arcs: IntArray, events: list[SharesChanged]
+) -> list[ShareChange]:
+    """Return the provisioned shares, then each change.
+
+    After a restart or a clock step an owner polices at the floors. Headends may use the shares
+    from before until it assigns the capacity again, or until the lease of those shares has ended.
+    """
+    changes = [assigned := ShareChange(-math.inf, arcs, environment.share[:, arcs])]
+    expires_at_s = math.inf  # of the assigned shares
+    for event in [*events, SharesChanged(math.inf, assigned.share)]:
+        time_s = max(event.time_s, changes[-1].time_s)
+        if changes[-1].held_share is not None and expires_at_s < time_s:
+            changes.append(ShareChange(expires_at_s, arcs, changes[-1].share))
+        change = ShareChange(time_s, arcs, resize_with_zeros(event.share, len(arcs)))
+        if change.share.sum(axis=0).max(initial=0.0) >= MIN_ASSIGNED_FRACTION:
+            assigned, expires_at_s = change, math.inf
+        elif time_s < (
+            expires_at_s := min(expires_at_s, time_s + _get_grant_lifetime(environment))
+        ):
+            change = change._replace(held_share=np.maximum(change.share, assigned.share))
+        changes.append(change)
+    return changes[:-1]
+
+
+def _get_grant_lifetime(environment: Environment) -> float:
+    return environment.settings.share_lease_s + 2 * environment.settings.clock_error_s

@@ -100,7 +100,8 @@ class CycleRange:
         pair_count, arc_count = len(self.traffic.source), environment.share.shape[1]
         result = RangeResult(np.zeros(pair_count), np.zeros(pair_count), np.zeros(arc_count))
         earlier_changes, *cycle_changes = self._read_changes()
-        configuration = Configuration([NO_POLICIES] * len(self.selections), environment.share)
+        share = environment.share
+        configuration = Configuration([NO_POLICIES] * len(self.selections), share, share)
         configuration = configuration.apply_changes(earlier_changes)
         estimates = {}
         if self.has_statistics or self.has_baselines:
@@ -247,7 +248,7 @@ class CycleRange:
             traffic.rows[traffic.find_row(settled_at_s)],
             observed_rows[traffic.find_row(estimated_at_s)],
             latest,
-            *configuration.apply_changes([c for c in changes if c.time_s <= settled_at_s]),
+            *configuration.apply_changes([c for c in changes if c.time_s <= settled_at_s])[:2],
             planned_sites=[
                 change.site
                 for change in changes

@@ -80,14 +80,15 @@ def replay_cycle(
     for since_s, until_s in segments:
         demands = traffic.rows[traffic.find_row(since_s)]
         conditions = environment.compute_conditions(since_s)
-        state = NetworkState(environment, conditions, demands, *configuration)
+        state = NetworkState(environment, conditions, demands, *configuration[:2])
+        state.loads.held_share[:] = configuration.held_share
         times_s = boundary_s[(boundary_s >= since_s) & (boundary_s <= until_s)].tolist()
         for time_s, next_time_s in itertools.pairwise(times_s):
             for change in changes_by_time[time_s]:
                 if isinstance(change, TableChange):
                     state.set_table(change.site, change.policies)
                 else:
-                    state.loads.set_share(change.arcs, change.share)
+                    state.loads.set_share(change.arcs, change.share, change.get_held_share())
             _record_interval(replay, state, time_s, next_time_s)
             if time_s == since_s:
                 replay.site_drop_gbps[time_s] = state.site_drop_gbps.copy()

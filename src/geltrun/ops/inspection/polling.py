@@ -163,6 +163,8 @@ def _build_snapshot(
     for state in states:
         capacity_gbps[state.outgoing_arc] = state.capacity_gbps
         share[:, state.outgoing_arc] = cluster.share[:, state.outgoing_arc]
+        if state.policer_share is not None:
+            share[:, state.outgoing_arc] = state.policer_share
         load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
         drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
         routers[state.status.site] = RouterSnapshot(

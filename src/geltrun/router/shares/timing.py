@@ -4,10 +4,6 @@ from dataclasses import dataclass
 
 from geltrun.model.settings import ClusterSettings
 
-EPOCH_SCENARIO_S = 10.0
-LEASE_EPOCHS = 5
-# Also in a run whose cycles are compressed, the lease outlasts a neighbour's hold time.
-MIN_LEASE_S = 10.0
 ROUND_TIMEOUT_S = 1.0
 # Of the clock error: two clocks' offsets, and the lateness of a timer.
 _CLOCK_MARGIN = 2.25
@@ -21,8 +17,7 @@ class ShareTiming:
 
     @classmethod
     def from_settings(cls, settings: ClusterSettings) -> "ShareTiming":
-        epoch_s = EPOCH_SCENARIO_S * settings.reaction_scale
-        lease_s = max(LEASE_EPOCHS * epoch_s, MIN_LEASE_S)
+        epoch_s, lease_s = settings.share_epoch_s, settings.share_lease_s
         return cls(epoch_s, lease_s, _CLOCK_MARGIN * settings.clock_error_s)
 
     def compute_restart_bound(self, now_s: float) -> float:
