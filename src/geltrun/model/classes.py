@@ -17,10 +17,6 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS
 
 MAX_LATENCY_FACTOR = 1000
-# A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
-# interactive limits exceed the traffic by this fraction, at the expense of bulk traffic.
-# See journal/traffic-classes.md.
-INTERACTIVE_MARGIN = 0.1
 
 
 class TrafficClass(IntEnum):

@@ -10,7 +10,7 @@ from functools import cached_property
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compact_indexes
-from geltrun.model.classes import INTERACTIVE_MARGIN, TrafficClass
+from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.packing import (
     EPSILON_GBPS,
@@ -35,7 +35,11 @@ MAX_MOMENTUM_STEP = 0.7
 MAX_ARC_PRICE = 70.0
 FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
-SPARE_MARGIN = 0.5  # of interactive traffic
+# A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
+# interactive limits exceed the traffic by a margin that bulk pays for (journal/traffic-classes.md).
+INTERACTIVE_MARGIN = 0.1
+MAX_MARGIN_COST = 0.02  # of all admitted traffic; it keeps promise 5 if most of it is interactive
+SPARE_MARGIN = 0.5  # a further margin, only from unused budget
 # Preferences of a policy's traffic for its standby paths and for being dropped. The preferences
 # for its planned paths sum to 1.
 STANDBY_PREFERENCE = 0.03
@@ -83,7 +87,10 @@ def fit_policies(
     width_gbps = compute_width(paths, budget_gbps)
     floor_gbps = compute_floor(demand_gbps, width_gbps)
     if policies.has_classes:
-        flow_gbps = _route_classes(traffic, policies.policy_class, budget_gbps, network)
+        interactive_gbps = admitted_gbps @ (policies.policy_class == TrafficClass.INTERACTIVE)
+        max_margin = MAX_MARGIN_COST * admitted_gbps.sum() / (interactive_gbps + EPSILON_GBPS)
+        margin = min(INTERACTIVE_MARGIN, float(max_margin))
+        flow_gbps = _route_classes(traffic, policies.policy_class, budget_gbps, network, margin)
     else:
         protected_gbps = compute_protected_rate(demand_gbps, width_gbps)
         min_gbps = np.maximum(np.minimum(admitted_gbps, protected_gbps), floor_gbps)
@@ -171,7 +178,11 @@ class _Traffic:
 
 
 def _route_classes(
-    traffic: _Traffic, policy_class: IntArray, budget_gbps: FloatArray, network: Network | None
+    traffic: _Traffic,
+    policy_class: IntArray,
+    budget_gbps: FloatArray,
+    network: Network | None,
+    margin: float,
 ) -> FloatArray:
     """Serve interactive traffic, bulk's floors, default, interactive's margin, and then bulk."""
     interactive, default, bulk = (
@@ -188,7 +199,7 @@ def _route_classes(
     default_gbps = default.add_flows(0 * default.split, spare_gbps)
     default_gbps = default.serve_floors(default_gbps, spare_gbps)
     spare_gbps = compute_spare(default.paths, default_gbps, spare_gbps)
-    margin_gbps = shrink_flows(interactive.paths, INTERACTIVE_MARGIN * interactive_gbps, spare_gbps)
+    margin_gbps = shrink_flows(interactive.paths, margin * interactive_gbps, spare_gbps)
     budget_gbps = compute_spare(default.paths, default_gbps, budget_gbps)
     budget_gbps = compute_spare(interactive.paths, margin_gbps, budget_gbps)
     bulk_gbps = bulk.add_flows(bulk_gbps, budget_gbps)

@@ -16,7 +16,6 @@ from collections.abc import Sequence
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import INTERACTIVE_MARGIN
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -68,7 +67,6 @@ class ClaimModel:
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
         idle_weight, drop_weight = [self._idle_weight], [self._drop_weight]
         if len(rate_gbps) > 1:
-            rate_gbps = rate_gbps * np.reshape([1 + INTERACTIVE_MARGIN, 1, 1], (-1, 1, 1))
             self._interactive_weights = self._interactive_weights or self._weigh_interactive_walks()
             idle_weight = [self._interactive_weights[0], *idle_weight * 2]
             drop_weight = [self._interactive_weights[1], *drop_weight * 2]

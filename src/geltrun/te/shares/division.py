@@ -28,11 +28,13 @@ def divide_arcs(
 
     So an arc on which the default covers every claim and its headroom keeps the default.
     """
-    share = min_share
+    share, total_claim = min_share, claim.sum(axis=0)
     margins = settings.claim_margin[-len(claim) :]
     for cumulative_claim, margin in zip(claim.cumsum(axis=0), margins, strict=True):
-        share = raise_shares(share, margin * cumulative_claim)
-    total_claim = claim.sum(axis=0)
+        # A slice's lower classes fill its margin. The rest of it stays idle, so it is limited.
+        idle = np.maximum(margin * cumulative_claim - total_claim, 0.0)
+        kept_fraction = np.minimum(settings.max_idle_margin / (idle.sum(axis=0) + _EPSILON), 1.0)
+        share = raise_shares(share, margin * cumulative_claim - (1 - kept_fraction) * idle)
     # The error of a sum of independent pairs grows with its square root.
     deviation = np.sqrt(total_claim)
     scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)

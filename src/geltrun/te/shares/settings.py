@@ -25,6 +25,7 @@ class ShareRuleSettings:
     # By class. Traffic without classes has the last value of each.
     price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
     claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
+    max_idle_margin: float = 0.04  # of an arc; below the 5% of promise 5
     headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
 
 

@@ -1,0 +1,171 @@
+"""Traffic classes through the commands, on a network whose answers are known.
+
+s0 --\\                 Every site is a slice. The bundle from s2 to s3 has 100 Gbps and 10 ms.
+      s2 == s3          The optional detour through s4 has 100 Gbps and 60 ms.
+s1 --/  \\s4/
+"""
+
+import json
+from dataclasses import replace
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.classes import LatencyBound, TrafficClass
+from geltrun.model.scenario import Fault, FaultKind, Scenario
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from tests.commands import read_view, run_command
+from tests.topologies import build_topology
+
+INTERACTIVE, DEFAULT, BULK = TrafficClass
+LINKS = [(0, 2, 400, 1), (1, 2, 400, 1), (2, 3, 50, 10), (2, 3, 50, 10)]
+DETOUR = [(2, 4, 100, 30), (4, 3, 100, 30)]
+
+
+def build_series(rate_gbps, row_count):
+    """``rate_gbps`` is the traffic to s3 by (source, class)."""
+    keys = sorted(rate_gbps)
+    source, traffic_class = np.array(keys, np.int32).T
+    rows = np.tile([float(rate_gbps[key]) for key in keys], (row_count, 1))
+    return TrafficSeries(source, source * 0 + 3, rows, 0.0, 300.0, traffic_class.astype(np.int8))
+
+
+def build_scenario(rate_gbps, links=LINKS, cycle_count=3, **fields):
+    topology, traffic = build_topology(links), build_series(rate_gbps, cycle_count)
+    return replace(Scenario(topology, traffic, traffic, topology.site_count), **fields)
+
+
+def run_scenario(directory, scenario, *options, command="simulate"):
+    write_scenario(scenario, directory / "scenario")
+    run_command(command, directory / "scenario", "--output", directory / "run", *options)
+    return json.loads((directory / "run" / "report.json").read_text())
+
+
+def get_last_rates(report, key="delivered_gbps"):
+    return [figures[key] for figures in report["cycles"][-1]["classes"].values()]
+
+
+def list_violations(report):
+    return [name for name, each in report["promises"].items() if each["status"] == "violated"]
+
+
+@pytest.mark.parametrize("mode", ["budgeted", "lp"])
+def test_capacity_goes_to_the_classes_in_order(tmp_path, mode):
+    scenario = build_scenario({(0, INTERACTIVE): 30, (0, DEFAULT): 40, (0, BULK): 100})
+    report = run_scenario(tmp_path, scenario, "--mode", mode)
+    assert get_last_rates(report) == [approx(30), approx(40), approx(30, abs=3)]
+    assert get_last_rates(report, "optimum_gbps") == approx([30, 40, 30], abs=0.1)
+    assert get_last_rates(report, "central_gbps") == approx([30, 40, 30], abs=0.1)
+    assert report["classes"]["interactive"]["throughput_vs_optimum"] > 0.9999
+
+
+@pytest.mark.parametrize("are_controllers_down", [False, True])
+def test_bulk_yields_below_its_floor_to_the_interactive_traffic_of_another_slice(
+    tmp_path, are_controllers_down
+):
+    history = build_series({(0, BULK): 200, (1, INTERACTIVE): 5}, 3)
+    faults = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(4)]
+    scenario = build_scenario(
+        {(0, BULK): 200, (1, INTERACTIVE): 90},
+        history=history,
+        faults=tuple(faults * are_controllers_down),
+    )
+    report = run_scenario(tmp_path, scenario)
+    interactive_gbps, bulk_gbps = get_last_rates(report)
+    assert interactive_gbps == approx(90, rel=1e-4)
+    assert 2 < bulk_gbps <= 10
+    assert report["max_utilization"] <= 1
+
+
+@pytest.mark.parametrize("traffic_class", [INTERACTIVE, DEFAULT])
+@pytest.mark.parametrize("source", [0, 1])
+def test_margins_of_a_large_high_class_keep_the_throughput_promise(tmp_path, source, traffic_class):
+    report = run_scenario(tmp_path, build_scenario({(0, BULK): 200, (source, traffic_class): 60}))
+    assert get_last_rates(report) == [approx(60, rel=5e-3), approx(40, abs=5)]
+    assert list_violations(report) == []
+
+
+@pytest.mark.parametrize(
+    ("interactive_gbps", "bound", "expected_gbps"),
+    [(80, LatencyBound(), 0), (130, LatencyBound(), 30), (130, LatencyBound(1, 50), 0)],
+)
+def test_interactive_traffic_leaves_its_bound_only_instead_of_being_dropped(
+    tmp_path, interactive_gbps, bound, expected_gbps
+):
+    rate_gbps = {(0, INTERACTIVE): interactive_gbps, (0, DEFAULT): 60}
+    report = run_scenario(tmp_path, build_scenario(rate_gbps, LINKS + DETOUR, latency_bound=bound))
+    assert get_last_rates(report) == approx([interactive_gbps, 60], rel=1e-3)
+    assert get_last_rates(report, "above_bound_gbps") == [approx(expected_gbps, rel=0.2), None]
+
+
+def test_a_failure_takes_capacity_from_bulk_first(tmp_path):
+    fault = Fault(FaultKind.LINK_DOWN, 2, 1, offset_s=100)
+    scenario = build_scenario({(0, INTERACTIVE): 40, (0, BULK): 50}, faults=(fault,))
+    report = run_scenario(tmp_path, scenario)
+    assert report["classes"]["interactive"]["throughput_vs_offered"] > 0.9999
+    assert get_last_rates(report) == [approx(40), approx(10, abs=2)]
+    assert list_violations(report) == []
+
+
+def test_a_history_without_classes_still_gives_safe_plans_with_priority(tmp_path):
+    faults = tuple(Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(4))
+    scenario = build_scenario({(0, INTERACTIVE): 60, (0, BULK): 100}, faults=faults)
+    report = run_scenario(tmp_path, replace(scenario, history=scenario.history.merge_classes()))
+    assert get_last_rates(report) == [approx(60), approx(40, abs=3)]
+
+
+def test_processes_read_classes_over_gnmi_and_show_them(tmp_path, capsys):
+    scenario = build_scenario({(0, INTERACTIVE): 60, (0, BULK): 100})
+    options = "--gnmi-reads", "--trace", "--cycle-seconds", 2
+    report = run_scenario(tmp_path, scenario, *options, command="run")
+    assert get_last_rates(report) == [approx(60, rel=1e-3), approx(40, abs=4)]
+    assert report["measured"]["delivered_vs_replay"] == approx(1, abs=0.02)
+
+    demand = read_view(capsys, "show", tmp_path / "run", "demand", "s0", "s3")
+    limited_gbps = {row["traffic_class"]: row["limited_gbps"] for row in demand["classes"]}
+    assert limited_gbps == approx({"interactive": 0, "default": 0, "bulk": 60}, abs=4)
+    [limited] = read_view(capsys, "status", tmp_path / "run")["most_limited_demands"]
+    assert (limited["source"], limited["traffic_class"]) == ("s0", "bulk")
+    with np.load(tmp_path / "run" / "trace" / "cycle-00000.npz") as trace:
+        assert set(trace["policy_class"]) == {"interactive", "default", "bulk"}
+
+
+def test_a_deployment_without_the_classes_of_the_scenario_is_refused(tmp_path, capsys):
+    scenario = build_scenario({(0, INTERACTIVE): 60})
+    merged = scenario.traffic.merge_classes()
+    write_scenario(replace(scenario, traffic=merged, history=merged), tmp_path / "old")
+    write_scenario(scenario, tmp_path / "new")
+    assert run_command("provision", tmp_path / "old", tmp_path / "deployment") == 0
+    options = "--deployment", tmp_path / "deployment", "--output", tmp_path / "run"
+    assert run_command("simulate", tmp_path / "new", *options) == 2
+    assert "provisioned without classes" in capsys.readouterr().err
+
+
+def test_generated_classes_have_the_mix_and_keep_the_total_of_each_pair(tmp_path):
+    assert run_command("generate", "demo", tmp_path, "--classes") == 0
+    traffic = read_scenario(tmp_path).traffic
+    class_gbps = np.bincount(traffic.pair_class, traffic.rate_gbps.sum(axis=0))
+    assert class_gbps / class_gbps.sum() == approx([0.15, 0.45, 0.40], abs=0.01)
+    expected_gbps = generate_scenario("demo").traffic.rate_gbps
+    assert traffic.merge_classes().rate_gbps == approx(expected_gbps, rel=1e-5)
+
+
+@pytest.mark.parametrize(
+    ("names", "expected"),
+    [
+        (["bulk", "voice"], "traffic_class[1] is 'voice'; expected one of interactive, default"),
+        (["bulk", "bulk"], "pair 1 (s0 to s3, bulk) repeats"),
+        (["bulk"], "traffic_class has 1"),
+    ],
+)
+def test_malformed_classes_are_refused(tmp_path, capsys, names, expected):
+    path = tmp_path / "scenario" / "traffic.npz"
+    write_scenario(build_scenario({(0, DEFAULT): 1, (0, BULK): 1}), path.parent)
+    with np.load(path) as archive:
+        arrays = dict(archive, traffic_class=names)
+    np.savez(path, **arrays)
+    assert run_command("simulate", path.parent, "--output", tmp_path / "run") == 2
+    assert expected in capsys.readouterr().err
