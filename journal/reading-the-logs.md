@@ -9,7 +9,7 @@ end in the report, and 3% before its end in `status`. `verify` also misjudged th
 | Case | Cause | Fix |
 | --- | --- | --- |
 | a router paused for 33 s | only a supervisor's record made a pause | infer it from the logs |
-| a replayer's outage | the controller logged nothing, and so looked paused | it logs `TelemetryMissed` |
+| a replayer's outage | the controller logged nothing, and so looked paused | it logs `ControllerIdle` |
 | a clean migration | the controller's core starts again | that start is no fault |
 
 ## Decisions
@@ -25,7 +25,8 @@ evidence, because it would excuse a router that forwards but starves its timers.
 
 **The replayer.** Trusting supervisors to see every controller fault needs no new record, but misses suspended machines
 and partitions. A plain heartbeat would count a partitioned controller as up. So a controller without reads asks its
-routers for their state, and logs whether any replied.
+routers for their state, and logs whether any replied. A record for missed reads alone was too narrow: a slice
+frozen before its first plan also sends nothing, and was listed as killed.
 
 **The incomplete cycle** is replayed up to the end of the logs, and kept out of the means: its first moments precede
 the rollout, and would fail the throughput promise for no fault. A running cluster's logs end when their reading began.

@@ -14,7 +14,7 @@ from geltrun.controller.planning_job import PlanningJob
 from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
-from geltrun.model.events import EventSink, TelemetryMissed
+from geltrun.model.events import ControllerIdle, EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
@@ -132,7 +132,7 @@ class ControllerRuntime:
         self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
         self._next_deployment_id = ""
-        self._last_read_cycle = -1
+        self._last_read_cycle = self._last_plan_cycle = -1
 
     async def run(self) -> str:
         """Run until the routers have migrated, and return the ID of their deployment."""
@@ -145,7 +145,7 @@ class ControllerRuntime:
     async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_telemetry())
-            tasks.create_task(self._log_missed_reads())
+            tasks.create_task(self._log_idle_cycles())
             if self._settings.gobgp_port:
                 tasks.create_task(self._announcer.run_forever(self._settings.gobgp_port))
             for site in self._routers:
@@ -187,19 +187,21 @@ class ControllerRuntime:
                 self._has_input.set()
                 samples = []
 
-    async def _log_missed_reads(self) -> None:
-        """Without this record, an outage of the feed would look like one of the controller."""
+    async def _log_idle_cycles(self) -> None:
+        """Without this record, a controller with nothing to send would look paused or killed."""
         settings = self._settings
         while True:
             cycle = max(settings.get_cycle(time.time() + settings.cycle_s * 0.6), 0)
             await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - time.time())
-            if self._last_read_cycle < cycle == settings.get_cycle(time.time()):
+            active_cycle = min(self._last_read_cycle, self._last_plan_cycle)
+            if active_cycle < cycle == settings.get_cycle(time.time()):
                 # A connection outlives a partition for a while, so only a reply is evidence.
                 timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
                 calls = (router.get_state(timeout_s) for router in self._routers.values())
                 replies = await asyncio.gather(*calls, return_exceptions=True)
                 has_routers = not all(isinstance(reply, Exception) for reply in replies)
-                self._log(TelemetryMissed(time.time(), cycle, has_routers))
+                has_reads = self._last_read_cycle >= cycle
+                self._log(ControllerIdle(time.time(), cycle, has_reads, has_routers))
 
     async def _wait_for_read(self) -> Read:
         while True:
@@ -224,6 +226,8 @@ class ControllerRuntime:
                 await _delay_retry(f"status stream of router-{site}", error)
 
     async def _send_request(self, request: RouterRequest) -> None:
+        if isinstance(request, Plan):
+            self._last_plan_cycle = self._settings.get_cycle(time.time())
         try:
             reply = await self._routers[request.headend].send_request(request, REQUEST_TIMEOUT_S)
             _check_sender(request.headend, reply.status.site)

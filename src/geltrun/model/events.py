@@ -122,11 +122,12 @@ class DemandEstimated(Event, frozen=True):
         return cls(time_s, cycle, Demands(demands.source, demands.target, rate_gbps))
 
 
-class TelemetryMissed(Event, frozen=True):
-    """In the second half of ``cycle`` a controller had not received its reads."""
+class ControllerIdle(Event, frozen=True):
+    """By the middle of ``cycle`` a running controller had no reads, or had sent no plan."""
 
     cycle: int
-    has_routers: bool  # it was connected to at least one of its routers
+    has_reads: bool
+    has_routers: bool  # at least one of its routers replied to a probe
 
 
 class PlanSent(Event, frozen=True):

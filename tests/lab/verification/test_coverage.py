@@ -126,7 +126,7 @@ def test_missed_reads_are_a_controller_fault_only_without_routers(
 ):
     run = build_cluster_run(tmp_path, 2, 200)
     run.install_plan(0, 1, 40)
-    run.log_controller(0, events.TelemetryMissed(150, 1, has_routers))
+    run.log_controller(0, events.ControllerIdle(150, 1, False, has_routers))
     assert [f.kind for f in build_history(run).find_controller_faults(0)] == expected_kinds
 
 
@@ -137,18 +137,20 @@ def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, ca
 
     with start_tls_cluster(tmp_path) as directory:
         wait_for_events(events.RolloutFinished, 1)
+        wait_until(lambda: len(list_events(directory, "controller-1", events.RolloutFinished)) > 2)
         first_cycle = read_view(capsys, "status", directory)["cycle"] + 1
         process_id = read_process_ids(directory)["replayer-0"]
         os.kill(process_id, signal.SIGSTOP)
-        wait_for_events(events.TelemetryMissed, 3)
+        wait_for_events(events.ControllerIdle, 3)
         os.kill(process_id, signal.SIGCONT)
 
         links_path, target = tmp_path / "scenario" / "links.csv", tmp_path / "target"
         rows = links_path.read_text().splitlines()
         links_path.write_text("\n".join([*rows, "</script><img src=x>,007,100,1"]))
         run_command("provision", links_path.parent, target, "--from", directory / "deployment")
-        for step in "prepare", "commit", "finish":
+        for step in "prepare", "commit":
             assert run_command("migrate", step, directory, "--to", target) == 0
+        wait_until(lambda: run_command("migrate", "finish", directory, "--to", target) == 0)
         cycle = read_view(capsys, "status", directory)["cycle"] + 1
         wait_until(lambda: read_view(capsys, "status", directory)["cycle"] > cycle + 1)
 

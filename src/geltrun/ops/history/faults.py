@@ -13,6 +13,7 @@ import numpy as np
 
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
+    ControllerIdle,
     ControllerStarted,
     FaultChanged,
     LinkStatusChanged,
@@ -22,7 +23,6 @@ from geltrun.model.events import (
     PlanAcknowledged,
     PlanSent,
     RouterStarted,
-    TelemetryMissed,
     TimerDelayed,
 )
 from geltrun.model.scenario import Fault, FaultKind
@@ -319,7 +319,7 @@ def _infer_silences(
 ) -> Iterator[FaultInterval]:
     """Yield the complete cycles in which a controller logged nothing, or reached no router."""
     gaps = log.select_events(LogGap)
-    isolated_cycles = {e.cycle for e in log.select_events(TelemetryMissed) if not e.has_routers}
+    isolated_cycles = {e.cycle for e in log.select_events(ControllerIdle) if not e.has_routers}
     logged_types: dict[int, set[type]] = {}
     for event in log.events:
         logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))

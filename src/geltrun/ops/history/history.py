@@ -9,13 +9,13 @@ from functools import cached_property
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import (
+    ControllerIdle,
     Event,
     LogGap,
     NodesStopped,
     PlanAccepted,
     PlanAcknowledged,
     RouterStarted,
-    TelemetryMissed,
 )
 from geltrun.model.migration import check_compatible, get_topology_size
 from geltrun.model.node import NodeId, Role
@@ -125,8 +125,8 @@ class History:
         get_start = self.manifest.settings.get_cycle_start
         return [
             (get_start(event.cycle), get_start(event.cycle + 1))
-            for event in self.logs.get_controller_log(slice_index).select_events(TelemetryMissed)
-            if event.has_routers
+            for event in self.logs.get_controller_log(slice_index).select_events(ControllerIdle)
+            if event.has_routers and not event.has_reads
         ]
 
     def find_router_faults(self, site: int) -> list[FaultInterval]:
