@@ -31,7 +31,7 @@ def prepare_inputs(preset: str, seed: int, load: float, root: Path) -> Scenario:
     """Write constant peak traffic, a deployment from the history, and one from recent traffic."""
     generated = generate_scenario(preset, seed, load=load)
     traffic, topology, slice_count = generated.traffic, generated.topology, generated.slice_count
-    rate_gbps = np.tile(traffic.rate_gbps[traffic.rate_gbps.sum(axis=1).argmax()], (16, 1))
+    rate_gbps = np.tile(traffic.rate_gbps[traffic.rate_gbps.sum(axis=1).argmax()], (20, 1))
     peak = TrafficSeries(traffic.source, traffic.target, rate_gbps, 0.0, traffic.interval_s)
     scenario = Scenario(topology, peak, generated.history, slice_count)
     write_scenario(scenario, root / "scenario")
@@ -48,14 +48,19 @@ def list_commands(scenario: Scenario) -> list[str]:
     topology = scenario.topology
     degree = np.bincount(topology.arc_tail)
     site = topology.site_names[np.argsort(degree)[len(degree) // 2]]
+    far_site = topology.site_names[np.argmin(degree)]
     return [
         "migrate status out",
+        "drain out --link 0 --dry-run",
         "drain out --link 0",
         "undrain out --link 0",
         f"drain out --site {site}",
         f"undrain out --site {site}",
         "freeze out --slice 0",
         "unfreeze out --slice 0",
+        f"circuit add out NEW-1 {site} {far_site} --capacity-gbps 400 --latency-ms 20",
+        "circuit resize out NEW-1 --capacity-gbps 100",
+        "circuit retire out NEW-1",
         *(f"migrate {step} out --to new" for step in ("prepare", "commit", "finish")),
     ]
 

@@ -216,7 +216,8 @@ class OperatedWorld(CheckedWorld):
     def _check_share(self, slice_index: int) -> None:
         routers, total = self._list_forwarding_routers(), np.zeros(self.deployment.share.shape)
         for router in routers:
-            total[router.slice_index, router.core.allowance.arc] += router.core.allowance.fraction
+            allowance = self.get_allowance(router)
+            total[router.slice_index, allowance.arc] += allowance.fraction
         self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
         for router in routers:
             arcs = self._topology.find_outgoing_arcs(router.node.index)

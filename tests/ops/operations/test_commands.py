@@ -1,5 +1,6 @@
 """The operator's commands against a cluster of processes."""
 
+import json
 import os
 import shutil
 import signal
@@ -196,6 +197,14 @@ def test_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
     assert "frozen" in run_command("migrate", "status", cluster.directory)
     run_command("unfreeze", cluster.directory, "--slice", 0)
     assert len(list_recent_limits()) > 1
+
+
+def test_logs_show_that_the_drains_and_the_freeze_held(cluster):
+    main(["report", str(cluster.directory), "--no-baselines"])
+    operations = json.loads((cluster.directory / "report.json").read_text())["operations"]
+    assert [operations[name]["status"] for name in ("drains", "freezes")] == ["held"] * 2, (
+        operations
+    )
 
 
 def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):

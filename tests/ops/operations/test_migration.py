@@ -8,11 +8,21 @@ from checking.contended_network import build_contended_network
 from checking.invariants import InvariantError
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.events import MigrationStepApplied
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
 from geltrun.model.messages import Fence, Refusal
-from geltrun.model.migration import Selection, Step, check_compatible, extend_slices
+from geltrun.model.migration import (
+    Selection,
+    Step,
+    check_compatible,
+    extend_slices,
+    merge_topologies,
+)
 from geltrun.model.settings import ClusterSettings
+from geltrun.ops.history.migrations import apply_capacity_changes, find_capacity_changes
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.ops.operations import ballot
+from geltrun.ops.operations.circuits import set_capacity
 from geltrun.router import migration
 from geltrun.router.core import Router, build_initial_record
 from tests.topologies import build_topology
@@ -93,3 +103,16 @@ def test_networks_must_agree_on_indexes_and_slices():
 def test_added_site_joins_the_slice_of_its_largest_bundle():
     topology = build_topology([*LINKS, (3, 2, 100, 1), (3, 0, 400, 1)])
     assert extend_slices(build_network(LINKS), topology) == (0, 1, 1, 0)
+
+
+def test_evaluation_follows_the_capacity_of_a_resized_link():
+    old = build_topology(LINKS)
+    topologies = {"old": old, "new": set_capacity(set_capacity(old, "0", 400), "1", 10)}
+    steps = [(1.0, "old", "new"), (2.0, "new", "old"), (3.0, "new")]
+    logs = NodeLogs({"router-1": NodeLog([MigrationStepApplied(*step) for step in steps])})
+    merged = merge_topologies(*topologies.values())
+    changes = find_capacity_changes(topologies, merged, logs)
+    assert [
+        apply_capacity_changes(merged, changes, time_s).link_capacity_gbps.tolist()
+        for time_s in (0.0, 1.0, 2.0, 3.0)
+    ] == [[100, 100], [400, 100], [400, 100], [400, 10]]

@@ -15,6 +15,7 @@ from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
+from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 
 FIRST_SECOND_S = 1.0  # node clock
 
@@ -39,6 +40,7 @@ class Environment:
     skew_s: float
     drains: list[LoggedIntent]
     end_s: float = math.inf  # of the logs
+    capacity_changes: list[CapacityChange] = dataclasses.field(default_factory=list)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -47,7 +49,16 @@ class Environment:
             for fault in history.faults + history.absences
         ]
         settings, drains = history.manifest.settings, history.intent_changes
-        return cls(history.network, share, settings, faults, history.skew_s, drains, history.end_s)
+        return cls(
+            history.network,
+            share,
+            settings,
+            faults,
+            history.skew_s,
+            drains,
+            history.end_s,
+            history.capacity_changes,
+        )
 
     @property
     def has_policer(self) -> bool:
@@ -66,6 +77,7 @@ class Environment:
     def list_change_times(self, start_s: float, end_s: float) -> list[float]:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
         times_s = {start_s, *(each.since_s for each in self.drains)}
+        times_s.update(each.since_s for each in self.capacity_changes)
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
@@ -74,7 +86,7 @@ class Environment:
         return find_intent(self.drains, time_s)
 
     def compute_conditions(self, time_s: float, unused_links: Collection[int] = ()) -> Conditions:
-        topology = self.network.topology
+        topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
         is_first_second = np.zeros(topology.arc_count // 2, bool)
         is_down = np.zeros(topology.site_count, bool)

@@ -4,7 +4,7 @@ import math
 import statistics
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
-from functools import cached_property
+from functools import cached_property, reduce
 
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
@@ -17,7 +17,7 @@ from geltrun.model.events import (
     PlanAcknowledged,
     RouterStarted,
 )
-from geltrun.model.migration import check_compatible, get_topology_size
+from geltrun.model.migration import check_compatible, get_topology_size, merge_topologies
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
@@ -29,7 +29,7 @@ from geltrun.ops.history.faults import (
     find_faults,
 )
 from geltrun.ops.history.intent import LoggedIntent, list_intent_changes
-from geltrun.ops.history.migrations import find_absences
+from geltrun.ops.history.migrations import CapacityChange, find_absences, find_capacity_changes
 from geltrun.ops.history.node_logs import (
     ForwardingState,
     NodeLog,
@@ -49,6 +49,7 @@ class History:
     faults: list[FaultInterval]
     absences: list[FaultInterval]  # of the links and sites that a migration adds or removes
     skew_s: float  # bounds the error between the time of a state and that of a fault
+    capacity_changes: list[CapacityChange]
 
     @classmethod
     def from_logs(
@@ -77,9 +78,10 @@ class History:
         faults = find_faults(network, manifest, scheduled_faults, logs, end_s)
         topologies = {name: each.topology for name, each in networks.items()}
         absences = list(find_absences(topologies, logs))
+        changes = find_capacity_changes(topologies, network.topology, logs)
         skew_s = 0.0 if has_one_clock else 2 * error_s
         states = dict(sorted(states.items()))
-        return cls(network, manifest, end_s, logs, states, faults, absences, skew_s)
+        return cls(network, manifest, end_s, logs, states, faults, absences, skew_s, changes)
 
     @classmethod
     def from_events(
@@ -153,7 +155,7 @@ class History:
 
 
 def find_largest_network(networks: Mapping[str, Network]) -> Network:
-    """Raise ``InputError`` unless it extends the network of every other deployment."""
+    """Each link has its highest capacity. Raise ``InputError`` unless it extends every other."""
     largest_id = max(networks, key=lambda name: get_topology_size(networks[name].topology))
     for name, network in networks.items():
         try:
@@ -161,7 +163,8 @@ def find_largest_network(networks: Mapping[str, Network]) -> Network:
         except InputError as error:
             names = f"{name} and {largest_id}"
             raise InputError(f"cannot evaluate deployments {names} together: {error}") from error
-    return networks[largest_id]
+    topology = reduce(merge_topologies, (network.topology for network in networks.values()))
+    return replace(networks[largest_id], topology=topology)
 
 
 def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:

@@ -1,20 +1,71 @@
 """A run across migrations is evaluated on its largest topology.
 
 Migrations only append links and sites, so indexes mean the same in every deployment. A link or
-site is absent, which has the effect of a fault, while no router's active deployment has it.
+site is absent, which has the effect of a fault, while no router's active deployment has it. A
+resized link has the higher of its two capacities from the prepare step until the finish step.
 """
 
 import itertools
 import math
 from collections.abc import Iterator, Mapping
+from functools import cache
+from typing import NamedTuple
 
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied
-from geltrun.model.migration import get_topology_size
+from geltrun.model.link_state import select_own_links
+from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
 from geltrun.ops.history.faults import FaultInterval
 from geltrun.ops.history.node_logs import NodeLogs
+
+
+class CapacityChange(NamedTuple):
+    since_s: float
+    link: int
+    capacity_gbps: FloatArray  # [direction]
+
+
+def find_capacity_changes(
+    topologies: Mapping[str, Topology], merged: Topology, logs: NodeLogs
+) -> list[CapacityChange]:
+    """Return how the links differ from ``merged`` over time. ``topologies`` is as below."""
+
+    @cache
+    def compute_capacity(active_id: str, other_id: str) -> FloatArray:
+        active = topologies[active_id]
+        return merge_topologies(active, topologies.get(other_id, active)).compute_link_capacity()
+
+    capacity_gbps, changes = merged.compute_link_capacity(), []
+    first_step = MigrationStepApplied(-math.inf, next(iter(topologies)))
+    steps = [
+        (step, site)
+        for site in range(merged.site_count)
+        for step in (first_step, *logs.get_router_log(site).select_events(MigrationStepApplied))
+    ]
+    for step, site in sorted(steps, key=lambda each: each[0].time_s):
+        loaded_gbps = compute_capacity(step.deployment_id, step.other_id)
+        is_changed = (loaded_gbps != capacity_gbps[: len(loaded_gbps)]).any(axis=1)
+        for link in select_own_links(merged, site, np.flatnonzero(is_changed).tolist()):
+            capacity_gbps[link] = loaded_gbps[link]
+            changes.append(CapacityChange(step.time_s, link, loaded_gbps[link]))
+    return changes
+
+
+def apply_capacity_changes(
+    merged: Topology, changes: list[CapacityChange], time_s: float
+) -> Topology:
+    if not changes:
+        return merged
+    capacity_gbps = merged.compute_link_capacity()
+    for change in changes:
+        if change.since_s <= time_s:
+            capacity_gbps[change.link] = change.capacity_gbps
+    return merged.replace_capacity(capacity_gbps)
 
 
 def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterator[FaultInterval]:

@@ -100,8 +100,13 @@ class Ballot:
         def find_pending_sites(states: States) -> set[int]:
             if self._is_superseded(states):
                 return set()
-            unfinished_sites = {site for site in states if not is_done(site, states[site])}
-            return unfinished_sites | self._find_missing_sites(states)
+            missing_sites = self._find_missing_sites(states)
+            return missing_sites | {
+                site
+                for site, state in states.items()
+                # A missing router's neighbour may yet find that it is down.
+                if not is_done(site, state) or state.live_neighbours & missing_sites
+            }
 
         nonces = {site: state.boot_nonce for site, state in self.states.items()}
         writes = {site: replace(write, boot_nonce=nonces.get(site, 0)) for site in self._sites}

@@ -1,0 +1,198 @@
+"""Drains and circuit changes on a cluster in which the test starts every node itself."""
+
+import json
+import shutil
+import signal
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.model.events import ForwardingChanged, LinkLoadChanged, PlanAccepted, RouterStarted
+from geltrun.model.scenario import Scenario
+from geltrun.model.traffic import TrafficSeries
+from geltrun.node.inventory import list_nodes
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import read_network
+from tests.commands import list_events, run_command, start_command, wait_until
+from tests.topologies import build_topology
+
+# A ring of sites 0 to 3, with site 4 attached to 0 and 1.
+LINKS = [(site, (site + 1) % 4, 400, 1) for site in range(4)] + [(4, 0, 400, 1), (4, 1, 2, 1)]
+SITE_COUNT = 5
+PAIR_GBPS = 1.0
+# It runs from its own copy of the cluster directory, as on another machine.
+REMOTE_ROUTER = "router-2"
+
+
+class Cluster:
+    def __init__(self, root, stack):
+        self.root, self._stack = root, stack
+        self.directory = root / "cluster"
+        self.processes = {}
+
+    def get_directory(self, node):
+        return self.root / "remote" if node == REMOTE_ROUTER else self.directory
+
+    def start_node(self, node):
+        command = start_command("node", self.get_directory(node), node)
+        self.processes[node] = self._stack.enter_context(command)
+
+    def stop_node(self, node):
+        self.processes[node].kill()
+        self.processes[node].wait()
+
+    def list_events(self, site, event_type):
+        return list_events(self.get_directory(f"router-{site}"), f"router-{site}", event_type)
+
+    def get_reading(self, site):
+        return self.list_events(site, LinkLoadChanged)[-1]
+
+    def wait_for_plans(self, sites=range(SITE_COUNT)):
+        def count_plans():
+            return np.array([len(self.list_events(site, PlanAccepted)) for site in sites])
+
+        counts = count_plans()
+        wait_until(lambda: np.all(count_plans() > counts + 2), 60)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    root = tmp_path_factory.mktemp("routine")
+    source, target = np.array(np.nonzero(1 - np.eye(SITE_COUNT)), np.int32)
+    traffic, history = (
+        TrafficSeries(source, target, np.full((row_count, len(source)), PAIR_GBPS), 0.0, 300.0)
+        for row_count in (600, 4)
+    )
+    write_scenario(Scenario(build_topology(LINKS), traffic, history, 1), root / "scenario")
+    assert run_command("provision", root / "scenario", root / "first") == 0
+    nodes = list_nodes(read_network(root / "first"))
+    with ExitStack() as stack:
+        entries = stack.enter_context(reserve_loopback_ports(nodes)).entries
+        rows = [f"{node},127.0.0.1,{entry.port},nodes/{node}\n" for node, entry in entries.items()]
+        (root / "nodes.csv").write_text("node,host,port,data_directory\n" + "".join(rows))
+        cluster = Cluster(root, stack)
+        options = ["--deployment", root / "first", "--inventory", root / "nodes.csv"]
+        options += ["--cycle-seconds", 2, "--start-delay", 5, "--output", cluster.directory]
+        assert run_command("configure", root / "scenario", *options) == 0
+        shutil.copytree(cluster.directory, root / "remote")
+        for node in entries:
+            cluster.start_node(node)
+        cluster.wait_for_plans()
+        yield cluster
+
+
+@pytest.fixture
+def run_operation(cluster, capsys):
+    def run_and_capture(command, expected_status=0):
+        command += " --timeout 30"
+        status = run_command(*command.replace("CLUSTER", str(cluster.directory)).split())
+        output = "".join(capsys.readouterr())
+        assert status == expected_status, output
+        return output
+
+    return run_and_capture
+
+
+def test_dry_run_predicts_the_loss_and_changes_nothing(cluster, run_operation):
+    assert "loss: none" in run_operation("drain CLUSTER --link 2 --dry-run")
+    # Site 4 sends and receives 4 Gbps, and its other link carries 2 each way.
+    assert "of the 20 Gbps offered now (20.0" in run_operation("drain CLUSTER --link 4 --dry-run")
+    assert "(20.0" in run_operation("circuit retire CLUSTER 4 --dry-run")
+    cluster.wait_for_plans()
+    assert cluster.get_reading(4).slice_load_gbps[0, 0] > 1
+
+
+@pytest.mark.parametrize(
+    ("command", "expected_text"),
+    [
+        ("drain CLUSTER --link 4 --link 5", "cut off site 's4' from 4 sites"),
+        ("drain CLUSTER --site s0 s1", "cut off site 's4' from 2 sites"),
+        ("circuit retire CLUSTER absent", "link is absent"),
+        ("circuit add CLUSTER new s0 s0 --capacity-gbps 1 --latency-ms 1", "different sites"),
+        ("circuit add CLUSTER new s0 s9 --capacity-gbps 1 --latency-ms 1", "'s9'"),
+    ],
+)
+def test_harmful_or_invalid_change_is_refused(run_operation, command, expected_text):
+    assert expected_text in run_operation(command, expected_status=2)
+
+
+def test_forced_drain_of_repeated_links_cuts_a_site_off(cluster, run_operation):
+    assert "loss: 8 of the 20 Gbps" in run_operation("drain CLUSTER --link 4 --link 5 --force")
+    wait_until(lambda: not cluster.get_reading(4).slice_load_gbps.any(), 25)
+    run_operation("undrain CLUSTER --link 4 --link 5")
+    wait_until(lambda: cluster.get_reading(4).slice_load_gbps.sum() > 3.9, 25)
+
+
+def test_paused_drained_router_does_not_fail_another_drain(cluster, run_operation):
+    run_operation("drain CLUSTER --site s4")
+    cluster.processes["router-4"].send_signal(signal.SIGSTOP)
+    try:
+        run_operation("drain CLUSTER --link 2")
+    finally:
+        cluster.processes["router-4"].send_signal(signal.SIGCONT)
+    run_operation("undrain CLUSTER --link 2")
+    run_operation("undrain CLUSTER --site s4")
+
+
+def test_circuits_change_with_no_restart_and_no_loss(cluster, run_operation):
+    def list_capacities():
+        return cluster.get_reading(0).capacity_gbps.tolist()
+
+    def list_all(event_type):
+        return [cluster.list_events(site, event_type) for site in range(SITE_COUNT)]
+
+    cluster.wait_for_plans()
+    cluster.wait_for_plans()
+    since_s, starts = cluster.list_events(0, PlanAccepted)[-1].time_s, list_all(RouterStarted)
+    for _ in range(2):
+        run_operation("circuit add CLUSTER X-1 s0 s2 --capacity-gbps 100 --latency-ms 0.1")
+    wait_until(lambda: cluster.get_reading(0).slice_load_gbps[0, 3] > 0, 25)
+    run_operation("circuit add CLUSTER X-2 s1 s0 --capacity-gbps 50 --latency-ms 1")
+    run_operation("circuit resize CLUSTER X-1 --capacity-gbps 0.5")
+    wait_until(lambda: list_capacities() == [450, 400, 400, 0.5], 25)
+    run_operation("circuit retire CLUSTER X-1")
+    wait_until(lambda: list_capacities() == [450, 400, 400, 0], 25)
+
+    assert list_all(RouterStarted) == starts
+    for site, changes in enumerate(list_all(ForwardingChanged)):
+        offered_gbps = PAIR_GBPS * (np.arange(SITE_COUNT) != site)
+        policies = [change.policies for change in changes if change.time_s > since_s]
+        assert min(each.compute_path_flow(offered_gbps).sum() for each in policies) > 3.999
+
+    shutil.copytree(cluster.root / "remote/logs", cluster.directory / "logs", dirs_exist_ok=True)
+    run_command("report", cluster.directory, "--no-baselines")
+    report = json.loads((cluster.directory / "report.json").read_text())
+    assert report["promises"]["overload"]["status"] == "held"
+
+
+def test_drained_router_that_is_switched_off_blocks_no_circuit_change(cluster, run_operation):
+    run_operation("drain CLUSTER --site s4")
+    cluster.stop_node("router-4")
+    run_operation("circuit resize CLUSTER 4 --capacity-gbps 800")
+    cluster.start_node("router-4")
+    cluster.wait_for_plans()
+    wait_until(lambda: cluster.get_reading(4).capacity_gbps.tolist() == [800, 2], 25)
+    run_operation("undrain CLUSTER --site s4")
+
+
+def test_restored_machine_admits_nothing_until_it_is_sent_the_deployment(cluster, run_operation):
+    output = run_operation("circuit resize CLUSTER 1 --capacity-gbps 300")
+    cluster.stop_node(REMOTE_ROUTER)
+    for name in "migration", "nodes", "logs":
+        shutil.rmtree(cluster.root / "remote" / name)
+    cluster.start_node(REMOTE_ROUTER)
+    wait_until(lambda: "safe" in [e.kind for e in cluster.list_events(2, ForwardingChanged)], 60)
+    changes = cluster.list_events(2, ForwardingChanged)
+    assert not any(change.policies.rate_limit_gbps.any() for change in changes)
+    run_operation(f"migrate prepare CLUSTER --to {output.split()[-1].rstrip('.')}")
+    cluster.wait_for_plans()
+    wait_until(lambda: cluster.get_reading(2).capacity_gbps[0] == 300, 25)
+
+
+def test_shares_switch_both_ways(cluster, run_operation):
+    for mode in "static", "dynamic", "static":
+        assert mode in run_operation(f"shares CLUSTER {mode}")
+        cluster.wait_for_plans()
+        wait_until(lambda: cluster.get_reading(3).delivered_gbps > 3.99, 25)
