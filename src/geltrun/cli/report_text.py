@@ -9,6 +9,7 @@ from geltrun.lab.evaluation.checks import Checks
 from geltrun.lab.evaluation.schema import ClassTraffic, ObservedFault, Report
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.lab.verification.verdict import PromiseStatus
+from geltrun.model.formatting import format_number
 
 
 def print_report(report: Report, show_cycles: bool = True) -> ExitStatus:
@@ -90,7 +91,7 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
         rows.append(("costliest event", f"{changes} in cycle {worst.cycle}: {loss}"))
     if breakdown := report.loss_breakdown:
         losses = (
-            f"{cause} {gbps:,.1f}"
+            f"{cause} {format_number(gbps, 1)}"
             for cause, gbps in breakdown.lost_gbps.items()
             if abs(gbps) >= 0.05
         )
@@ -99,7 +100,9 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
     if unservable.largest_pairs:
         counts = f"{unservable.self_pair_count} self pairs, {unservable.unreachable_pair_count}"
         total_gbps = unservable.self_gbps + unservable.unreachable_gbps
-        rows.append(("unservable", f"{counts} unreachable pairs, {total_gbps:,.1f} Gbps"))
+        rows.append(
+            ("unservable", f"{counts} unreachable pairs, {format_number(total_gbps, 1)} Gbps")
+        )
     if measured := report.measured:
         difference = f"within {measured.max_load_difference:.3%} of capacity from the replay"
         rows.append(("router counters", f"worst link {measured.max_utilization:.1%}, {difference}"))
