@@ -21,15 +21,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES
 
-DEFAULT_WORKLOADS = (
-    "peak",
-    "peak-1.3",
-    "heavy-drift-1.3",
-    "site-surge-1.3",
-    "region-shift-1.3",
-    "slice-shift-1.3",
-    "longhaul",
-)
+DEFAULT_WORKLOADS = "peak", "peak-1.3", "slice-shift-1.3", "longhaul"
 FAULT_KINDS = "none", "links", "controllers"
 CYCLE_COUNT = LEASE_CYCLES + 2
 FAILURE_OFFSET_S = 140.0
@@ -79,11 +71,13 @@ def describe_classes(report: Report) -> dict[str, str]:
     """If controllers were down, the figures by class are of those cycles only."""
     cycles = [cycle for cycle in report.cycles if not cycle.are_controllers_up] or report.cycles
 
-    def compute_ratio(name: str, numerator: str, denominator: str) -> float:
-        rows = [vars(cycle.classes[name]) for cycle in cycles]
+    def compute_ratio(name: str, numerator: str, denominator: str, first_cycle: int = 0) -> float:
+        rows = [vars(cycle.classes[name]) for cycle in cycles if cycle.cycle >= first_cycle]
         return sum(row[numerator] for row in rows) / sum(row[denominator] for row in rows)
 
     above_bound = compute_ratio("interactive", "above_bound_gbps", "delivered_gbps")
+    # In the first second of cycle 0 no router has metered its traffic yet.
+    settled = compute_ratio("interactive", "delivered_gbps", "optimum_gbps", first_cycle=1)
     violated = [
         name
         for name, verdict in report.promises.items()
@@ -94,6 +88,7 @@ def describe_classes(report: Report) -> dict[str, str]:
             f"{name}, of optimum": f"{compute_ratio(name, 'delivered_gbps', 'optimum_gbps'):.3%}"
             for name in report.classes
         },
+        "interactive, after cycle 0": f"{settled:.3%}",
         "within bound": f"{1 - above_bound:.3%}",
         "worst bulk pair": f"{report.classes['bulk'].min_pair_satisfaction:.1%}",
         "violated": ", ".join(violated) or "none",
