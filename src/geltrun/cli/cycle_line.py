@@ -29,7 +29,8 @@ def print_cycle_line(
             elif isinstance(event, RolloutFinished) and event.cycle == cycle:
                 latency_s.setdefault(node.index, event.time_s - event.triggered_at_s)
 
-    offered_gbps = float(scenario.traffic.rate_gbps[cycle].sum())
+    last_row = scenario.get_row(cycle, scenario.list_row_offsets()[-1])
+    offered_gbps = float(scenario.traffic.rate_gbps[last_row].sum())
     delivered_gbps = sum(load.delivered_gbps for load in loads.values())
     utilization = max(map(_compute_max_utilization, loads.values()), default=0.0)
     print(

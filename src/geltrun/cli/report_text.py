@@ -104,7 +104,9 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
             ("unservable", f"{counts} unreachable pairs, {format_number(total_gbps, 1)} Gbps")
         )
     if measured := report.measured:
-        difference = f"within {measured.max_load_difference:.3%} of capacity from the replay"
-        rows.append(("router counters", f"worst link {measured.max_utilization:.1%}, {difference}"))
+        counters = f"worst link {measured.max_utilization:.1%}"
+        if measured.max_load_difference is not None:
+            counters += f", within {measured.max_load_difference:.3%} of capacity from the replay"
+        rows.append(("router counters", counters))
         rows.append(("", f"delivered {measured.delivered_vs_replay:.2%} of the replay"))
     return rows

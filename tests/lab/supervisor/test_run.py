@@ -19,6 +19,7 @@ from geltrun.model.events import (
     PlanAccepted,
     RouterStarted,
 )
+from geltrun.model.formatting import format_number
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
@@ -85,6 +86,7 @@ def test_traffic_and_faults_change_inside_a_cycle(write_ring_scenario, tmp_path)
         [1.25, 2.75], abs=0.1
     )
     assert report["measured"]["delivered_vs_replay"] == pytest.approx(1, abs=0.15), text
+    assert text.count(f" of {format_number(rate_gbps[1].sum(), 0)} Gbps") == 3, text
     settings = RunDirectory(output).read_manifest().settings
     statuses = [
         each for each in list_events(output, "router-0", LinkStatusChanged) if each.link == 0

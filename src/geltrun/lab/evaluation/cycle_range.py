@@ -22,7 +22,7 @@ from geltrun.lab.evaluation.churn import compute_churn
 from geltrun.lab.evaluation.classes import measure_classes
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.estimates import CycleEstimates, read_estimates
-from geltrun.lab.evaluation.measurements import read_measurements
+from geltrun.lab.evaluation.measurements import compute_propagation_time, read_measurements
 from geltrun.lab.evaluation.network_events import LossTimeline
 from geltrun.lab.evaluation.recovery import Recovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic, replay_cycle
@@ -47,7 +47,7 @@ class MeasuredCycle:
     delivered_gbps: float
     replayed_gbps: float
     healthy_policer_drop_gbps: float
-    max_load_difference: float  # from the replay at a settled instant, over the link's capacity
+    max_load_difference: float | None  # from the replay at a settled instant, over the capacity
 
 
 @dataclass(eq=False)
@@ -266,12 +266,14 @@ class CycleRange:
             difference_gbps = np.abs(measurement.sample_load_gbps - replay.sample_load_gbps)
             is_unmeasured = ~np.isin(self.traffic.target, list(measurement.sites))
             unmeasured_gbps = float(replay.pair_delivered_gbps @ is_unmeasured)
+            difference = float(compute_utilization(difference_gbps, capacity_gbps).max(initial=0.0))
+            steady_s = np.diff(replay.boundary_s).max()
             measured = result.measured_cycles[cycle] = MeasuredCycle(
                 float(measurement.peak_utilization.max(initial=0.0)),
                 measurement.delivered_gbps + unmeasured_gbps,
                 summary.delivered_gbps,
                 measurement.healthy_policer_drop_gbps,
-                float(compute_utilization(difference_gbps, capacity_gbps).max(initial=0.0)),
+                difference if steady_s >= compute_propagation_time(self.environment) else None,
             )
             result.peak_utilization = np.maximum(
                 result.peak_utilization, measurement.peak_utilization

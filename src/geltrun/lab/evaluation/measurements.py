@@ -55,13 +55,18 @@ def read_measurements(
     return measurements
 
 
+def compute_propagation_time(environment: Environment) -> float:
+    """Return the longest time that a change takes to cross the emulated links."""
+    max_time_s = MAX_STEP_INTERVAL_S * environment.network.max_segment_depth
+    return min(PROPAGATION_CYCLES * environment.settings.cycle_s, max_time_s)
+
+
 def _average_peaks(
     environment: Environment, cycle: int, time_s: FloatArray, rate_gbps: FloatArray
 ) -> float:
     """Return the mean of each propagation time's highest rate. Rate ``i`` ends at ``time_s[i]``."""
     settings = environment.settings
-    propagation_s = MAX_STEP_INTERVAL_S * environment.network.max_segment_depth
-    window_count = int(max(1 / PROPAGATION_CYCLES, settings.cycle_s / propagation_s))
+    window_count = int(settings.cycle_s / compute_propagation_time(environment))
     start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
     end_s = min(end_s, environment.end_s)
     indexes = np.searchsorted(time_s, np.linspace(start_s, end_s, window_count + 1), "right")

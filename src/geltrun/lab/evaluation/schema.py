@@ -55,7 +55,7 @@ class ObservedFault:
 @dataclass(frozen=True)
 class MeasuredTraffic:
     max_utilization: float
-    max_load_difference: float
+    max_load_difference: float | None
     delivered_vs_replay: float
     healthy_policer_drop_gbps: float
 

@@ -151,9 +151,10 @@ class RunSummary:
         if not cycles:
             return None
         replayed_gbps = sum(cycle.replayed_gbps for cycle in cycles)
+        differences = [cycle.max_load_difference for cycle in cycles]
         return schema.MeasuredTraffic(
             max(cycle.max_utilization for cycle in cycles),
-            max(cycle.max_load_difference for cycle in cycles),
+            max((each for each in differences if each is not None), default=None),
             compute_ratio(sum(cycle.delivered_gbps for cycle in cycles), replayed_gbps),
             fmean(cycle.healthy_policer_drop_gbps for cycle in cycles),
         )
