@@ -13,13 +13,16 @@ from tabulate import tabulate
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
 from benchmarks.throughput import get_provisioning_workload
 from benchmarks.workloads import build_workload
+from geltrun.api import plan_traffic
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.generator.classes import assign_classes
 from geltrun.lab.verification.verdict import PromiseStatus
+from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.solver.paths import compute_distances
 
 DEFAULT_WORKLOADS = "peak", "peak-1.3", "slice-shift-1.3", "longhaul"
 FAULT_KINDS = "none", "links", "controllers"
@@ -47,6 +50,37 @@ def list_faults(scenario: Scenario, fault_kind: str) -> list[Fault]:
     return list_link_faults(scenario) if fault_kind == "links" else list(scenario.faults)
 
 
+def compute_attainable_bound(
+    name: str, seed: int, fault_kind: str, deployment: Deployment
+) -> float:
+    """Return how much interactive traffic is within its bound if it has the network to itself."""
+    scenario = build_case(name, seed, fault_kind, deployment)
+    topology, fractions = scenario.topology, []
+    for cycle in range(CYCLE_COUNT):
+        demands = scenario.traffic.get_demands(cycle)
+        demands = demands.select_pairs(demands.pair_class == TrafficClass.INTERACTIVE)
+        down_links = scenario.find_failed_links(cycle, FAILURE_OFFSET_S)
+        is_live = topology.compute_arc_capacity(down_links) > 0
+        latency_ms = np.where(is_live, topology.arc_latency_ms, np.inf)
+        lowest_ms = compute_distances(topology, latency_ms, demands.source, demands.target)
+        bounds_ms = scenario.latency_bound.compute_max_latency(lowest_ms)
+        plan = plan_traffic(topology, demands, down_links=down_links)
+        within_gbps = sum(
+            demand.carried_gbps * path.fraction
+            for demand, bound_ms in zip(plan.demands, bounds_ms, strict=True)
+            for path in demand.paths
+            if path.latency_ms <= bound_ms
+        )
+        fractions.append(within_gbps / plan.summary.carried_gbps)
+    return float(np.mean(fractions))
+
+
+def build_case(name: str, seed: int, fault_kind: str, deployment: Deployment) -> Scenario:
+    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
+    scenario = replace(scenario, faults=tuple(list_faults(scenario, fault_kind)))
+    return assign_classes(scenario) if deployment.network.has_classes else scenario
+
+
 def provision_workload(name: str, seed: int, has_classes: bool, worker_count: int) -> Deployment:
     scenario = build_workload(name, seed, 1)
     return provision_scenario(assign_classes(scenario) if has_classes else scenario, worker_count)
@@ -56,11 +90,9 @@ def run_case(
     name: str, seed: int, fault_kind: str, deployment: Deployment, worker_count: int
 ) -> Report:
     has_classes = deployment.network.has_classes
-    scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
-    scenario = replace(scenario, faults=tuple(list_faults(scenario, fault_kind)))
     options = EvaluationOptions(has_classes, breakdown_cycle_count=0, worker_count=worker_count)
     report = simulate_and_evaluate(
-        assign_classes(scenario) if has_classes else scenario, deployment, options
+        build_case(name, seed, fault_kind, deployment), deployment, options
     )
     figures = describe_classes(report) if has_classes else {"total": report.throughput_vs_offered}
     print(name, seed, fault_kind, *figures.values(), sep=" | ", file=sys.stderr)
@@ -117,15 +149,22 @@ def main(argv: Sequence[str] | None = None) -> None:
         delayed(run_case)(name, seed, kind, deployments[networks[name], flag], arguments.workers)
         for (name, kind), flag in product(cases, (True, False))
     )
+    fractions = parallel(
+        delayed(compute_attainable_bound)(name, seed, kind, deployments[networks[name], True])
+        for name, kind in cases
+    )
     rows = [
         {
             "workload": name,
             "faults": kind,
             **describe_classes(report),
             "without classes": f"{reference.throughput_vs_offered:.2%}",
+            "attainable within bound": f"{fraction:.3%}",
             "cycle time ratio": f"{report.cycle_latency_s.p50 / reference.cycle_latency_s.p50:.2f}",
         }
-        for (name, kind), report, reference in zip(cases, reports[::2], reports[1::2], strict=True)
+        for (name, kind), report, reference, fraction in zip(
+            cases, reports[::2], reports[1::2], fractions, strict=True
+        )
     ]
     print(tabulate(rows, "keys", "github", disable_numparse=True))
 

@@ -12,6 +12,7 @@ import numpy as np
 import pytest
 from pytest import approx
 
+from geltrun.lab.generator.classes import assign_classes
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.classes import LatencyBound, TrafficClass
 from geltrun.model.scenario import Fault, FaultKind, Scenario
@@ -169,3 +170,10 @@ def test_malformed_classes_are_refused(tmp_path, capsys, names, expected):
     np.savez(path, **arrays)
     assert run_command("simulate", path.parent, "--output", tmp_path / "run") == 2
     assert expected in capsys.readouterr().err
+
+
+def test_the_promises_hold_with_classes_under_the_faults_of_the_demo(tmp_path):
+    scenario = assign_classes(generate_scenario("demo"))
+    rogue = Fault(FaultKind.CONTROLLER_ROGUE, 2, 9, 10)
+    report = run_scenario(tmp_path, replace(scenario, faults=(*scenario.faults, rogue)))
+    assert [each for each in report["promises"].values() if each["status"] != "held"] == []
