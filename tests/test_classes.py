@@ -18,7 +18,7 @@ from geltrun.model.classes import LatencyBound, TrafficClass
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from tests.commands import read_view, run_command
+from tests.commands import read_process_ids, read_view, run_command, start_command, wait_until
 from tests.topologies import build_topology
 
 INTERACTIVE, DEFAULT, BULK = TrafficClass
@@ -132,6 +132,27 @@ def test_processes_read_classes_over_gnmi_and_show_them(tmp_path, capsys):
     assert (limited["source"], limited["traffic_class"]) == ("s0", "bulk")
     with np.load(tmp_path / "run" / "trace" / "cycle-00000.npz") as trace:
         assert set(trace["policy_class"]) == {"interactive", "default", "bulk"}
+
+
+def test_a_running_cluster_migrates_to_a_deployment_with_classes(tmp_path, capsys):
+    scenario = build_scenario({(0, INTERACTIVE): 20, (0, BULK): 30}, cycle_count=200)
+    merged, directory = scenario.traffic.merge_classes(), tmp_path / "run"
+    write_scenario(replace(scenario, traffic=merged, history=merged), tmp_path / "old")
+    write_scenario(scenario, tmp_path / "new")
+
+    def has_policies(policy_count):
+        router = read_view(capsys, "show", directory, "router", "s0")
+        state = router["lease_state"], router["policy_count"], router["admitted_gbps"]
+        return state == ("plan", policy_count, approx(50))
+
+    with start_command("run", tmp_path / "old", "--output", directory, "--cycle-seconds", 2):
+        wait_until(lambda: read_process_ids(directory) and run_command("status", directory) == 0)
+        wait_until(lambda: has_policies(3))
+        options = "--from", directory / "deployment"
+        assert run_command("provision", tmp_path / "new", tmp_path / "target", *options) == 0
+        for step in "prepare", "commit":
+            assert run_command("migrate", step, directory, "--to", tmp_path / "target") == 0
+        wait_until(lambda: has_policies(9))
 
 
 def test_a_deployment_without_the_classes_of_the_scenario_is_refused(tmp_path, capsys):
