@@ -1,5 +1,7 @@
 """Circuit IDs, shared-risk groups, unequal directions and the latency of a damaged bundle."""
 
+from dataclasses import replace
+
 import pytest
 
 from geltrun import api
@@ -64,6 +66,12 @@ def test_bundle_latency_follows_live_members(topology, down_links, expected_ms):
     demands = api.build_demands(topology, {("b", "a"): 10})
     plan = api.plan_traffic(topology, demands, down_links=down_links)
     assert plan.demands[0].paths[0].latency_ms == expected_ms
+
+
+def test_names_that_an_older_deployment_lacks_do_not_make_another_network():
+    deployed = build_topology([(0, 1, 100, 2)])
+    assert replace(deployed, circuit_ids={0: "CKT-1"}).is_same_network(deployed)
+    assert not replace(deployed, reverse_capacity_gbps={0: 80.0}).is_same_network(deployed)
 
 
 def test_stretch_rises_when_a_cut_triples_latency():

@@ -149,8 +149,9 @@ class Topology:
         return self.group_links[group_name]
 
     def is_same_network(self, other: "Topology") -> bool:
-        """Shared-risk groups may differ, because they change no site or link."""
-        return compute_digest(replace(self, risk_groups=other.risk_groups)) == compute_digest(other)
+        """Shared-risk groups and circuit IDs may differ, because they change no site or link."""
+        renamed = replace(self, risk_groups=other.risk_groups, circuit_ids=other.circuit_ids)
+        return compute_digest(renamed) == compute_digest(other)
 
     def get_site_index(self, site_name: str) -> int:
         if site_name not in self.site_names:
