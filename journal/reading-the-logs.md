@@ -22,6 +22,8 @@ builds the same `History` without decoding policies, and then decodes them only 
 logs violated three promises: limits 0.448% over the shares, a plan kept 17 s past its lease, and 80.8% of central.
 With the inferred pause all three hold, at the figures of the supervised run (97.7%). A late timer alone is not taken as
 evidence, because it would excuse a router that forwards but starves its timers. A neighbour must have lost it too.
+The same run with dynamic shares failed again: a resumed router backdates the expiry of its policies, and any record
+used to end a pause.
 
 **The replayer.** Trusting supervisors to see every controller fault needs no new record, but misses suspended machines
 and partitions. A plain heartbeat would count a partitioned controller as up. So a controller without reads asks its

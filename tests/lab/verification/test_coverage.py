@@ -14,7 +14,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
 from tests.bottleneck_network import start_tls_cluster
 from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
-from tests.recorded_runs import SAFE_TABLES, RecordedRun
+from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
 
 
 def build_history(run):
@@ -104,18 +104,21 @@ def test_verify_gives_the_verdicts_of_the_report(tmp_path, rate_gbps):
     assert checks.cycles[1].central_gbps == pytest.approx(100, rel=1e-3)
 
 
-@pytest.mark.parametrize("is_lost_by_neighbours", [True, False])
-def test_a_pause_of_33_s_that_no_supervisor_saw_is_no_violation(tmp_path, is_lost_by_neighbours):
+@pytest.mark.parametrize("observer", ["neighbours", "supervisor", None])
+def test_an_observed_pause_of_33_s_is_no_violation(tmp_path, observer):
     run = RecordedRun(tmp_path, [[20, 20]] * 12, is_simulated=False, cycle_s=4, clock_error_s=0.2)
     run.install_plan(0, 8.02, 40)
-    for site, heard_at_s in [(2, 7.1), (3, 8.1)] * is_lost_by_neighbours:
+    for site, heard_at_s in [(2, 7.1), (3, 8.1)] * (observer == "neighbours"):
         run.log_router(site, events.NeighbourLost(heard_at_s + 3, 0, heard_at_s))
+    if observer == "supervisor":
+        run.log_fault(FaultKind.ROUTER_PAUSE, 0, 8.1, 41.4, is_external=True)
+    run.change_table(0, 16, build_table(0, (0, 2, 3)))  # backdated to the expiry of its shares
     run.change_table(0, 41.1, SAFE_TABLES[0], ForwardingKind.SAFE)
     run.log_router(0, events.TimerDelayed(41.1, due_at_s=8.2))
     history = build_history(run)
-    expected = [(FaultKind.ROUTER_PAUSE, 8.1, 41.1)] * is_lost_by_neighbours
+    expected = [(FaultKind.ROUTER_PAUSE, 8.1, 41.1)] * bool(observer)
     assert [(f.kind, f.start_s, f.end_s) for f in history.find_router_faults(0)] == expected
-    assert check_fallback(history).status == ("held" if is_lost_by_neighbours else "violated")
+    assert check_fallback(history).status == ("held" if observer else "violated")
 
 
 @pytest.mark.parametrize(
