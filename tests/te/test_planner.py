@@ -201,3 +201,24 @@ def test_verification_refuses_each_kind_of_invalid_plan():
         verify_changed_plan(paths=replace(policies.paths, arc=policies.paths.arc ^ 1))
     with pytest.raises(PlanningError, match="max_segment_depth is 2"):
         verify_changed_plan(replace(network, max_segment_depth=2))
+
+
+def test_no_traffic_takes_a_long_detour_while_the_shortest_path_has_room():
+    policies = plan_ladder({(0, 3): 9.5})[0].policies
+    flow_gbps = policies.compute_path_flow(9.5 * np.eye(6)[3])
+    assert policies.paths.compute_arc_load(flow_gbps, LADDER.arc_count)[0] == pytest.approx(9.5)
+
+
+@pytest.mark.parametrize("seed", range(4))
+def test_one_step_follows_a_large_change_of_budgets_and_demand(seed):
+    demands, rng = DEMO.traffic.get_demands(0), np.random.default_rng(seed)
+    config = build_config(DEMO.topology, build_estimate(demands))
+    planner, capacity_gbps = Planner(config, Mode.BUDGETED), DEMO.topology.compute_arc_capacity()
+    planner.compute_routings(build_estimate(demands), capacity_gbps, config.share, DEMO_SITES)
+    rate_gbps = demands.rate_gbps * rng.lognormal(0, 0.7, len(demands.source))
+    capacity_gbps = capacity_gbps * rng.choice([0, 0.2, 1, 1, 2], len(capacity_gbps))
+    inputs = build_estimate(replace(demands, rate_gbps=rate_gbps)), capacity_gbps, config.share
+    first_gbps, *_, settled_gbps = (
+        planner.compute_routings(*inputs, DEMO_SITES).diagnostics["planned_gbps"] for _ in range(8)
+    )
+    assert first_gbps > 0.997 * settled_gbps

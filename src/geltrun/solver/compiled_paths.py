@@ -10,7 +10,7 @@ from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_in_place
 from geltrun.solver.path_hashing import hash_paths
 
-# A path is copied in runs of this many arcs, so that its length rarely decides a branch.
+# A row is written in runs of this many elements, so that its length rarely decides a branch.
 _COPY_LENGTH = 8
 
 
@@ -89,18 +89,19 @@ def _draw_arc_keys(arc_count: int) -> IntArray:
 
 
 def _expand_offsets(offset: IntArray) -> IntArray:
-    row = np.zeros(offset[-1] + 1, np.int32)
+    row = np.empty(offset[-1] + _COPY_LENGTH, np.int32)
     _fill_row_indexes(offset, row)
-    return row[:-1]
+    return row[:-_COPY_LENGTH]
 
 
 @compile_in_place
-def _fill_row_indexes(offset: IntArray, row: IntArray) -> None:
-    for index in range(len(offset)):
-        row[np.uint32(offset[index])] = index
-    current = row[0]
-    for index in range(len(row)):
-        row[index] = current = max(current, row[index])
+def _fill_row_indexes(offset: IntArray, target: IntArray) -> None:
+    for row in range(len(offset) - 1):
+        write, end = np.uint64(offset[row]), np.uint64(offset[row + 1])
+        while write < end:
+            for index in range(_COPY_LENGTH):
+                target[write + np.uint64(index)] = row
+            write += np.uint64(_COPY_LENGTH)
 
 
 @compile_in_place

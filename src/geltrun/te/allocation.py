@@ -163,7 +163,9 @@ class _Stage(ABC):
     def _select_retained_paths(self, previous: FlowSolution) -> PathSet:
         paths = previous.problem.paths
         cost = previous.problem.path_cost + paths.sum_along_paths(previous.price)
-        max_cost = compute_demand_minimum(paths, cost) + self.settings.idle_path_margin
+        size_gbps = previous.problem.demand_gbps
+        size = size_gbps * len(size_gbps) / (size_gbps.sum() + EPSILON_GBPS)
+        max_cost = compute_demand_minimum(paths, cost) + self.settings.idle_path_margin * size
         is_retained = (previous.flow_gbps > 0) | (cost < max_cost.take(paths.path_demand))
         return self.finder.select_usable_paths(paths, is_retained)
 

@@ -30,7 +30,7 @@ class PlannerSettings:
     cold_path_rounds: int = 16  # without a previous solution
     min_path_gain: float = 0.01
     round_gain: float = 2e-3
-    idle_path_margin: float = 0.05  # an idle path stays while it is this close to the cheapest
+    idle_path_margin: float = 0.1  # excess cost of a retained idle path, per mean rate of its pair
     slice_solver: SolverSettings = SolverSettings(3e-3, 400)  # noqa: RUF009 (immutable)
     network_solver: SolverSettings = SolverSettings(2e-4, 400)  # noqa: RUF009 (immutable)
 

@@ -44,8 +44,9 @@ STRESS_MIXES = {
 }
 BUSY_ROW_EXPONENT = 6  # a row is drawn in proportion to this power of its rank by total traffic
 BURST_EXPONENT = 0.7  # at 1 the shares overfit the history's largest burst
-MAX_FAILED_BUNDLE_COUNT = 3
+MAX_FAILURE_COUNT = 3
 BUNDLES_PER_FAILURE = 50
+GROUP_FAILURE_ODDS = 0.5  # failures of shared-risk groups per failure of a bundle
 ROWS_PER_REPLAY = 4
 
 
@@ -64,7 +65,8 @@ def draw_samples(
     """Yield one sample for each of ``stresses``. Equal arguments give equal samples."""
     rng = np.random.default_rng(0)
     busy_weight, burst_weight = _weight_busy_rows(history), _weight_bursty_rows(history)
-    failure_count = min(1 + topology.arc_count // 2 // BUNDLES_PER_FAILURE, MAX_FAILED_BUNDLE_COUNT)
+    failure_count = min(1 + topology.arc_count // 2 // BUNDLES_PER_FAILURE, MAX_FAILURE_COUNT)
+    risks, risk_weight = _list_risks(topology)
     for stress in stresses:
         (row,) = _draw_indexes(rng, burst_weight if stress == REPLAY else busy_weight, 1)
         row_gbps = history.get_demands(row).rate_gbps
@@ -74,9 +76,26 @@ def draw_samples(
         rate_gbps *= stress.load * row_gbps.sum() / (rate_gbps.sum() or 1.0)
         capacity_gbps = topology.compute_arc_capacity()
         if stress.has_failures and capacity_gbps.any():
-            arcs = _draw_indexes(rng, capacity_gbps**2, failure_count)
-            capacity_gbps[arcs] = capacity_gbps[arcs ^ 1] = 0.0
+            failed = _draw_indexes(rng, risk_weight, failure_count)
+            down_links = [link for risk in failed for link in risks[risk]]
+            capacity_gbps = topology.compute_arc_capacity(down_links)
         yield StressSample(rate_gbps, capacity_gbps, stress.weight)
+
+
+def _list_risks(topology: Topology) -> tuple[list[Sequence[int]], FloatArray]:
+    """Return the links of each bundle and shared-risk group, and its weight in the draws."""
+    bundles: list[list[int]] = [[] for _ in range(topology.arc_count // 2)]
+    for link, bundle in enumerate(topology.link_bundle):
+        bundles[bundle].append(link)
+    link_gbps = topology.compute_link_capacity().sum(axis=1)
+
+    def compute_weights(risks: Sequence[Sequence[int]]) -> FloatArray:
+        weight = np.array([link_gbps[list(links)].sum() ** 2 for links in risks])
+        return weight / (weight.sum() or 1.0)
+
+    groups = list(topology.group_links.values())
+    weight = np.append(compute_weights(bundles), GROUP_FAILURE_ODDS * compute_weights(groups))
+    return [*bundles, *groups], weight
 
 
 def _weight_busy_rows(history: TrafficSeries) -> FloatArray:
