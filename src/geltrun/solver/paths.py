@@ -159,7 +159,7 @@ def add_priced_paths(
 
 def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
     """Return, for the same demands, the paths of ``first`` followed by those new in ``second``."""
-    match = match_paths(second, first)
+    match = match_paths(second, first).copy()
     is_new = match < 0
     paths, first_index, new_index = concatenate_paths(first, second.select_paths(is_new))
     match[~is_new] = first_index[match[~is_new]]
@@ -167,6 +167,7 @@ def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
     return MergedPaths(paths, first_index, match)
 
 
+@lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
 def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
     """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
     table = np.full(4 << reference.path_count.bit_length(), -1, np.int32)

@@ -42,6 +42,16 @@ class FlowProblem:
         demand_gbps: FloatArray = np.einsum("dt->d", self.tier_gbps, dtype=float)
         return demand_gbps
 
+    @property
+    def anchor_split(self) -> FloatArray:
+        """[path]."""
+        return self.compute_splits(0.0 if self.anchor_gbps is None else self.anchor_gbps)
+
+    def compute_splits(self, flow_gbps: FloatArray | float) -> FloatArray:
+        """Return each path's flow as a fraction of ``demand_gbps``."""
+        size_gbps = np.where(self.demand_gbps > 0, self.demand_gbps, np.inf)
+        return flow_gbps / size_gbps.take(self.paths.path_demand)
+
     def check_arrays(self) -> None:
         """Raise ValueError for a bad shape or value: the kernels check no index."""
         paths, arc_count = self.paths, len(self.limit_gbps)
@@ -96,9 +106,8 @@ class FlowSolution:
 
     @cached_property
     def split(self) -> FloatArray:
-        """[path], the flow as a fraction of the total width of its demand's tiers."""
-        size_gbps = self.problem.demand_gbps.take(self.problem.paths.path_demand)
-        return self.flow_gbps / np.where(size_gbps > 0, size_gbps, np.inf)
+        """[path]."""
+        return self.problem.compute_splits(self.flow_gbps)
 
     @property
     def gap(self) -> float:

@@ -20,9 +20,9 @@ from geltrun.solver.paths import build_graph, compute_distances
 
 # In units of the mean weight of a shortest path.
 RISK_PENALTY = 30.0
-SITE_PENALTY = 2.0  # for a transit site of the primary
+SITE_PENALTY = 1.5  # delays the expansion of the primary's transit sites
 REUSE_PENALTY = 0.5  # for an arc of the demand's earlier standbys
-HEURISTIC_FACTOR = 1.5
+HEURISTIC_FACTOR = 2.0  # overstates the remaining distance, so that fewer sites are expanded
 
 
 class SharedRisks(NamedTuple):
@@ -96,7 +96,11 @@ def find_standbys(
 
 @compile_inline
 def _penalize_primary(
-    workspace: _Workspace, risks: SharedRisks, primary: IntArray, sign: float
+    workspace: _Workspace,
+    risks: SharedRisks,
+    primary: IntArray,
+    remaining_weight: FloatArray,
+    sign: float,
 ) -> None:
     graph, arc_edge = workspace.graph, workspace.arc_edge
     for hop in range(len(primary)):
@@ -105,9 +109,7 @@ def _penalize_primary(
             graph.weight[arc_edge[2 * risks.bundle[index]]] += sign * RISK_PENALTY
             graph.weight[arc_edge[2 * risks.bundle[index] + 1]] += sign * RISK_PENALTY
         if hop > 0:
-            site = graph.head[arc_edge[primary[hop]]]
-            for edge in range(graph.offset[site], graph.offset[site + 1]):
-                graph.weight[edge] += sign * SITE_PENALTY
+            remaining_weight[graph.head[arc_edge[primary[hop]]]] += sign * SITE_PENALTY
 
 
 @compile_in_place
@@ -131,7 +133,7 @@ def _search_standbys(
         primary = primary_arc[primary_offset[index] : primary_offset[index + 1]]
         source, target = graph.head[arc_edge[primary[0]]], graph.head[arc_edge[primary[-1] ^ 1]]
         row, start = source_row[index], end
-        _penalize_primary(workspace, risks, primary, 1.0)
+        _penalize_primary(workspace, risks, primary, remaining_weight[row], 1.0)
         for _ in range(standby_count[index]):
             hop_count = search_guided(
                 graph, target, source, remaining_weight[row], remaining_hops[row],
@@ -144,4 +146,4 @@ def _search_standbys(
             path_offset[path] = end
         for hop in range(start, end):
             graph.weight[arc_edge[arc[hop]]] -= REUSE_PENALTY
-        _penalize_primary(workspace, risks, primary, -1.0)
+        _penalize_primary(workspace, risks, primary, remaining_weight[row], -1.0)

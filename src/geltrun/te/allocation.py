@@ -179,9 +179,12 @@ class _Stage(ABC):
             np.zeros(len(self.budget_gbps)),
             self.settings.churn_penalty,
         )
-        if (anchor := self.previous or latest) is None:
+        if latest is None:
             return problem
-        split = take_matches(anchor.split, match_paths(paths, anchor.problem.paths), 0.0)
+        # Every round has the last plan as its anchor. A cold start uses the round before.
+        is_anchor = self.previous is None or latest is self.previous
+        split = latest.split if is_anchor else latest.problem.anchor_split
+        split = take_matches(split, match_paths(paths, latest.problem.paths), 0.0)
         return replace(problem, anchor_gbps=split * problem.demand_gbps.take(paths.path_demand))
 
     def _add_paths(self, solution: FlowSolution) -> PathSet | None:
