@@ -90,7 +90,7 @@ def _list_risks(topology: Topology) -> tuple[list[Sequence[int]], FloatArray]:
     link_gbps = topology.compute_link_capacity().sum(axis=1)
 
     def compute_weights(risks: Sequence[Sequence[int]]) -> FloatArray:
-        weight = np.array([link_gbps[list(links)].sum() ** 2 for links in risks])
+        weight: FloatArray = np.array([link_gbps[list(links)].sum() ** 2 for links in risks])
         return weight / (weight.sum() or 1.0)
 
     groups = list(topology.group_links.values())
