@@ -281,7 +281,10 @@ class Controller:
             self._log(events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest))
 
     def _update_unresponsive_sites(self, now_s: float) -> None:
-        sessions = self._sessions.items()
+        sessions, topology = self._sessions.items(), self._config.network.topology
+        is_live = topology.compute_arc_capacity(self._database.link_state.down_links) > 0
+        for site in self._sessions.keys() - set(topology.arc_tail[is_live].tolist()):
+            self._sessions[site].record_isolation()
         unresponsive_sites = frozenset(
             site for site, session in sessions if session.is_unresponsive(now_s)
         )

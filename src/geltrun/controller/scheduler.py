@@ -32,9 +32,11 @@ from geltrun.te.traffic_change import has_traffic_changed
 TELEMETRY_WAIT_S = 1.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays, and how
 # long restored capacity waits for its shares. Nothing is lost meanwhile that was carried before.
-SHARE_TRANSFER_S = 1.2
+SHARE_TRANSFER_S = 1.6
 HEAL_DELAY_S = 2.0
+REPAIR_DURATION_S = 4.0  # for this long after a failure, a plan does not wait for a transfer to end
 MIN_BUDGET_CHANGE = 0.005  # of the slice's budget, summed over the arcs
+SHORTFALL_DEADBAND = 0.1  # the fraction of it that applies while the plan leaves demand unserved
 
 
 class PlanningScheduler:
@@ -54,8 +56,8 @@ class PlanningScheduler:
         self._share = self._planned_share = config.share
         self._backoff = Backoff()
         self._triggered_at_s: dict[Trigger, float] = {}
-        self._due_at_s = math.inf
-        self._is_running = self._has_discarded_result = False
+        self._due_at_s, self._failed_at_s = math.inf, -math.inf
+        self._is_short = self._is_running = self._has_discarded_result = False
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
@@ -71,6 +73,8 @@ class PlanningScheduler:
         if link_state != previous:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             is_heal = link_state.down_links < previous.down_links and bool(self._granted_units)
+            if not link_state.down_links <= previous.down_links:
+                self._failed_at_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
             self._request_job("link_state", now_s, max(delay_s, HEAL_DELAY_S * is_heal))
 
@@ -85,9 +89,12 @@ class PlanningScheduler:
         )
         change_gbps = (self._share - self._planned_share) * self._capacity_gbps
         deadband_gbps = MIN_BUDGET_CHANGE * (self._planned_share @ self._capacity_gbps)
-        if np.abs(change_gbps).sum() > deadband_gbps:
+        if np.abs(change_gbps).sum() > deadband_gbps * (
+            SHORTFALL_DEADBAND if self._is_short else 1
+        ):
             self._request_job("shares", now_s, SHARE_TRANSFER_S)
-        if np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
+        is_repair = now_s < self._failed_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
+        if is_repair and np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             self._request_job("shares", now_s, delay_s)
 
@@ -134,6 +141,8 @@ class PlanningScheduler:
     def finish_job(self, result: PlanningResult) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
         self._planner, self._is_running = result.planner, False
+        planned_gbps = result.diagnostics.get("planned_gbps", 0.0)
+        self._is_short = planned_gbps < 0.999 * result.diagnostics.get("estimated_gbps", 0.0)
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
         self._has_discarded_result = is_stale and not self._has_discarded_result
         if self._has_discarded_result:

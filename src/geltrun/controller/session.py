@@ -15,6 +15,7 @@ from geltrun.model.settings import ClusterSettings
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
 RESPONSE_TIMEOUT_S = 40.0
+ISOLATED_RESPONSE_TIMEOUT_S = 1.0
 # For a router that this instance has never heard. The instance's first plan waits that long for it.
 FIRST_RESPONSE_TIMEOUT_S = 3.0
 REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as unresponsive
@@ -52,6 +53,12 @@ class RouterSession:
 
     def is_unresponsive(self, now_s: float) -> bool:
         return now_s >= self._unresponsive_at_s
+
+    def record_isolation(self) -> None:
+        """Give up sooner on the open request, because all of the router's links are down."""
+        if self.request:
+            timeout_at_s = self._sent.time_s + ISOLATED_RESPONSE_TIMEOUT_S
+            self._unresponsive_at_s = min(self._unresponsive_at_s, timeout_at_s)
 
     def get_next_deadline(self, now_s: float) -> float:
         deadlines_s = (self._send_at_s, self._unresponsive_at_s, math.inf)

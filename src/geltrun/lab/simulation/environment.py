@@ -7,7 +7,7 @@ from geltrun.model.node import NodeId
 from geltrun.model.shares import ShareMessage
 
 WRITE_DURATION_S = 0.002
-SOLVE_DURATION_S = 0.5
+SOLVE_DURATION_S = 0.1  # at least twice a warm planning step on 180 sites
 
 
 @dataclass(eq=False)

@@ -34,6 +34,7 @@ from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
 
 # Of an epoch. A reading this much before or after a renewal is due goes out with it.
 _EPOCH_TOLERANCE = 0.1
+_MIN_REPORT_EPOCHS = 0.1  # between two reports of readings
 _SHARE_TOLERANCE = 1e-9
 
 
@@ -89,7 +90,7 @@ class ShareAgent:
         self.shares = RouterShares(b"", self._policer_share)  # replaced only when they change
         self._publish_shares()
         self._issue_at_s = math.inf
-        self._renew_at_s = start_at_s
+        self._renew_at_s, self._renewed_at_s = start_at_s, -math.inf
         self._is_report_due = self._has_input = not is_first_start
         self._relay_timeout_at_s = start_at_s + timing.peer_timeout_s
 
@@ -113,7 +114,8 @@ class ShareAgent:
             self._renew_at_s - now_s < 2 * _EPOCH_TOLERANCE * self._timing.epoch_s
             or has_traffic_changed(self._reported_gbps, self._rate_gbps)
         ):
-            self._renew_at_s = min(self._renew_at_s, now_s)
+            earliest_at_s = self._renewed_at_s + _MIN_REPORT_EPOCHS * self._timing.epoch_s
+            self._renew_at_s = min(self._renew_at_s, max(now_s, earliest_at_s))
 
     def receive_message(self, message: ShareMessage, now_s: float) -> None:
         self._has_input = True
@@ -285,7 +287,7 @@ class ShareAgent:
         self._is_report_due |= not np.array_equal(self._owner.grant.share, previous.share)
         if now_s >= self._renew_at_s:
             self._renew_at_s = now_s + (1 + _EPOCH_TOLERANCE) * self._timing.epoch_s
-            self._is_report_due = True
+            self._renewed_at_s, self._is_report_due = now_s, True
 
     def _build_report(self) -> MemberReport:
         grant, self._reported_gbps = self._owner.grant, self._rate_gbps

@@ -41,7 +41,8 @@ class Relay:
         self._relays: dict[int, float] = {site: math.inf}  # likewise
         self._epoch_at_s = now_s + timing.epoch_s / 2
         self._rates_at_s = self._report_at_s = self._update_at_s = math.inf
-        self._updated_at_s = self._view_changed_at_s = -math.inf
+        self._rounds_started_at_s = self._updated_at_s = -math.inf
+        self._view_changed_at_s = now_s
         self._adopt_view(view)
 
     @property
@@ -84,11 +85,12 @@ class Relay:
             self._forget_peers(now_s)
             self._rounds.start_epoch()
         if now_s >= self._rates_at_s:
-            self._collect_rates()
+            self._collect_rates(now_s)
         envelopes: list[Envelope] = []
         published_claim = self._rounds.published_claim
-        if claims := self._rounds.advance(set(self._relays), now_s):
-            envelopes += [(site, claims) for site in self._relays]
+        relays = self._first_candidates.union(self._relays)
+        if claims := self._rounds.advance(relays, now_s):
+            envelopes += [(site, claims) for site in sorted(relays)]
         if self._rounds.published_claim is not published_claim:
             self._update_at_s = now_s
         if now_s >= self._report_at_s:
@@ -105,11 +107,10 @@ class Relay:
 
     def _adopt_view(self, view: NetworkView) -> None:
         self._view = view
-        self._candidates = {
-            site
-            for slice_index in range(view.network.slice_count)
-            for site in view.find_relay_candidates(self._site, slice_index)
-        }
+        slices = range(view.network.slice_count)
+        candidates = [view.find_relay_candidates(self._site, index) for index in slices]
+        self._candidates = {site for sites in candidates for site in sites}
+        self._first_candidates = {sites[0] for sites in candidates if sites}
 
     def _forget_peers(self, now_s: float) -> None:
         is_reachable = self._view.find_reachable_sites(self._site)
@@ -124,7 +125,9 @@ class Relay:
     def _receive_member_report(self, report: MemberReport, now_s: float) -> None:
         if report.rate_gbps is not None:
             self._rates[report.sender] = report.rate_gbps
-            self._rates_at_s = min(self._rates_at_s, now_s + self._timing.batch_delay_s)
+            earliest_at_s = self._rounds_started_at_s + self._timing.epoch_s / 2
+            collect_at_s = max(now_s + self._timing.reading_delay_s, earliest_at_s)
+            self._rates_at_s = min(self._rates_at_s, collect_at_s)
         row = self._member_acknowledgments[self._slice_sites.index(report.sender)]
         is_urgent = _merge_acknowledgments(row, report.acknowledged_at_s)
         is_urgent |= self._member_grants.merge_grants(report.grants, now_s)
@@ -151,7 +154,7 @@ class Relay:
         send_at_s = max(self._compute_send_time(is_urgent, now_s), self._updated_at_s + interval_s)
         self._update_at_s = min(self._update_at_s, send_at_s)
 
-    def _collect_rates(self) -> None:
+    def _collect_rates(self, now_s: float) -> None:
         self._rates_at_s = math.inf
         site_count = self._view.network.topology.site_count
         class_count = max(map(len, self._rates.values()), default=1)
@@ -159,7 +162,8 @@ class Relay:
         for row, site in enumerate(self._slice_sites):
             if (member_gbps := self._rates.get(site)) is not None:
                 rate_gbps[-len(member_gbps) :, row] = resize_with_zeros(member_gbps, site_count)
-        self._rounds.set_rates(rate_gbps, len(self._rates))
+        if self._rounds.set_rates(rate_gbps, len(self._rates)):
+            self._rounds_started_at_s = now_s
 
     def _build_reports(self) -> list[Envelope]:
         """Every candidate gets a report, so that a new relay discovers the others."""

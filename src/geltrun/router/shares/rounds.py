@@ -26,11 +26,13 @@ from geltrun.te.traffic_change import has_traffic_changed
 PUBLICATION_PERIOD = 6
 # The least rounds before each publication. The first one after a failure stops most of the loss.
 TRAFFIC_ROUNDS = (21,)
-LINK_STATE_ROUNDS = (4, 22)
-# Above this residual the prices have not converged, and the next epoch continues the rounds.
+LINK_STATE_ROUNDS = (4, 22, 58)
+# Rounds end early at this residual. If they end above it, the next epoch continues them.
 MAX_RESIDUAL = 0.004
-# Claims are published only if this fraction of some class's would not fit the present shares.
+# Claims are published only if this fraction of some class's would not fit the present shares,
+# or this fraction of one arc's capacity.
 MIN_UNMET_CLAIM = 0.002
+MIN_UNMET_ARC_CLAIM = 0.04
 
 
 class PricingRounds:
@@ -57,10 +59,13 @@ class PricingRounds:
         self._view = view
         self._schedule_publications(LINK_STATE_ROUNDS)
 
-    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
+    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> bool:
+        """Return whether they start rounds."""
         self._rate_gbps, self._member_count = rate_gbps, member_count
-        if not self._publication_rounds and has_traffic_changed(self._claimed_rate_gbps, rate_gbps):
-            self._schedule_publications(TRAFFIC_ROUNDS)
+        if self._publication_rounds or not has_traffic_changed(self._claimed_rate_gbps, rate_gbps):
+            return False
+        self._schedule_publications(TRAFFIC_ROUNDS)
+        return True
 
     def start_epoch(self) -> None:
         if self._residual > MAX_RESIDUAL and not self._publication_rounds:
@@ -75,9 +80,13 @@ class PricingRounds:
             self._publication_rounds = {
                 max(each, self._round_index) for each in self._publication_rounds
             }
-        elif claims.round_index + PUBLICATION_PERIOD < self._round_index and not is_sent:
-            # The sender is new. It learns the round and the prices from the next update.
-            self._schedule_publications(TRAFFIC_ROUNDS)
+            if claims.claimant_count > self._claimant_count:
+                self._prices.price = resize_with_zeros(claims.price, len(self._prices.price))
+        elif claims.round_index + 1 < self._round_index:
+            # The sender is new or late. It learns the round and the prices from a repetition.
+            self.timeout_at_s = math.inf
+            if not self._publication_rounds:
+                self._schedule_publications(TRAFFIC_ROUNDS)
         self._publication_rounds |= {
             each for each in claims.publication_rounds if each >= self._round_index
         }
@@ -148,11 +157,13 @@ class PricingRounds:
         if not member_count[network.site_slice[view.find_reachable_sites(self._site)]].all():
             # Without a reachable slice's claims the shares stay, and the next epoch tries again.
             self._residual = math.inf
-        elif self._round_index in self._publication_rounds:
+        elif self._round_index in self._publication_rounds or self._residual <= MAX_RESIDUAL:
             claim = compute_utilization(claim_gbps, view.capacity_gbps)
             if _exceeds_deadband(self.published_claim, claim, view.capacity_gbps):
                 self.published_claim = claim
         self._publication_rounds.discard(self._round_index)
+        if self._residual <= MAX_RESIDUAL and self._model_view is view:
+            self._publication_rounds.clear()
         self._round_index, self.timeout_at_s = self._round_index + 1, math.inf
 
 
@@ -167,5 +178,6 @@ def _exceeds_deadband(
     cumulative_claim = claim.cumsum(axis=0)
     unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)
     return bool(
-        np.any((unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1) @ capacity_gbps > 0)
+        unmet.max(initial=0.0) > MIN_UNMET_ARC_CLAIM
+        or np.any((unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1) @ capacity_gbps > 0)
     )

@@ -39,6 +39,11 @@ class ShareTiming:
         """How long a relay collects changes before it forwards them."""
         return self.epoch_s / 300
 
+    @property
+    def reading_delay_s(self) -> float:
+        """How long a relay waits after one member's reading for the others'."""
+        return self.epoch_s / 100
+
     def get_update_interval(self, link_state_age_s: float) -> float:
         """Return the least time between a relay's updates, each of which makes members refit."""
         return self.epoch_s / (70 if link_state_age_s < self.epoch_s / 4 else 20)
