@@ -1,10 +1,11 @@
 """An operator schedule in which the routers run the share protocol on adversarial readings.
 
-It adds two invariants to those of ``checking.operator``, and changes one:
+These invariants add to those of ``checking.operator``, or replace them:
 
-policer  Outside mode static, the shares of an arc's policer sum to at most 1.
-grants   Once the faults have ended, every router soon holds a grant of every arc.
-capacity A router's allowance counts on each arc that its traffic can reach, also while paused.
+division  On each arc, the largest unexpired grants that the slices' routers hold sum to at most 1.
+capacity  On each arc, the allowances of the routers whose traffic can reach it sum to at most 1.
+policer   Outside mode static, the shares of an arc's policer sum to at most 1.
+grants    Once the faults have ended, every router soon holds a grant of every arc.
 """
 
 import random
@@ -52,7 +53,16 @@ class DynamicShareWorld(OperatedWorld):
                 self._check_invariant(bool(share.all()), "grants", router.node, "holds", share)
         return cycle_count
 
+    def _check_division(self) -> None:
+        held = np.zeros(self.deployment.share.shape)
+        for router in self.routers.values():
+            if self.scheduler.now_s < router.expires_at_s and router.core.is_trusted:
+                share = decode_granted_share(router.core.shares.granted_units, held.shape[1])
+                held[router.slice_index] = np.maximum(held[router.slice_index], share)
+        self._check_invariant(held.sum(axis=0).max() <= 1 + TOLERANCE, "division", held)
+
     def _check_share(self, slice_index: int) -> None:
+        self._check_division()
         for site, owner in self.routers.items():
             arcs = self._topology.find_outgoing_arcs(site)
             total = np.zeros(self._topology.arc_count)

@@ -110,7 +110,7 @@ class RecordedRun:
         safe_at_s = self.settings.get_cycle_start(cycle + 4)
         version = self.versions[site] = accepted_fields.pop("version", self.versions[site] + 1)
         fields = {"slice_index": site, "election_id": 1, "version": version, "cycle": cycle}
-        fields |= {"bridge_at_s": safe_at_s - 2, "safe_at_s": safe_at_s, "digest": f"d{version}"}
+        fields |= {"bridge_at_s": safe_at_s, "safe_at_s": safe_at_s, "digest": f"d{version}"}
         self.log_controller(site, events.PlanSent(time_s - 0.01, site, 1, version, f"d{version}"))
         self.log_router(
             site, events.PlanAccepted(time_s + clock_offset_s, **fields | accepted_fields)

@@ -24,6 +24,7 @@ class RouterStarted(Event, frozen=True):
     has_store: bool  # False after a lost or corrupt disk
     version: int
     digest: str  # of the recovered plan; empty if there is none
+    is_erasure: bool = False  # the running process discarded a store that it found rolled back
 
 
 class RecordSaved(Event, frozen=True):

@@ -328,7 +328,11 @@ class Router:
 
     def _erase_store(self, reason: str) -> None:
         logger.error("erasing the store: %s", reason)
-        self._log(events.RouterStarted(self._now_s, has_store=False, version=0, digest=""))
+        self._log(
+            events.RouterStarted(
+                self._now_s, has_store=False, version=0, digest="", is_erasure=True
+            )
+        )
         self._recovery.discard_record(self._now_s)
         self._must_erase = True
         self.forwarding.start_lease(self._record, self.is_trusted, self._now_s)

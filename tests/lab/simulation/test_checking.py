@@ -1,13 +1,17 @@
+import math
 import re
 
-import msgspec
+import numpy as np
 import pytest
 
+from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import Bounds, explore_executions
 from checking.fuzzing import FaultSchedule
 from checking.invariants import CheckedWorld, InvariantError
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
+from geltrun.model.events import FaultChanged, ForwardingChanged
+from geltrun.model.node import Role
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
@@ -21,29 +25,62 @@ COMPLETE_SEEDS = range(0, 1000, 10)
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-def find_broken_invariant(seed):
+def build_verifiable_schedule(seed):
+    schedule = FaultSchedule(seed)
+    schedule.has_wrong_clocks = False
+    return schedule
+
+
+def find_broken_invariant(seed, build_schedule=FaultSchedule):
     try:
-        FaultSchedule(seed).run()
+        build_schedule(seed).run()
     except InvariantError as error:
         return error.invariant
     return None
 
 
-def write_unchecked_run(seed, root):
+def run_unchecked(seed):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(CheckedWorld, "_check_invariant", lambda *_: None)
         monkeypatch.setattr(CheckedWorld, "_check_state", lambda _: None)
-        schedule = FaultSchedule(seed)
+        schedule = build_verifiable_schedule(seed)
         schedule.run()
-    world, directory = schedule.world, RunDirectory(root)
+    return schedule.world
+
+
+def has_observable_overload(seed):
+    """Return whether, in true time, a link is overloaded for longer than two clocks can differ.
+
+    A broken share may overload no link, and the nodes' timestamps cannot show a shorter overlap.
+    """
+    world, loads_gbps = run_unchecked(seed), {}
+    topology = world.scenario.topology
+    capacity_gbps, offered_gbps = topology.compute_arc_capacity(), np.full(topology.site_count, 1e3)
+    since_s = np.full(topology.arc_count, math.inf)
+    for time_s, writer, event in world.history:
+        if time_s - since_s.min() > 2 * world.settings.clock_error_s:
+            return True
+        if isinstance(event, ForwardingChanged):
+            flow_gbps = event.policies.compute_path_flow(offered_gbps)
+            loads_gbps[writer] = event.policies.paths.compute_arc_load(
+                flow_gbps, topology.arc_count
+            )
+        elif isinstance(event, FaultChanged) and event.kind.role is Role.ROUTER:
+            loads_gbps.pop(f"router-{event.target}", None)
+        is_overloaded = sum(loads_gbps.values()) > capacity_gbps
+        since_s = np.where(is_overloaded, np.minimum(since_s, time_s), math.inf)
+    return False
+
+
+def write_unchecked_run(seed, root):
+    world, directory = run_unchecked(seed), RunDirectory(root)
     write_scenario(world.scenario, directory.scenario_directory)
     write_deployment(world.deployment, directory.deployment_directory)
     directory.write_manifest(RunManifest(world.settings, world.get_cycle(), is_simulated=True))
     writers = {writer for _, writer, _ in world.history}
     logs = {writer: EventLogWriter(directory.get_event_log_path(writer)) for writer in writers}
-    # In true time: an offset of 1 s would move a repair out of a link failure's first second.
-    for time_s, writer, event in world.history:
-        logs[writer].append(msgspec.structs.replace(event, time_s=time_s))
+    for _, writer, event in world.history:
+        logs[writer].append(event)
     return root
 
 
@@ -95,7 +132,7 @@ def test_exploration_detects_a_planted_bug(monkeypatch, plant_bug):
     [
         (planted_bugs.acknowledge_before_fsync, "durability"),
         (planted_bugs.omit_shrink_phase, "overload"),
-        (planted_bugs.omit_bridge, "overload"),
+        (planted_bugs.omit_bridge, "fallback"),
         (planted_bugs.omit_fencing, "durability"),
     ],
 )
@@ -103,12 +140,25 @@ def test_verify_detects_a_planted_bug(monkeypatch, tmp_path, capsys, plant_bug, 
     plant_bug(monkeypatch)
     invariant = planted_bugs.BROKEN_INVARIANTS[plant_bug]
 
-    def is_violated(seed, name):
-        return promise in list_violated_promises(write_unchecked_run(seed, tmp_path / name), capsys)
+    def is_promise_broken(seed):
+        if promise == "overload":
+            return has_observable_overload(seed)
+        return find_broken_invariant(seed, build_verifiable_schedule) == invariant
 
-    # The invariants are stricter than the promises: an excess of 0.01% overloads no link.
-    seeds = (seed for seed in COMPLETE_SEEDS if find_broken_invariant(seed) == invariant)
-    seed = next((seed for seed in seeds if is_violated(seed, f"faulty-{seed}")), None)
-    assert seed is not None
+    seed = next(filter(is_promise_broken, COMPLETE_SEEDS))
+    faulty_run = write_unchecked_run(seed, tmp_path / "faulty")
     monkeypatch.undo()
-    assert not is_violated(seed, "correct")
+    correct_run = write_unchecked_run(seed, tmp_path / "correct")
+    assert promise in list_violated_promises(faulty_run, capsys)
+    assert set(list_violated_promises(correct_run, capsys)) <= {"throughput"}
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_dynamic_shares_keep_every_invariant(seed):
+    DynamicShareSchedule(seed).run()
+
+
+@pytest.mark.parametrize("plant_bug", planted_bugs.SHARE_BUGS)
+def test_random_schedules_detect_a_bug_in_the_share_protocol(monkeypatch, plant_bug):
+    plant_bug(monkeypatch)
+    assert "division" in (find_broken_invariant(seed, DynamicShareSchedule) for seed in range(40))

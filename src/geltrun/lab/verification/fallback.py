@@ -58,13 +58,18 @@ def is_fallback(event: Event) -> bool:
 
 
 def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]]:
-    """The safe plan is in force after three missed cycles, whatever lease the last plan had."""
+    """The safe plan is in force after three missed cycles, whatever lease the last plan had.
+
+    The whole allowance ends at the bridge time, which keeps clock errors from causing an overload.
+    """
     settings = history.manifest.settings
     log, outages = history.logs.get_router_log(site), history.find_router_faults(site)
     expires_at_s: dict[int, float] = {}
+    bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
     for event in [*log.events, LogGap(history.end_s, history.end_s)]:
         if isinstance(event, PlanAccepted):
+            bridge_at_s[event.version] = event.bridge_at_s
             cycle = min(event.cycle, settings.get_cycle(event.time_s + 2 * settings.clock_error_s))
             expires_at_s[event.version] = settings.get_cycle_start(cycle + LEASE_CYCLES)
         elif isinstance(event, RouterStarted) and not event.has_store:
@@ -72,7 +77,10 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
         if not isinstance(event, ForwardingState | LogGap):
             continue
         if state is not None and state.version in expires_at_s:
-            start_s = max(state.time_s, expires_at_s[state.version])
+            deadline_s = expires_at_s[state.version]
+            if state.lease_state is ForwardingKind.PLAN and state.admits_traffic:
+                deadline_s = min(deadline_s, bridge_at_s.get(state.version, math.inf))
+            start_s = max(state.time_s, deadline_s)
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
             down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
             overdue_s = end_s - start_s - down_s

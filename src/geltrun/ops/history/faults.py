@@ -28,7 +28,7 @@ from geltrun.model.events import (
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
-from geltrun.ops.history.node_logs import NodeLog, NodeLogs
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
 from geltrun.storage.run_directory import RunManifest
 
 ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
@@ -75,7 +75,8 @@ def find_faults(
         for fault in scheduled_faults
         if fault.kind is FaultKind.LINK_DOWN
     ]
-    faults += [_correct_end(fault, logs) for fault in _pair_fault_changes(logs)]
+    skew_s = 2 * settings.clock_error_s
+    faults += [_correct_end(fault, logs, skew_s) for fault in _pair_fault_changes(logs)]
     if not manifest.is_simulated:
         topology = network.topology
         losses = [
@@ -90,6 +91,7 @@ def find_faults(
     heard_at_s = _collect_heard_times(logs)
     for site in range(network.topology.site_count):
         known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
+        known = [dataclasses.replace(each, start_s=each.start_s - skew_s) for each in known]
         faults += _infer_restarts(logs.get_router_log(site), site, known, heard_at_s[site])
     for index in range(network.slice_count):
         log = logs.get_controller_log(index)
@@ -178,7 +180,11 @@ def _infer_pauses(
         log = logs.get_router_log(site)
         delays = log.select_events(TimerDelayed)
         known = [f for f in known_faults if f.kind in ROUTER_FAULTS and f.target == site]
-        for previous, event in itertools.pairwise(log.events):
+        # A resumed router dates the expiry of its policies back into the pause.
+        live_events = [
+            e for e in log.events if not isinstance(e, ForwardingState) or e.admits_traffic
+        ]
+        for previous, event in itertools.pairwise(live_events):
             heard_at_s = [
                 max(timeout.heard_at_s, previous.time_s)
                 for timeout in timeouts[site]
@@ -259,7 +265,7 @@ def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
         yield from active.values()
 
 
-def _correct_end(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
+def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultInterval:
     """A killed node is down until it logs its start. A router that logs anything is not paused."""
     if fault.kind in ROUTER_FAULTS:
         log = logs.get_router_log(fault.target)
@@ -269,15 +275,24 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs) -> FaultInterval:
         return fault
     events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
     if fault.kind is FaultKind.ROUTER_PAUSE:
-        return dataclasses.replace(fault, end_s=min([fault.end_s, *(e.time_s for e in events)]))
-    starts = [event for event in events if isinstance(event, RouterStarted | ControllerStarted)]
+        times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
+        return dataclasses.replace(fault, end_s=min([fault.end_s, *times_s]))
+    # On the node's clock, a fast restart can precede the supervisor's record of the crash.
+    earliest_s = min(fault.start_s, fault.end_s - skew_s)
+    starts = [
+        event
+        for event in log.events
+        if isinstance(event, ControllerStarted)
+        or (isinstance(event, RouterStarted) and not event.is_erasure)
+        if event.time_s >= earliest_s
+    ]
     if not starts:
         return fault
     start = min(starts, key=lambda event: abs(event.time_s - fault.end_s))
     # A supervisor sees that a process died, but not what happened to its disk.
     if isinstance(start, RouterStarted) and not start.has_store and fault.origin == "external":
         fault = dataclasses.replace(fault, kind=FaultKind.ROUTER_DISK_LOSS)
-    return dataclasses.replace(fault, end_s=start.time_s)
+    return dataclasses.replace(fault, start_s=min(fault.start_s, start.time_s), end_s=start.time_s)
 
 
 def _collect_heard_times(logs: NodeLogs) -> dict[int, list[float]]:
