@@ -10,6 +10,8 @@ grants    Once the faults have ended, every router soon holds a grant of every a
 
 import random
 from dataclasses import replace
+from functools import partial
+from itertools import product
 
 import numpy as np
 
@@ -18,10 +20,11 @@ from checking.contended_network import (
     build_adversarial_controller,
     build_contended_network,
 )
-from checking.fuzzing import SETTINGS
+from checking.fuzzing import SETTINGS, StartFault
 from checking.invariants import TOLERANCE, CheckedWorld
 from checking.operator import MigratingDeployment, OperatedWorld, OperatorSchedule
 from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.arrays import FloatArray
 from geltrun.model.scenario import Scenario
 from geltrun.model.shares import ShareMode, decode_granted_share
@@ -107,6 +110,49 @@ class DynamicShareSchedule(OperatorSchedule):
         assert world.share_network
         world.share_network.readings = SwingingReadings(scenario, generator)
         return world
+
+    def _list_faults(self) -> dict[str, StartFault]:
+        return super()._list_faults() | {
+            "share_partition": self._block_random_channels,
+            "share_isolation": lambda: self._isolate_router(self._choose_site()),
+            "share_owner_restart": self._restart_owner,
+            "share_replay": self._replay_after_restart,
+        }
+
+    def _choose_site(self) -> int:
+        return self._generator.randrange(self.world.scenario.topology.site_count)
+
+    def _block_share_channels(self, channels: set[tuple[int, int]]) -> Action:
+        self.environment.blocked_share_channels |= channels
+        return partial(self.environment.blocked_share_channels.difference_update, channels)
+
+    def _block_random_channels(self) -> Action:
+        pairs = product(range(self.world.scenario.topology.site_count), repeat=2)
+        return self._block_share_channels({p for p in pairs if self._generator.random() < 0.3})
+
+    def _isolate_router(self, site: int) -> Action:
+        senders = range(self.world.scenario.topology.site_count)
+        return self._block_share_channels({(sender, site) for sender in senders})
+
+    def _restart_at_once(self, site: int) -> None:
+        if site in self.world.routers:
+            self.world.stop_router(site)
+            self.world.start_router(site)
+
+    def _restart_owner(self) -> Action:
+        """Another router keeps the grants of the owner's previous process."""
+        self._restart_at_once(self._choose_site())
+        return self._isolate_router(self._choose_site())
+
+    def _replay_after_restart(self) -> Action:
+        """A restarted router receives only copies of messages from some time before."""
+        site = self._choose_site()
+        end_s = self.world.scheduler.now_s - self._generator.uniform(0, 0.7 * SETTINGS.cycle_s)
+        self._restart_at_once(site)
+        for time_s, receiver, message in self.environment.share_messages[:]:
+            if receiver == site and end_s - 5 < time_s < end_s and site in self.world.routers:
+                self.world.routers[site].receive_share_message(message)
+        return self._isolate_router(site)
 
     def _start_commands(self) -> None:
         if self._has_commands:

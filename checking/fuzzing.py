@@ -38,6 +38,9 @@ MAX_STANDBY_CYCLES = 6
 # Two tolerated errors on each side of a comparison, and the delay of the response.
 MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_RESPONSE_DELAY_S
 
+# Returns the action that ends the fault, if one is needed.
+StartFault = Callable[[], Action | None]
+
 
 class RandomEnvironment(Environment):
     def __init__(self, generator: random.Random, get_time: Callable[[], float]) -> None:
@@ -71,6 +74,7 @@ class RandomEnvironment(Environment):
         self.fault_count: Counter[str] = Counter()
         self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
         self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by site
+        self.share_messages: list[tuple[float, int, ShareMessage]] = []  # with time and receiver
         self.full_disks: list[NodeId] = []
         self.clock_faults_s: dict[NodeId, float] = {}
         self.restored_machines: set[Machine] = set()  # at their next crash
@@ -88,6 +92,7 @@ class RandomEnvironment(Environment):
         return () if (sender, receiver) in self.blocked_channels else self._draw_copies("message")
 
     def draw_share_delays(self, receiver: int, message: ShareMessage) -> tuple[float, ...]:
+        self.share_messages.append((self._get_time(), receiver, message))
         is_blocked = (message.sender, receiver) in self.blocked_share_channels
         delays_s = () if is_blocked else self._draw_copies("share_message")
         return tuple(self._share_delay_s + each for each in delays_s)
@@ -168,20 +173,7 @@ class FaultSchedule:
     def run(self) -> int:
         """Return the number of cycles that recovery took, or raise ``InvariantError``."""
         world, generator = self.world, self._generator
-        for kind, start_fault in {
-            "crash": self._crash_process,
-            "backup": self._take_backups,
-            "pause": self._pause_controller,
-            "snapshot_restore": self._restore_snapshot,
-            "router_pause": self._pause_router,
-            "wrong_clock": self._set_wrong_clock,
-            "partition": self._start_partition,
-            "share_partition": self._block_share_channels,
-            "full_disk": self._fill_disk,
-            "link_failure": self._fail_link,
-            "second_instance": lambda: self._start_second_instance(self._choose_slice()),
-            "split_brain": self._split_slice,
-        }.items():
+        for kind, start_fault in self._list_faults().items():
             for _ in range(generator.choice([0, 0, 1, 3])):
                 self._schedule_fault(kind, start_fault)
         world.start_nodes()
@@ -190,6 +182,21 @@ class FaultSchedule:
         world.run_until(self.environment.last_fault_end_s)
         has_standby = bool(self._started_spares)
         return world.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
+
+    def _list_faults(self) -> dict[str, StartFault]:
+        return {
+            "crash": self._crash_process,
+            "backup": self._take_backups,
+            "pause": self._pause_controller,
+            "snapshot_restore": self._restore_snapshot,
+            "router_pause": self._pause_router,
+            "wrong_clock": self._set_wrong_clock,
+            "partition": self._start_partition,
+            "full_disk": self._fill_disk,
+            "link_failure": self._fail_link,
+            "second_instance": lambda: self._start_second_instance(self._choose_slice()),
+            "split_brain": self._split_slice,
+        }
 
     def _build_world(self, seed: int, network: tuple[Scenario, Deployment] | None) -> CheckedWorld:
         scenario, deployment = network or build_contended_network(
@@ -206,9 +213,7 @@ class FaultSchedule:
             Controller if network else build_adversarial_controller,
         )
 
-    def _schedule_fault(self, kind: str, start_fault: Callable[[], Action | None]) -> None:
-        """``start_fault`` returns the action that ends the fault, if one is needed."""
-
+    def _schedule_fault(self, kind: str, start_fault: StartFault) -> None:
         def inject_fault() -> None:
             self.environment.fault_count[kind] += 1
             if end_fault := start_fault():
@@ -312,14 +317,6 @@ class FaultSchedule:
                 (blocked_channels.append if is_blocked else blocked_channels.remove)(channel)
 
         return self._toggle_fault(FaultKind.CONTROLLER_PARTITION, index, set_blocked)
-
-    def _block_share_channels(self) -> Action | None:
-        if not self.world.share_network:
-            return None
-        pairs = product(range(self.world.scenario.topology.site_count), repeat=2)
-        channels = {pair for pair in pairs if self._generator.random() < 0.3}
-        self.environment.blocked_share_channels |= channels
-        return partial(self.environment.blocked_share_channels.difference_update, channels)
 
     def _fill_disk(self) -> Action:
         node = self._generator.choice(list(self.world.machines))

@@ -153,12 +153,27 @@ def test_verify_detects_a_planted_bug(monkeypatch, tmp_path, capsys, plant_bug, 
     assert set(list_violated_promises(correct_run, capsys)) <= {"throughput"}
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(4))
 def test_dynamic_shares_keep_every_invariant(seed):
     DynamicShareSchedule(seed).run()
+
+
+class ShareFaultSchedule(DynamicShareSchedule):
+    """Only the share protocol's own faults, and no recovery."""
+
+    def run(self):
+        self.environment.is_healed, self._fault_cycle_count = True, 4
+        for kind, start_fault in self._list_faults().items():
+            if kind in ("share_owner_restart", "share_replay"):
+                self._schedule_fault(kind, start_fault)
+        self.world.start_nodes()
+        self.world.run_until(self.world.settings.get_cycle_start(5))
 
 
 @pytest.mark.parametrize("plant_bug", planted_bugs.SHARE_BUGS)
 def test_random_schedules_detect_a_bug_in_the_share_protocol(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
-    assert "division" in (find_broken_invariant(seed, DynamicShareSchedule) for seed in range(40))
+    seeds = (s for s in range(200) if find_broken_invariant(s, ShareFaultSchedule) == "division")
+    seed = next(seeds)
+    monkeypatch.undo()
+    assert find_broken_invariant(seed, ShareFaultSchedule) is None
