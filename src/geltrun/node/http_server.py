@@ -26,6 +26,7 @@ class Request:
     path: str
     host: str  # the Host header
     peer_name: str | None  # the common name of the client's certificate; None without TLS
+    query: str = ""
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,8 @@ async def _send_response(request: HTTPServerRequest, build_response: BuildRespon
     try:
         if request.method == "GET":
             host = request.headers.get("Host", "")
-            response = await build_response(Request(request.path, host, _get_peer_name(request)))
+            peer_name = _get_peer_name(request)
+            response = await build_response(Request(request.path, host, peer_name, request.query))
     except Exception:
         logger.exception("HTTP request from %s failed", request.remote_ip)
         response = Response(b"see the server's log", status=HTTPStatus.INTERNAL_SERVER_ERROR)
