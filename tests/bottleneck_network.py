@@ -32,8 +32,8 @@ def write_bottleneck_scenario(directory, cycle_count, faults=()):
 
 
 @contextmanager
-def start_tls_cluster(tmp_path, *extra_options):
-    """Yield the directory of a cluster on loopback that runs until the block ends."""
+def configure_tls_cluster(tmp_path, *extra_options):
+    """Yield the directory of a cluster on loopback, whose ports are reserved during the block."""
     directory, inventory_path = tmp_path / "cluster", tmp_path / "inventory.csv"
     with reserve_loopback_ports(NODES) as inventory:
         rows = [
@@ -46,6 +46,18 @@ def start_tls_cluster(tmp_path, *extra_options):
         options += extra_options
         assert run_command("configure", scenario_directory, "--output", directory, *options) == 0
         assert run_command("certify", directory, tmp_path / "authority") == 0
-        with start_command("start", directory, "--host", "127.0.0.1"):
-            wait_until(lambda: len(read_process_ids(directory)) == len(NODES))
-            yield directory
+        yield directory
+
+
+@contextmanager
+def start_nodes(directory):
+    with start_command("start", directory, "--host", "127.0.0.1") as supervisor:
+        wait_until(lambda: len(read_process_ids(directory)) == len(NODES))
+        yield supervisor
+
+
+@contextmanager
+def start_tls_cluster(tmp_path, *extra_options):
+    """Yield the directory of a cluster on loopback that runs until the block ends."""
+    with configure_tls_cluster(tmp_path, *extra_options) as directory, start_nodes(directory):
+        yield directory

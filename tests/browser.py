@@ -4,18 +4,23 @@ from contextlib import contextmanager
 
 from playwright.sync_api import sync_playwright
 
+BROWSER_OPTIONS = ["--disable-gpu", "--disable-quic"]
+
+
+def is_error(message):
+    """A request to a server that the test has stopped is no error of the page."""
+    return message.type == "error" and "net::ERR_" not in message.text
+
 
 @contextmanager
 def open_page(chromium_path):
     """Yield a page. Fail on a script error or a blocked resource."""
     errors = []
     with sync_playwright() as playwright:
-        browser = playwright.chromium.launch(
-            executable_path=chromium_path, args=["--disable-gpu", "--disable-quic"]
-        )
+        browser = playwright.chromium.launch(executable_path=chromium_path, args=BROWSER_OPTIONS)
         page = browser.new_page(viewport={"width": 1440, "height": 900})
         page.on("pageerror", lambda error: errors.append(error))
-        page.on("console", lambda message: errors.append(message) if message.type == "error" else 0)
+        page.on("console", lambda message: errors.append(message) if is_error(message) else None)
         yield page
         browser.close()
     assert not errors, errors

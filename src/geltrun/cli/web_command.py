@@ -3,7 +3,6 @@
 import argparse
 import asyncio
 import ipaddress
-from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from geltrun.cli import inspection_options
@@ -14,13 +13,13 @@ from geltrun.model.limits import MAX_PORT
 from geltrun.node.http_server import serve_http
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
-from geltrun.ops.web.content import NamedReport, build_recorded_state, read_report
-from geltrun.ops.web.layout import build_layout
-from geltrun.ops.web.page import Page, write_page
-from geltrun.ops.web.server import PageServer, poll_pages
+from geltrun.ops.web.export import build_export
+from geltrun.ops.web.follower import DirectoryFollower
+from geltrun.ops.web.page import check_page_path, render_page, write_page
+from geltrun.ops.web.reports import ComparedRun, has_same_topology, read_compared_run
+from geltrun.ops.web.server import PageServer
+from geltrun.ops.web.source import Query, RunSource
 from geltrun.storage.run_directory import RunDirectory
-
-REPORT_POLL_INTERVAL_S = 0.5
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -62,60 +61,42 @@ def run_command(arguments: argparse.Namespace) -> int:
             " use an SSH tunnel, or pass --insecure"
         )
     cluster = inspection_options.read_cluster(arguments)
-    reports = [read_report(RunDirectory(path), cluster) for path in arguments.compare]
-    if inspection_options.is_live(cluster, arguments):
-        if arguments.output:
-            raise InputError(f"--output needs a finished run, and {arguments.directory} is live")
-        asyncio.run(_serve_live_page(cluster, reports, arguments))
-    elif arguments.output:
-        write_page(_build_recorded_page(cluster, reports, arguments), arguments.output)
-        print(f"Wrote {arguments.output}.")
+    name, query = cluster.directory.root.resolve().name, _choose_first_query(cluster, arguments)
+    runs = [_read_compared_run(path, cluster) for path in arguments.compare]
+    if not arguments.output:
+        follower = DirectoryFollower(cluster.directory, runs, arguments.timeout, arguments.live)
+        asyncio.run(_serve_page(render_page(name, query), follower, arguments))
+    elif inspection_options.is_live(cluster, arguments):
+        raise InputError(f"--output needs a finished run, and {arguments.directory} is live")
     else:
-        server = PageServer(_build_recorded_page(cluster, reports, arguments))
-        asyncio.run(_serve_page(server, arguments))
+        check_page_path(arguments.output)
+        export = build_export(RunSource(cluster, is_live=False, compared_runs=runs), query)
+        write_page(render_page(name, query, export), arguments.output)
+        print(f"Wrote {arguments.output}.")
     return ExitStatus.SUCCESS
 
 
-def _build_recorded_page(
-    cluster: Cluster, compared_reports: list[NamedReport], arguments: argparse.Namespace
-) -> Page:
-    own_report = read_report(cluster.directory, cluster)
+def _choose_first_query(cluster: Cluster, arguments: argparse.Namespace) -> Query:
+    """Raise ``InputError`` unless the logs cover ``--cycle`` or ``--time``."""
+    if arguments.cycle is None and arguments.time is None:
+        return Query()
     recording = Recording(cluster)
-    snapshot = recording.read_snapshot(inspection_options.choose_time(recording, arguments))
-    state = build_recorded_state(snapshot, own_report.report)
-    return Page(
-        own_report.name, build_layout(cluster.network), [own_report, *compared_reports], state
-    )
+    time = recording.calendar.format_time(inspection_options.choose_time(recording, arguments))
+    return Query(time=time) if arguments.cycle is None else Query(arguments.cycle)
+
+
+def _read_compared_run(path: Path, cluster: Cluster) -> ComparedRun:
+    run = read_compared_run(Cluster.from_directory(RunDirectory(path)))
+    if not has_same_topology(run, cluster):
+        raise InputError(f"{path} has another topology than {cluster.directory.root}")
+    return run
 
 
 async def _serve_page(
-    server: PageServer,
-    arguments: argparse.Namespace,
-    update_page: Callable[[], Awaitable[None]] = asyncio.Future,
+    document: bytes, follower: DirectoryFollower, arguments: argparse.Namespace
 ) -> None:
-    address = arguments.listen
+    address, server = arguments.listen, PageServer(document, follower)
     with serve_http(str(address), arguments.port, server.build_response) as port:
         host = f"[{address}]" if address.version == 6 else address
         print(f"Serving http://{host}:{port}/", flush=True)
-        await update_page()
-        await asyncio.Future()
-
-
-async def _serve_live_page(
-    cluster: Cluster, reports: list[NamedReport], arguments: argparse.Namespace
-) -> None:
-    """Poll until the run has finished, then display its report."""
-
-    async def update_page() -> None:
-        async for page in pages:
-            server.page = page
-        while not cluster.directory.report_path.exists():
-            await asyncio.sleep(REPORT_POLL_INTERVAL_S)
-        server.page = _build_recorded_page(cluster, reports, arguments)
-
-    def has_finished() -> bool:
-        return not inspection_options.is_live(cluster, arguments)
-
-    pages = poll_pages(cluster, reports, arguments.timeout, has_finished)
-    server = PageServer(await anext(pages))
-    await _serve_page(server, arguments, update_page)
+        await follower.follow_directory()

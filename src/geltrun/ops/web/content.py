@@ -1,116 +1,94 @@
-"""The data that the page displays, and how a finished run supplies it."""
+"""The data that the page displays for one snapshot. It comes from the views of the commands."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
-from geltrun.lab.evaluation.schema import Report
-from geltrun.model.codec import compute_digest
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, RunError
 from geltrun.ops.inspection.demand import DemandDetail, describe_demand
-from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.ops.inspection.equipment import (
+    LinkDetail,
+    RouterDetail,
+    describe_link,
+    describe_router,
+)
+from geltrun.ops.inspection.search import find_arc
+from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.ops.inspection.status import ClusterStatus, describe_cluster
-from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import RunDirectory, read_json
+from geltrun.ops.web.problems import Problem, list_problems
+from geltrun.ops.web.reports import CycleFigures, RunFigures
 
-LISTED_DEMAND_COUNT = 20
+ROW_COUNT = 20
 STATES_WORST_FIRST = ("unreachable", "empty", "safe", "bridge", "plan")
 
 
 @dataclass(frozen=True)
+class Overview:
+    status: ClusterStatus
+    problems: list[Problem]
+    arc_utilization: list[float]  # NaN where it is unknown
+    site_states: list[str]
+    limited_demands: list[DemandDetail]
+
+
+@dataclass(frozen=True)
+class Detail:
+    """What ``geltrun show`` prints: a view, or an error."""
+
+    view: RouterDetail | LinkDetail | DemandDetail | None = None
+    error: str | None = None
+
+
+@dataclass(frozen=True)
 class HistoryPoint:
-    cycle: float
-    offered_gbps: float | None
-    delivered_gbps: float | None
-    central_gbps: float | None
-    max_utilization: float | None
+    figures: CycleFigures
     slice_states: list[str]
 
 
-@dataclass(frozen=True)
-class PromiseRow:
-    name: str
-    status: str  # a PromiseStatus of a report; "ok" or "attention" while running
-    detail: str
-
-
-@dataclass(frozen=True)
-class PageState:
-    deployment_id: str  # whose topology indexes the arcs and sites
-    status: ClusterStatus
-    arc_utilization: list[float]
-    arc_capacity_gbps: list[float]
-    site_states: list[str]
-    demands: list[DemandDetail]
-    history: list[HistoryPoint]
-    promises: list[PromiseRow]
-
-
-@dataclass(frozen=True)
-class NamedReport:
-    name: str
-    report: Report
-
-
-def build_page_state(
-    snapshot: Snapshot,
-    status: ClusterStatus,
-    history: list[HistoryPoint],
-    promises: list[PromiseRow],
-) -> PageState:
+def build_overview(snapshot: Snapshot) -> Overview:
     topology, routers = snapshot.cluster.network.topology, snapshot.routers
-    demands = [
-        describe_demand(snapshot, *map(topology.get_site_index, (row.source, row.target)))
-        for row in status.most_limited_demands
-    ]
-    site_states = [
-        routers[site].lease_state.value if site in routers else "unreachable"
-        for site in range(topology.site_count)
-    ]
-    utilization = snapshot.utilization.round(4).tolist()
-    capacity_gbps = snapshot.capacity_gbps.tolist()
-    return PageState(
-        snapshot.cluster.deployment_id,
+    status = describe_cluster(snapshot, ROW_COUNT)
+    pairs = dict.fromkeys((row.source, row.target) for row in status.most_limited_demands)
+    return Overview(
         status,
-        utilization,
-        capacity_gbps,
-        site_states,
-        demands,
-        history,
-        promises,
+        list_problems(snapshot, status),
+        snapshot.utilization.round(6).tolist(),
+        [
+            routers[site].lease_state.value if site in routers else "unreachable"
+            for site in range(topology.site_count)
+        ],
+        [describe_demand(snapshot, *map(topology.get_site_index, pair)) for pair in pairs],
     )
 
 
-def build_recorded_state(snapshot: Snapshot, report: Report) -> PageState:
-    history = [
+def build_detail(snapshot: Snapshot, subject: str, site_names: Sequence[str]) -> Detail:
+    topology = snapshot.cluster.network.topology
+    try:
+        match subject, list(map(topology.get_site_index, site_names)):
+            case "router", [site]:
+                return Detail(describe_router(snapshot, site, ROW_COUNT))
+            case "link", [_, _]:
+                return Detail(describe_link(snapshot, find_arc(topology, *site_names), ROW_COUNT))
+            case "demand", [source, target]:
+                return Detail(describe_demand(snapshot, source, target))
+        raise InputError(
+            f"show is {subject!r} with {len(site_names)} sites;"
+            " expected router with 1, or link or demand with 2"
+        )
+    except (InputError, RunError) as error:
+        return Detail(error=str(error))
+
+
+def list_reported_history(report: RunFigures) -> list[HistoryPoint]:
+    return [
         HistoryPoint(
-            index,
-            summary.offered_gbps,
-            summary.delivered_gbps,
-            summary.central_gbps,
-            summary.max_utilization,
+            figures,
             [
-                find_worst_state(item.lease_state_counts[index], item.plan_age_cycles[index])
+                find_worst_state(item.lease_state_counts[cycle], item.plan_age_cycles[cycle])
                 for item in report.slices
             ],
         )
-        for index, summary in enumerate(report.cycles)
+        for cycle, figures in enumerate(report.cycles)
     ]
-    promises = [
-        PromiseRow(name, verdict.status, verdict.detail)
-        for name, verdict in report.promises.items()
-    ]
-    status = describe_cluster(snapshot, LISTED_DEMAND_COUNT)
-    return build_page_state(snapshot, status, history, promises)
-
-
-def read_report(directory: RunDirectory, cluster: Cluster) -> NamedReport:
-    """Return the report of a run on the topology of ``cluster``."""
-    topology = read_network(directory.deployment_directory).topology
-    if compute_digest(topology) != compute_digest(cluster.network.topology):
-        raise InputError(f"{directory.root} has another topology than {cluster.directory.root}")
-    if not directory.report_path.exists():
-        raise InputError(f"{directory.report_path} is missing; run `geltrun report` first")
-    return NamedReport(directory.root.resolve().name, read_json(directory.report_path, Report))
 
 
 def find_worst_state(state_counts: Mapping[str, int], missed_cycles: int | None) -> str:

@@ -1,4 +1,4 @@
-"""Positions of the sites on the map."""
+"""The topology as the browser needs it, with the position of each site on the map."""
 
 from dataclasses import dataclass
 
@@ -21,6 +21,8 @@ class MapLayout:
     is_geographic: bool
     arc_tail: list[int]
     link_bundle: list[int]
+    circuit_ids: dict[int, str]  # by link
+    group_links: dict[str, tuple[int, ...]]  # by shared-risk group
 
 
 def build_layout(network: Network) -> MapLayout:
@@ -38,6 +40,8 @@ def build_layout(network: Network) -> MapLayout:
         bool(located_sites),
         topology.arc_tail.tolist(),
         topology.link_bundle.tolist(),
+        topology.circuit_ids or {},
+        topology.group_links,
     )
 
 

@@ -1,8 +1,8 @@
-"""The page as one HTML document, with its style, scripts and data inline."""
+"""The page as one HTML document, with its style, scripts and any exported data inline."""
 
 import base64
+import gzip
 import hashlib
-from dataclasses import dataclass
 from importlib.resources import files
 from pathlib import Path
 from string import Template
@@ -10,37 +10,39 @@ from string import Template
 import msgspec
 
 from geltrun.model.errors import InputError
-from geltrun.ops.web.content import NamedReport, PageState
-from geltrun.ops.web.layout import MapLayout
+from geltrun.ops.web.export import Export
+from geltrun.ops.web.source import Query
 from geltrun.storage.files import stage_files
 
-SCRIPT_NAMES = ("elements.js", "land.js", "map.js", "chart.js", "panels.js", "main.js")
+LIBRARY_NAMES = ("preact.umd.js", "hooks.umd.js", "htm.umd.js", "uPlot.iife.min.js", "leaflet.js")
+SCRIPT_NAMES = (
+    *("elements.js", "route.js", "client.js", "views.js", "search.js", "land.js", "map.js"),
+    *("network.js", "chart.js", "timeline.js", "figures.js", "panels.js", "detail.js", "main.js"),
+)
+STYLE_NAMES = ("vendor/leaflet.css", "vendor/uPlot.min.css", "page.css")
 GENERATOR_TAG = b'<meta name="generator" content="geltrun">'
 
 
-@dataclass(frozen=True)
-class Page:
-    name: str
-    layout: MapLayout
-    reports: list[NamedReport]  # the run's own is first, once it has finished
-    state: PageState
-
-
-def render_page(page: Page) -> bytes:
-    script, style = "\n".join(map(_read_asset, SCRIPT_NAMES)), _read_asset("page.css")
+def render_page(name: str, first_query: Query, export: Export | None = None) -> bytes:
+    """``first_query`` selects the instant if the URL does not."""
+    assets = {
+        "libraries": "\n".join(_read_asset(f"vendor/{each}") for each in LIBRARY_NAMES),
+        "script": "\n".join(map(_read_asset, SCRIPT_NAMES)),
+        "style": "\n".join(map(_read_asset, STYLE_NAMES)),
+    }
+    content = export and gzip.compress(msgspec.json.encode(export), compresslevel=6)
+    data = {"name": name, "first_query": first_query, "export_gzip": content}
     document = Template(_read_asset("page.html")).substitute(
-        script=script,
-        script_hash=_compute_hash(script),
-        style=style,
-        style_hash=_compute_hash(style),
-        # Without "<", no site name can end the element that holds the data.
-        data=msgspec.json.encode(page).decode().replace("<", "\\u003c"),
+        assets | {f"{key}_hash": _compute_hash(text) for key, text in assets.items()},
+        licenses=_read_asset("vendor/LICENSES.txt"),
+        # Without "<", no name can end the element that holds the data.
+        data=msgspec.json.encode(data).decode().replace("<", "\\u003c"),
     )
     return document.encode()
 
 
-def write_page(page: Page, path: Path) -> None:
-    """Replace ``path`` only if it is an earlier page."""
+def check_page_path(path: Path) -> None:
+    """Raise ``InputError`` unless ``path`` is new or an earlier page."""
     if not path.parent.is_dir():
         raise InputError(f"cannot write {path}: {path.parent} is not a directory")
     if path.exists():
@@ -49,8 +51,11 @@ def write_page(page: Page, path: Path) -> None:
                 raise InputError(
                     f"{path} exists and is not a geltrun page; choose another --output"
                 )
+
+
+def write_page(document: bytes, path: Path) -> None:
     with stage_files(path.parent) as staging_directory:
-        (staging_directory / path.name).write_bytes(render_page(page))
+        (staging_directory / path.name).write_bytes(document)
 
 
 def _read_asset(name: str) -> str:

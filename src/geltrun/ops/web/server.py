@@ -1,66 +1,66 @@
-"""Serves the page. One poller feeds all browsers, so viewers add no load to the nodes."""
+"""Serves the page, and the answers to its queries."""
 
 import asyncio
 import re
-import time
-from collections.abc import AsyncIterator, Callable
-from dataclasses import dataclass
-from functools import cache
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from http import HTTPStatus
+from urllib.parse import parse_qsl
 
 import msgspec
 
-from geltrun.node.http_server import Request, Response
-from geltrun.ops.inspection.polling import open_poller
-from geltrun.ops.inspection.snapshot import Cluster
-from geltrun.ops.web.content import NamedReport
-from geltrun.ops.web.layout import build_layout
-from geltrun.ops.web.live_history import LiveHistory
-from geltrun.ops.web.page import Page, render_page
+from geltrun.node.http_server import TIMEOUT_S, Request, Response
+from geltrun.ops.web.follower import READ_ERRORS, DirectoryFollower
+from geltrun.ops.web.source import PageState, Phase, Query, RunSource
 
 # DNS rebinding needs a name whose records another party controls, which these are not.
 ALLOWED_HOST = re.compile(r"(localhost|[0-9.]+|\[[0-9a-f:.]+\])(:[0-9]+)?", re.IGNORECASE)
 HEADERS = {"Cache-Control": "no-store", "X-Content-Type-Options": "nosniff"}
-MIN_POLL_INTERVAL_S = 0.5
-MAX_POLL_INTERVAL_S = 10.0
-POLLS_PER_CYCLE = 3
-MAX_CPU_FRACTION = 0.25  # of one core; it lengthens the interval for a large cluster
+QUERY_TIMEOUT_S = TIMEOUT_S - 5
+HANDLERS: dict[str, Callable[[RunSource, Query], object]] = {
+    "/state.json": RunSource.build_state,
+    "/link-history.json": RunSource.read_link_history,
+}
 
 
-@dataclass
 class PageServer:
-    page: Page
+    def __init__(self, document: bytes, follower: DirectoryFollower) -> None:
+        self._document = document
+        self._follower = follower
+        # With one thread per path, a repeated query waits for the first and hits the cache.
+        self._executors = {path: ThreadPoolExecutor(1) for path in HANDLERS}
 
     async def build_response(self, request: Request) -> Response:
         if not ALLOWED_HOST.fullmatch(request.host):
             detail = b"the Host header must be localhost or an IP address"
             return Response(detail, status=HTTPStatus.FORBIDDEN)
         if request.path == "/":
-            return Response(render_page(self.page), "text/html; charset=utf-8", headers=HEADERS)
-        if request.path == "/state.json":
-            body = msgspec.json.encode(self.page.state)
-            return Response(body, "application/json", headers=HEADERS)
-        return Response(b"the paths are / and /state.json", status=HTTPStatus.NOT_FOUND)
+            return Response(self._document, "text/html; charset=utf-8", headers=HEADERS)
+        if request.path not in HANDLERS:
+            detail = f"the paths are /, {', '.join(HANDLERS)}".encode()
+            return Response(detail, status=HTTPStatus.NOT_FOUND)
+        try:
+            query = _parse_query(request.query)
+        except msgspec.ValidationError as error:
+            return Response(str(error).encode(), status=HTTPStatus.BAD_REQUEST, headers=HEADERS)
+        answer = await self._answer_query(request.path, query)
+        return Response(msgspec.json.encode(answer), "application/json", headers=HEADERS)
+
+    async def _answer_query(self, path: str, query: Query) -> object:
+        try:
+            source = self._follower.get_source()
+            future = self._executors[path].submit(HANDLERS[path], source, query)
+            answer = await asyncio.wait_for(asyncio.wrap_future(future), QUERY_TIMEOUT_S)
+            if self._follower.get_source() is source:
+                return answer
+            return PageState(Phase.WAITING, "the directory changed during the query")
+        except TimeoutError:
+            return PageState(Phase.WAITING, "the logs are still being read")
+        except READ_ERRORS as error:
+            return PageState(Phase.WAITING, str(error))
 
 
-async def poll_pages(
-    cluster: Cluster,
-    reports: list[NamedReport],
-    timeout_s: float | None,
-    has_finished: Callable[[], bool],
-) -> AsyncIterator[Page]:
-    """Yield at least one page."""
-    interval_s = cluster.manifest.settings.cycle_s / POLLS_PER_CYCLE
-    interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
-    name, history = cluster.directory.root.resolve().name, LiveHistory()
-    get_layout = cache(build_layout)
-    async with open_poller(cluster, timeout_s) as poller:
-        while True:
-            start_cpu_s = time.process_time()
-            snapshot = await poller.poll_snapshot()
-            layout = get_layout(snapshot.cluster.network)
-            yield Page(name, layout, reports, history.add_snapshot(snapshot))
-            if has_finished():
-                return
-            cpu_s = time.process_time() - start_cpu_s
-            await asyncio.sleep(max(interval_s, cpu_s / MAX_CPU_FRACTION))
+def _parse_query(text: str) -> Query:
+    fields = parse_qsl(text)
+    site_names = [value for name, value in fields if name == "site"]
+    return msgspec.convert({**dict(fields), "site": site_names}, Query, strict=False)

@@ -1,78 +1,84 @@
-// Line charts over cycles, as SVG.
+// Line charts over cycles, drawn by uPlot. An unknown value is a gap.
 
-const CHART_WIDTH = 660; // of a chart that spans half of the page
-const CHART_HEIGHT = 140;
-const CHART_MARGIN = { left: 74, right: 10, top: 8, bottom: 22 };
+const CHART_HEIGHT_PX = 150;
+const AXIS_STYLE = {
+  stroke: COLORS.gray, font: "11px Inter, system-ui, sans-serif",
+  grid: { stroke: "#232c3c", width: 1 }, ticks: { show: false },
+};
+const CYCLE_STEPS = [0, 1, 2, 3, 4, 5, 6].flatMap((power) => [1, 2, 5].map((step) => step * 10 ** power));
 
-function createSvgElement(tag, attributes, ...children) {
-  const element = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
-  element.append(...children);
-  return element;
+function drawCycleMarker(plot, cycle) {
+  if (cycle == null) return;
+  plot.ctx.save();
+  plot.ctx.fillStyle = "#e3e9f366";
+  plot.ctx.fillRect(plot.valToPos(cycle, "x", true) - 1, plot.bbox.top, 2, plot.bbox.height);
+  plot.ctx.restore();
 }
 
-/** Return about tickCount round values that cover low to high. */
-function computeTicks([low, high], tickCount, minStep) {
-  const rawStep = Math.max((high - low) / tickCount, minStep);
-  const magnitude = 10 ** Math.floor(Math.log10(rawStep));
-  const step = magnitude * [1, 2, 5, 10].find((factor) => factor * magnitude >= rawStep);
-  const first = Math.floor(low / step);
-  const length = Math.max(Math.ceil(high / step) - first, 1) + 1;
-  return Array.from({ length }, (_, index) => (first + index) * step);
+function buildChartOptions({ series, formatValue, range }, getMarkedCycle) {
+  const formatLegendValue = (_, value, __, index) => (index == null ? "" : formatValue(value));
+  return {
+    width: 0,
+    height: CHART_HEIGHT_PX,
+    scales: { x: { time: false }, y: range ? { range } : {} },
+    cursor: { y: false, drag: { x: false, setScale: false } },
+    axes: [
+      { ...AXIS_STYLE, size: 24, incrs: CYCLE_STEPS, grid: { show: false } },
+      { ...AXIS_STYLE, size: 78, values: (_, ticks) => ticks.map((tick) => formatValue(tick)) },
+    ],
+    series: [
+      { label: "cycle", value: (_, cycle) => (cycle == null ? "" : Math.floor(cycle)) },
+      ...series.map(({ label, color, isDashed }) => ({
+        label, stroke: color, width: 1.8, dash: isDashed ? [3, 5] : [], value: formatLegendValue,
+        points: { size: 3, fill: color, space: 20 },
+      })),
+    ],
+    hooks: { draw: [(plot) => drawCycleMarker(plot, getMarkedCycle())] },
+  };
 }
 
 /** Each series is {label, color, values, isDashed}, with one value per entry of cycles. */
-function createChart(cycles, allSeries, formatValue, width = CHART_WIDTH, includedValues = []) {
-  const series = allSeries.filter(({ values }) => !values.includes(null));
-  const { left, right, top, bottom } = CHART_MARGIN;
-  const valueRange = getRange(series.flatMap(({ values }) => values).concat(includedValues));
-  const valueTicks = computeTicks(valueRange, 4, valueRange[1] / 200 || 1);
-  const [[low, high], [first, last]] = [getRange(valueTicks), getRange(cycles)];
-  const getX = (cycle) => left + ((width - left - right) * (cycle - first)) / (last - first || 1);
-  const getY = (value) => top + ((CHART_HEIGHT - top - bottom) * (high - value)) / (high - low);
-  const svg = createSvgElement("svg", { viewBox: `0 0 ${width} ${CHART_HEIGHT}` });
-  const addText = (x, y, anchor, text) =>
-    svg.append(createSvgElement("text", { x, y, "text-anchor": anchor }, text));
-  for (const tick of valueTicks) {
-    const y = getY(tick);
-    svg.append(createSvgElement("line", { x1: left, x2: width - right, y1: y, y2: y }));
-    addText(left - 8, y + 4, "end", formatValue(tick));
-  }
-  for (const tick of computeTicks([first, last], 12, 1)) {
-    if (first <= tick && tick <= last) addText(getX(tick), CHART_HEIGHT - 5, "middle", tick);
-  }
-  for (const { values, color, isDashed } of series) {
-    const points = values.map((value, index) => `${getX(cycles[index])},${getY(value)}`);
-    svg.append(createSvgElement("path", {
-      d: `M${points.join("L")}h0`, stroke: color, "stroke-dasharray": isDashed ? "3 5" : "none",
-    }));
-  }
-  svg.onpointerleave = setTooltip;
-  svg.onpointermove = (event) => {
-    const x = ((event.clientX - svg.getBoundingClientRect().left) * width) / svg.clientWidth;
-    const distances = cycles.map((cycle) => Math.abs(getX(cycle) - x));
-    const index = distances.indexOf(getRange(distances)[0]);
-    const lines = series.map(({ label, values }) => `${label}: ${formatValue(values[index])}`);
-    setTooltip(event, [`Cycle ${Math.floor(cycles[index])}`, ...lines]);
+function Chart(properties) {
+  const { cycles, series, markedCycle, isSelectable = true } = properties;
+  const [container, plot, marker] = [useRef(), useRef(), useRef()];
+  const labels = series.map(({ label }) => label).join();
+  const data = [cycles, ...series.map(({ values }) => values)];
+  marker.current = markedCycle;
+  useLayoutEffect(() => {
+    const chart = new uPlot(buildChartOptions(properties, () => marker.current), data, container.current);
+    const observer = new ResizeObserver(([{ contentRect }]) =>
+      chart.setSize({ width: contentRect.width, height: CHART_HEIGHT_PX }));
+    observer.observe(container.current);
+    plot.current = chart;
+    return () => {
+      observer.disconnect();
+      chart.destroy();
+    };
+  }, [labels]);
+  useLayoutEffect(() => plot.current.setData(data), [JSON.stringify(data), markedCycle]);
+  const onClick = () => {
+    const cycle = cycles[plot.current.cursor.idx];
+    if (isSelectable && cycle >= 0) changeRoute(selectCycle(Math.floor(cycle)));
   };
-  const legendItems = series.map(({ label, color }) => createLegendItem(label, color));
-  const legend = createElement("div", { className: "legend" }, ...legendItems);
-  return createElement("div", { className: "chart" }, legend, svg);
+  return html`<div class="chart" ref=${container} onClick=${onClick} />`;
 }
 
-function createThroughputChart(points) {
+function ThroughputChart({ points, markedCycle }) {
   const getValues = (key) => points.map((point) => point[key]);
-  return createChart(getValues("cycle"), [
+  const series = [
     { label: "offered", color: COLORS.gray, values: getValues("offered_gbps"), isDashed: true },
     { label: "central solver", color: COLORS.blue, values: getValues("central_gbps") },
     { label: "delivered", color: COLORS.green, values: getValues("delivered_gbps") },
-  ], formatRate);
+  ].filter(({ values }) => values.some((value) => value != null));
+  return html`
+    <${Chart} cycles=${getValues("cycle")} series=${series} formatValue=${formatRate} markedCycle=${markedCycle} />`;
 }
 
-function createWorstLinkChart(points, width, includedValues) {
-  const values = points.map((point) => point.max_utilization);
-  return createChart(points.map((point) => point.cycle), [
+function WorstLinkChart({ points, ...properties }) {
+  const series = [
     { label: "capacity", color: COLORS.red, values: points.map(() => 1), isDashed: true },
-    { label: "worst link", color: COLORS.blue, values },
-  ], formatPercent, width, includedValues);
+    { label: "worst link", color: COLORS.blue, values: points.map((point) => point.max_utilization) },
+  ];
+  const cycles = points.map((point) => point.cycle);
+  return html`<${Chart} cycles=${cycles} series=${series} formatValue=${formatPercent} ...${properties} />`;
 }

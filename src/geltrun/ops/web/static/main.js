@@ -1,177 +1,84 @@
-// Connects the page's data to its panels, and refreshes the data of a running cluster.
+// The page: its header, its warnings about the age and origin of the figures, and its panels.
 
-const REFRESH_INTERVAL_MS = 1000;
-const REFRESH_TIMEOUT_MS = 15000;
-const SITE_COLOR = "#dfe7f5";
-
-const page = JSON.parse(getElement("data").textContent);
-const layout = page.layout;
-const isLive = page.state.status.origin === "live";
-const ownReport = isLive ? null : page.reports[0].report;
-const networkMap = new NetworkMap(getElement("map"), layout, describeTarget, selectTarget);
-let mapLayer = "Utilization";
-let selection = null; // {site}, {bundle} or {demand, cycle}
-
-function describeArc(arc) {
-  const sites = [layout.arc_tail[arc], layout.arc_tail[arc ^ 1]];
-  const [source, target] = sites.map((site) => layout.site_names[site]);
-  const utilization = page.state.arc_utilization[arc];
-  return { sites, source, target, utilization, capacityGbps: page.state.arc_capacity_gbps[arc] };
-}
-
-function listArcs({ site, bundle }) {
-  const arcs = site === undefined ? [2 * bundle, 2 * bundle + 1] :
-    [...layout.arc_tail.keys()].filter((arc) => layout.arc_tail[arc] === site);
-  return arcs.map(describeArc).sort((a, b) => b.utilization - a.utilization);
-}
-
-function describeTarget({ site, bundle }) {
-  if (site !== undefined) {
-    const state = page.state.site_states[site];
-    return [layout.site_names[site], `slice ${layout.site_slice[site]}, state ${state}`];
-  }
-  return listArcs({ bundle }).map((arc) =>
-    `${formatPair(arc)}: ${formatPercent(arc.utilization)} of ${formatRate(arc.capacityGbps)}`);
-}
-
-function describeSelection() {
-  const { demand, cycle } = selection;
-  if (!demand) {
-    const [[title, note], arcs] = [describeTarget(selection), listArcs(selection)];
-    const paths = arcs.map(({ sites }) => ({ sites, split: 0.2 }));
-    return { title, note, table: createArcTable(arcs), paths };
-  }
-  return {
-    title: formatPair(demand),
-    note: `${formatRate(demand.admitted_gbps)} of ${formatRate(demand.offered_gbps)} admitted` +
-      ` in cycle ${cycle}: ${demand.explanation}`,
-    table: createPathTable(demand.paths),
-    paths: demand.paths.map(({ sites, split }) =>
-      ({ sites: sites.map((name) => layout.site_names.indexOf(name)), split })),
-  };
-}
-
-function selectTarget(target) {
-  selection = target;
-  const panel = getElement("selection");
-  panel.hidden = !selection;
-  if (!selection) return networkMap.highlightPaths([]);
-  const { title, note, table, paths } = describeSelection();
-  getElement("selection-title").textContent = title;
-  getElement("selection-note").textContent = note;
-  getElement("selection-table").replaceChildren(table);
-  networkMap.highlightPaths(paths);
-}
-
-function selectDemand(demand) {
-  selectTarget({ demand, cycle: page.state.status.cycle });
-  getElement("map").parentElement.scrollIntoView({ behavior: "smooth" });
-}
-
-function getBundleStyle(bundle) {
-  const arcs = [2 * bundle, 2 * bundle + 1];
-  if (mapLayer === "Slice") {
-    const [first, second] = arcs.map((arc) => layout.site_slice[layout.arc_tail[arc]]);
-    return first === second ? { color: getSliceColor(first), opacity: 2 } : CROSS_SLICE_STYLE;
-  }
-  if (!page.state.arc_capacity_gbps[2 * bundle]) return DOWN_STYLE;
-  const utilization = Math.max(...arcs.map((arc) => page.state.arc_utilization[arc] ?? -1));
-  return utilization < 0 ? UNKNOWN_STYLE : getUtilizationStyle(utilization);
-}
-
-function renderMap() {
-  const styles = mapLayer === "Peak" ?
-    computeBundlePeaks(ownReport, layout).map(getUtilizationStyle) :
-    networkMap.segments.map((_, bundle) => getBundleStyle(bundle));
-  const siteColors = mapLayer === "Slice" ? layout.site_slice.map(getSliceColor) :
-    page.state.site_states.map((state) => (state === "plan" ? SITE_COLOR : STATE_COLORS[state]));
-  networkMap.setStyles(styles, siteColors);
-  const legend = mapLayer === "Slice" ?
-    page.state.status.slices.map(({ slice }) => ({ label: slice, color: getSliceColor(slice) })) :
-    [...UTILIZATION_BANDS, DOWN_STYLE];
-  getElement("legend").replaceChildren(
-    ...legend.map(({ label, color }) => createLegendItem(label, color)));
-  for (const button of getElement("layers").children) {
-    button.ariaPressed = button.textContent === mapLayer;
+function handleShortcut(event) {
+  if (event.defaultPrevented || event.ctrlKey || event.metaKey || event.altKey) return;
+  if (event.key === "Escape" && readRoute().show) changeRoute(NO_SELECTION);
+  if (event.key === "/" && !event.target.matches("#search input")) {
+    event.preventDefault();
+    document.querySelector("#search input")?.focus();
   }
 }
 
-function renderState() {
-  const { status, history, demands, promises } = page.state;
-  const figures = isLive ? listLiveFigures(page.state) : listReportFigures(ownReport);
-  const facts = [
-    `cycle ${status.cycle}`, `mode ${status.mode}`,
-    `${layout.site_names.length.toLocaleString("en")} sites`,
-    `${layout.link_bundle.length.toLocaleString("en")} links`, `${status.slices.length} slices`,
+function describeCluster({ context: { layout }, overview: { status } }) {
+  return [
+    `mode ${status.mode}`, `${formatCount(layout.site_names.length)} sites`,
+    `${formatCount(layout.link_bundle.length)} links`, `${status.slices.length} slices`,
     ...Object.keys(status.deployments).map((id) => `deployment ${id}`),
-  ];
-  const childrenById = {
-    "facts": [facts.join(" · ")],
-    "figures": figures.map(createFigure),
-    "promises": promises.map(createPromise),
-    "throughput": [createThroughputChart(history)],
-    "worst-link": [createWorstLinkChart(history)],
-    "slices": [createSliceTable(page.state)],
-    "demands": [createDemandTable(demands, selectDemand)],
-    "unreachable-nodes": [createNodeErrorTable(status.unreachable_nodes)],
-  };
-  for (const [id, children] of Object.entries(childrenById)) {
-    getElement(id).replaceChildren(...children);
-  }
-  getElement("unreachable").hidden = !status.unreachable_nodes.length;
-  renderMap();
-  selectTarget(selection);
+    ...Object.keys(status.software_versions ?? {}).map((version) => `version ${version}`),
+  ].join(" · ");
 }
 
-function renderControls() {
-  document.title = `${page.name} · geltrun`;
-  getElement("name").append(page.name);
-  getElement("origin").append(createBadge(isLive ? "live" : "finished"));
-  getElement("promise-origin").append(isLive ? "sampled, not verified" : "checked from the logs");
-  getElement("state-legend").append(
-    ...Object.entries(STATE_COLORS).map(([state, color]) => createLegendItem(state, color)));
-  for (const layer of isLive ? ["Utilization", "Slice"] : ["Utilization", "Peak", "Slice"]) {
-    const onclick = () => {
-      mapLayer = layer;
-      renderMap();
-    };
-    getElement("layers").append(createElement("button", { onclick }, layer));
+function describeWarning(state, hasFailed, staleText) {
+  if (hasFailed) return `The web server does not answer. ${staleText}`;
+  if (staleText) return `No recent poll of the nodes has arrived. ${staleText}`;
+  if (state.phase === "stopped" && state.overview) {
+    return `The cluster is stopped. These figures are from its logs at ${formatTime(state.overview.status.time)}.`;
   }
-  getElement("site-names").append(...layout.site_names.map((name) => new Option(name, name)));
-  getElement("search").oninput = (event) => {
-    const site = layout.site_names.indexOf(event.target.value);
-    selectTarget(site < 0 ? null : { site });
-  };
-  getElement("close-selection").onclick = () => selectTarget(null);
-  if (page.reports.length > (isLive ? 0 : 1)) {
-    getElement("comparison").hidden = false;
-    const columns = page.reports.map((run) => createRunColumn(run, layout, page.reports));
-    getElement("runs").append(...columns);
+  if (state.phase === "unreachable" && state.overview) {
+    return "No router answers: the cluster is stopped, or cut off from this server.";
   }
+  return state.error;
 }
 
-async function fetchState() {
-  try {
-    const response = await fetch("state.json", { signal: AbortSignal.timeout(REFRESH_TIMEOUT_MS) });
-    return await response.json();
-  } catch {
-    return null;
-  }
+function Dashboard({ state, route, isStale }) {
+  return html`
+    <main key=${state.context_id}>
+      <${Figures} state=${state} />
+      <${AttentionPanel} state=${state} isStale=${isStale} />
+      <${NetworkPanel} state=${state} />
+      <${TimelinePanel} state=${state} route=${route} />
+      <${PromisePanel} state=${state} isStale=${isStale} />
+      <${TrafficPanels} state=${state} />
+      <${HistoryPanels} state=${state} />
+      <${SlicePanel} state=${state} />
+      <${EventPanel} state=${state} />
+      <${ComparisonPanel} state=${state} />
+    </main>`;
 }
 
-async function refreshState() {
-  const state = await fetchState();
-  setTimeout(refreshState, REFRESH_INTERVAL_MS);
-  getElement("origin").replaceChildren(createBadge(state ? "live" : "disconnected"));
-  if (!state) return;
-  if (state.status.origin === "logs" || state.deployment_id !== page.state.deployment_id) {
-    location.reload();
-  } else if (state.history.at(-1).cycle !== page.state.history.at(-1).cycle) {
-    page.state = state;
-    renderState();
-  }
+function Page() {
+  const route = useRoute();
+  const key = formatQuery(route);
+  // Panels take their labels from state.route, which is the route that their figures answer.
+  const answer = usePolledValue(async () => ({ ...(await client.fetchState(route)), route }), key);
+  const state = answer.value ?? { phase: "waiting" };
+  const ageS = useElapsedSeconds(answer.receivedAtMs) + state.age_s;
+  const isStale = answer.hasFailed || ageS > (state.max_age_s ?? REQUEST_TIMEOUT_MS / 1000);
+  const staleText = isStale && state.overview ? `These figures are stale: ${formatAge(ageS)} old.` : "";
+  const warning = describeWarning(state, answer.hasFailed, staleText);
+  const hasDetail = Boolean(state.overview && route.show);
+  return html`
+    <div class="page ${isStale ? "is-stale" : ""} ${hasDetail ? "has-detail" : ""}">
+      <header>
+        <h1>geltrun <span>${PAGE.name}</span></h1>
+        <span id="phase" role="status"><${Badge} status=${isStale ? "stale" : state.phase} /></span>
+        <p id="activity">
+          ${answer.key !== key ? "loading" : state.max_age_s && `polled ${formatAge(ageS)} ago`}
+        </p>
+        ${state.overview && html`
+          <p id="facts">${describeCluster(state)}</p>
+          <${Search} layout=${state.context.layout} />`}
+        ${warning && html`
+          <p id="warning" class="banner" role="status">
+            ${warning}${" "}
+            ${state.error && !isLatest(route) && html`<${RouteLink} changes=${LATEST}>Show the latest state<//>`}
+          </p>`}
+      </header>
+      ${state.overview && html`<${Dashboard} state=${state} route=${route} isStale=${isStale} />`}
+      ${hasDetail && html`<${DetailPanel} route=${route} state=${state} staleText=${staleText} />`}
+    </div>`;
 }
 
-renderControls();
-renderState();
-if (isLive) refreshState();
+document.title = `${PAGE.name} · geltrun`;
+addEventListener("keydown", handleShortcut);
+preact.render(html`<${Page} />`, document.getElementById("root"));

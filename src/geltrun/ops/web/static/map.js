@@ -1,218 +1,205 @@
-// The map draws one line per bundle on a canvas. Bundle b has arcs 2b and 2b + 1.
+// A Leaflet map with one line per bundle. Bundle b has arcs 2b and 2b + 1.
 
-// Hotter bands are more opaque and drawn later, so that they stand out among thousands of lines.
-const UTILIZATION_BANDS = [
-  { label: "≤50%", maximum: 0.5, color: "#3d6fb4", opacity: 0.6 },
-  { label: "≤80%", maximum: 0.8, color: "#35b5b0", opacity: 0.7 },
-  { label: "≤90%", maximum: 0.9, color: "#e3cf62", opacity: 1 },
-  { label: "≤100%", maximum: 1.000001, color: "#ff9040", opacity: 2 },
-  { label: "overloaded", maximum: Infinity, color: "#ff3864", opacity: 10 },
-];
-const DOWN_STYLE = { label: "down", color: "#e879f9", opacity: 10, dash: [4, 3] };
-const UNKNOWN_STYLE = { color: COLORS.gray, opacity: 1, dash: [2, 3] };
-const CROSS_SLICE_STYLE = { color: COLORS.gray, opacity: 0.25 };
-const MAP_PADDING_PX = 26;
-const HIT_RADIUS_PX = 6;
-const MAX_ZOOM = 5000;
+const MAP_PADDING_PX = 30;
+const MAX_ZOOM_LEVELS = 12;
+const MIN_SELECTION_SIZE_PX = 60;
+const MIN_COLORED_SPLIT = 0.01;
+const LABEL_FONT = "10px Inter, system-ui, sans-serif";
+const LABEL_HEIGHT_PX = 12;
+const LABEL_GAP_PX = 8; // above the radius of any site
+const AREA_PER_LABEL_PX = 14000;
+
+/** Leaflet parses a string as HTML, so it only ever gets elements. */
+function createTextElement(text) {
+  return Object.assign(document.createElement("span"), { textContent: text });
+}
 
 class NetworkMap {
-  /** A target is {site} or {bundle}. describeTarget returns its tooltip lines. */
-  constructor(canvas, layout, describeTarget, onSelect = () => {}) {
-    Object.assign(this, { canvas, layout, describeTarget, onSelect });
-    this.points = layout.positions.map(([x, y]) => [layout.is_geographic ? x : 2 * x, -y]);
-    this.segments = [];
-    const degree = this.points.map(() => 0);
-    layout.arc_tail.forEach((site, arc) => {
-      degree[site] += 1;
-      if (arc % 2) this.segments.push(this.listSegments(layout.arc_tail[arc - 1], site));
+  /** A target is {site} or {bundle}. handlers has describeTarget and may have onSelect. */
+  constructor(container, layout, handlers) {
+    this.layout = layout;
+    this.points = layout.positions.map(([x, y]) => L.latLng(y, layout.is_geographic ? x : 2 * x));
+    this.map = L.map(container, {
+      crs: L.CRS.Simple, renderer: L.canvas({ tolerance: 3 }), attributionControl: false,
+      minZoom: -5, zoomSnap: 0, scrollWheelZoom: false, zoomAnimation: false, trackResize: false,
     });
+    this.fitNetwork();
+    this.map.setMaxZoom(this.homeZoom + MAX_ZOOM_LEVELS);
+    if (layout.is_geographic) {
+      const renderer = L.canvas({ pane: "tilePane" });
+      const style = { renderer, stroke: false, fillColor: "#192231", fillOpacity: 1 };
+      L.polygon(listLandRings(), { ...style, interactive: false }).addTo(this.map);
+    }
+    this.halos = L.layerGroup().addTo(this.map);
+    this.labels = L.layerGroup().addTo(this.map);
+    this.lines = listBundleSites(layout).map((sites, bundle) =>
+      L.polyline(this.listSegments(...sites), { target: { bundle } }));
+    this.markers = this.points.map((point, site) => L.circleMarker(point, { target: { site } }));
+    const describeLayer = (layer) => createTextElement(handlers.describeTarget(layer.options.target));
+    this.features = L.featureGroup([...this.lines, ...this.markers])
+      .bindTooltip(describeLayer, { sticky: true })
+      .on("click", (event) => handlers.onSelect?.(event.propagatedFrom.options.target))
+      .addTo(this.map);
+    const degree = this.points.map(() => 0);
+    for (const site of layout.arc_tail) degree[site] += 1;
     this.sitesByDegree = [...degree.keys()].sort((a, b) => degree[b] - degree[a]);
-    this.highlightedPaths = [];
-    this.addListeners();
-    new ResizeObserver(() => this.resetView()).observe(canvas);
+    this.addListeners(container);
+  }
+
+  addListeners(container) {
+    // The wheel scrolls the page until the map has the focus.
+    this.map.on("focus", () => this.map.scrollWheelZoom.enable());
+    this.map.on("blur", () => this.map.scrollWheelZoom.disable());
+    this.map.on("zoomend", () => this.applyStyles());
+    this.map.on("moveend", () => this.updateLabels());
+    this.observer = new ResizeObserver(() => {
+      const isHome = this.map.getZoom() === this.homeZoom;
+      this.map.invalidateSize();
+      if (isHome) this.fitNetwork();
+      this.revealPaths();
+    });
+    this.observer.observe(container);
+  }
+
+  remove() {
+    this.observer.disconnect();
+    // A redraw that Leaflet has already requested would fail on a removed map.
+    requestAnimationFrame(() => this.map.remove());
+  }
+
+  fitPoints(points, maxZoom) {
+    const padding = [MAP_PADDING_PX, MAP_PADDING_PX];
+    this.map.fitBounds(L.latLngBounds(points), { padding, maxZoom, animate: false });
+  }
+
+  fitNetwork() {
+    this.fitPoints(this.points, 2 * MAX_ZOOM_LEVELS);
+    this.homeZoom = this.map.getZoom();
+    if (this.scene) this.applyStyles();
+  }
+
+  /** Move the view only if the highlighted paths leave it or are too small to see. */
+  revealPaths() {
+    const points = this.scene.paths.flatMap(({ sites }) => sites.map((site) => this.points[site]));
+    if (!points.length) return;
+    const size = L.bounds(points.map((point) => this.map.project(point))).getSize();
+    const isVisible = this.map.getBounds().contains(L.latLngBounds(points));
+    if (isVisible && Math.max(size.x, size.y) >= MIN_SELECTION_SIZE_PX) return;
+    this.fitPoints(points, this.homeZoom + MAX_ZOOM_LEVELS / 2);
   }
 
   /** A line across the antimeridian leaves by one edge of the map and enters by the other. */
   listSegments(source, target) {
-    const [[x0, y0], [x1, y1]] = [this.points[source], this.points[target]];
-    const shift = this.layout.is_geographic ? 360 * Math.round((x0 - x1) / 360) : 0;
-    return shift ? [[x0, y0, x1 + shift, y1], [x0 - shift, y0, x1, y1]] : [[x0, y0, x1, y1]];
+    const [a, b] = [this.points[source], this.points[target]];
+    const shift = this.layout.is_geographic ? 360 * Math.round((a.lng - b.lng) / 360) : 0;
+    if (!shift) return [[a, b]];
+    const latitude = a.lat + ((b.lat - a.lat) * (shift / 2 - a.lng)) / (b.lng + shift - a.lng || 1);
+    return [[a, [latitude, shift / 2]], [[latitude, -shift / 2], b]];
   }
 
-  /** styles is by bundle and siteColors by site. */
-  setStyles(styles, siteColors) {
-    Object.assign(this, { styles, siteColors });
-    this.drawOrder = [...styles.keys()].sort((a, b) => styles[a].opacity - styles[b].opacity);
-    this.requestDraw();
-  }
-
-  /** Each path is {sites, split}. */
-  highlightPaths(paths) {
-    this.highlightedPaths = paths;
-    this.requestDraw();
-  }
-
-  resetView() {
-    const size = [this.canvas.clientWidth, this.canvas.clientHeight];
-    [this.canvas.width, this.canvas.height] = size.map((length) => length * devicePixelRatio);
-    const ranges = [0, 1].map((axis) => getRange(this.points.map((point) => point[axis])));
-    this.scale = this.minScale = Math.min(...ranges.map(([low, high], axis) =>
-      (size[axis] - 2 * MAP_PADDING_PX) / Math.max(high - low, 1e-3)));
-    this.offset = ranges.map(([low, high], axis) => (size[axis] - this.scale * (low + high)) / 2);
-    this.requestDraw();
-  }
-
-  addListeners() {
-    const canvas = this.canvas;
-    let dragDistancePx = 0;
-    canvas.onpointerdown = () => { dragDistancePx = 0; };
-    canvas.onpointerleave = setTooltip;
-    canvas.ondblclick = () => this.resetView();
-    canvas.onclick = (event) => {
-      if (dragDistancePx < HIT_RADIUS_PX) this.onSelect(this.findTarget(event));
-    };
-    canvas.onpointermove = (event) => {
-      const target = event.buttons ? null : this.findTarget(event);
-      setTooltip(event, target ? this.describeTarget(target) : []);
-      if (!event.buttons) return;
-      dragDistancePx += Math.hypot(event.movementX, event.movementY);
-      this.offset = [this.offset[0] + event.movementX, this.offset[1] + event.movementY];
-      this.requestDraw();
-    };
-    canvas.onwheel = (event) => {
-      if (!event.ctrlKey && !event.metaKey) return;
-      event.preventDefault();
-      const zoom = (this.scale / this.minScale) * Math.exp(-event.deltaY / 200);
-      const scale = this.minScale * Math.min(Math.max(zoom, 1), MAX_ZOOM);
-      this.offset = [event.offsetX, event.offsetY].map((pointer, axis) =>
-        pointer - ((pointer - this.offset[axis]) * scale) / this.scale);
-      this.scale = scale;
-      this.requestDraw();
-    };
-  }
-
-  get zoomedWidthPx() {
-    return (this.canvas.clientWidth * this.scale) / this.minScale;
-  }
-
-  projectPoint(x, y) {
-    return [x * this.scale + this.offset[0], y * this.scale + this.offset[1]];
-  }
-
-  findTarget(event) {
-    const x = (event.offsetX - this.offset[0]) / this.scale;
-    const y = (event.offsetY - this.offset[1]) / this.scale;
-    const findNearest = (distances) =>
-      distances.indexOf(Math.min(getRange(distances)[0], HIT_RADIUS_PX / this.scale));
-    const site = findNearest(this.points.map((point) => Math.hypot(point[0] - x, point[1] - y)));
-    if (site >= 0) return { site };
-    const bundle = findNearest(this.segments.map((segments) =>
-      Math.min(...segments.map((segment) => computeSegmentDistance(x, y, segment)))));
-    return bundle >= 0 ? { bundle } : null;
-  }
-
-  requestDraw() {
-    cancelAnimationFrame(this.frameId);
-    this.frameId = requestAnimationFrame(() => this.scale && this.drawFrame());
-  }
-
-  drawFrame() {
-    const context = this.canvas.getContext("2d");
-    context.reset();
-    context.scale(devicePixelRatio, devicePixelRatio);
-    if (this.layout.is_geographic) this.drawLand(context);
-    // Lines become fainter as more of them share a pixel.
-    const pixelsPerBundle = this.zoomedWidthPx / this.styles.length;
-    const opacity = Math.min(0.33 * Math.sqrt(pixelsPerBundle), 1.3);
-    context.lineWidth = pixelsPerBundle > 10 ? 2 : 1 / devicePixelRatio;
-    const maxOpacity = this.highlightedPaths.length ? opacity / 4 : 1;
-    for (const bundle of this.drawOrder) {
-      const style = this.styles[bundle];
-      context.globalAlpha = Math.min(opacity * style.opacity, maxOpacity);
-      this.strokeSegments(context, this.segments[bundle], style);
-    }
-    context.globalAlpha = 1;
-    for (const { sites, split } of this.highlightedPaths) {
-      context.lineWidth = 1 + 2.5 * split;
+  /** scene has bundleStyles, siteStyles and the highlighted paths, each {sites} or {sites, split}. */
+  setScene(scene) {
+    this.scene = scene;
+    this.halos.clearLayers();
+    for (const { sites, split } of scene.paths.filter((path) => "split" in path)) {
       const segments = sites.slice(1).flatMap((site, hop) => this.listSegments(sites[hop], site));
-      this.strokeSegments(context, segments, { color: "#fff", dash: split ? [] : [3, 4] });
+      const style = { color: "#9fdcff", opacity: 0.3 + 0.2 * split, weight: 1 + 8 * split };
+      L.polyline(segments, { ...style, interactive: false }).addTo(this.halos).bringToBack();
     }
-    this.drawSites(context);
-    this.drawLabels(context);
+    this.applyStyles();
+    this.updateLabels();
+    if (this.features.isTooltipOpen()) this.features.getTooltip().update();
   }
 
-  drawLand(context) {
-    context.save();
-    context.translate(...this.offset);
-    context.scale(this.scale / 4, this.scale / 4);
-    context.fillStyle = "#192231";
-    context.fill(LAND);
-    context.restore();
-  }
-
-  strokeSegments(context, segments, { color, dash = [] }) {
-    context.strokeStyle = color;
-    context.setLineDash(dash);
-    context.beginPath();
-    for (const [x0, y0, x1, y1] of segments) {
-      context.moveTo(...this.projectPoint(x0, y0));
-      context.lineTo(...this.projectPoint(x1, y1));
+  applyStyles() {
+    const { bundleStyles, siteStyles, paths } = this.scene;
+    const widthPx = this.map.getSize().x * this.map.getZoomScale(this.map.getZoom(), this.homeZoom);
+    // Lines become fainter as more of them share a pixel.
+    const pixelsPerBundle = widthPx / this.lines.length;
+    const baseOpacity = Math.min(0.33 * Math.sqrt(pixelsPerBundle), 1.3);
+    const getKey = (sites) => String(sites.toSorted());
+    const hops = new Set(paths.filter(({ split = 1 }) => split >= MIN_COLORED_SPLIT).flatMap(({ sites }) =>
+      sites.slice(1).map((site, hop) => getKey([sites[hop], site]))));
+    const order = [...this.lines.keys()].sort((a, b) => bundleStyles[a].emphasis - bundleStyles[b].emphasis);
+    for (const bundle of order) {
+      const { color, emphasis, shape, isAlert } = bundleStyles[bundle];
+      const isHighlighted = hops.has(getKey(this.layout.arc_tail.slice(2 * bundle, 2 * bundle + 2)));
+      const opacity = Math.min(baseOpacity * (paths.length ? 0.25 : emphasis), 1);
+      this.lines[bundle].bringToFront().setStyle({
+        color, dashArray: shape === "dashed" ? "3 7" : null,
+        opacity: isAlert || isHighlighted ? 1 : opacity,
+        weight: isAlert ? 3 : pixelsPerBundle > 10 || isHighlighted ? 2 : 1 / devicePixelRatio,
+      });
     }
-    context.stroke();
+    const radius = Math.min(0.8 + 0.55 * Math.sqrt(widthPx / this.points.length), 4.5);
+    siteStyles.forEach(({ color, isAlert, isDrained }, site) => this.markers[site].bringToFront().setStyle({
+      fillColor: color, fillOpacity: 1, stroke: isDrained, color: DRAINED_COLOR, weight: 2,
+      radius: isDrained ? 6 : radius + (isAlert ? 1.5 : 0),
+    }));
   }
 
-  drawSites(context) {
-    const radiusPx = Math.min(0.8 + 0.55 * Math.sqrt(this.zoomedWidthPx / this.points.length), 4.5);
-    this.points.forEach((point, site) => {
-      context.fillStyle = this.siteColors[site];
-      context.beginPath();
-      context.arc(...this.projectPoint(...point), radiusPx, 0, 2 * Math.PI);
-      context.fill();
+  /** Label highlighted sites, then those that need attention, then the best connected ones. */
+  updateLabels() {
+    const { siteStyles, paths } = this.scene;
+    const view = L.bounds([0, 0], this.map.getSize());
+    const pixels = this.points.map((point) => this.map.latLngToContainerPoint(point));
+    const usedBoxes = pixels.map((pixel, site) => {
+      const radius = this.markers[site].getRadius() + 1;
+      return L.bounds(pixel.subtract([radius, radius]), pixel.add([radius, radius]));
     });
-  }
-
-  /** Label the highlighted sites, or else the best connected ones, wherever a label fits. */
-  drawLabels(context) {
-    const { clientWidth: width, clientHeight: height } = this.canvas;
-    const highlightedSites = this.highlightedPaths.flatMap((path) => path.sites);
-    const boxes = [];
-    context.setLineDash([]);
-    Object.assign(context, {
-      font: "10px Inter, system-ui, sans-serif",
-      fillStyle: "#c5cfdf", strokeStyle: "#0d121b", lineWidth: 3, lineJoin: "round",
-    });
-    for (const site of highlightedSites.length ? highlightedSites : this.sitesByDegree) {
-      const [x, y] = this.projectPoint(...this.points[site]);
-      if (boxes.length > (width * height) / 18000) break;
-      if (x < 0 || x > width || y < 0 || y > height) continue;
+    const candidates = paths.length ?
+      [...paths.flatMap(({ sites }) => [sites[0], sites.at(-1)]), ...paths.flatMap(({ sites }) => sites)] :
+      [...this.sitesByDegree.filter((site) => siteStyles[site].isAlert), ...this.sitesByDegree];
+    const context = new OffscreenCanvas(1, 1).getContext("2d");
+    context.font = LABEL_FONT;
+    this.labels.clearLayers();
+    for (const site of new Set(candidates.filter((site) => view.contains(pixels[site])))) {
+      if (usedBoxes.length - pixels.length > (view.max.x * view.max.y) / AREA_PER_LABEL_PX) break;
       const name = this.layout.site_names[site];
-      const textWidth = context.measureText(name).width;
-      const left = Math.min(x + 6, width - textWidth - 4);
-      const box = { left, right: left + textWidth + 12, y };
-      const overlaps = (other) =>
-        left < other.right && other.left < box.right && Math.abs(y - other.y) < 22;
-      if (boxes.some(overlaps)) continue;
-      boxes.push(box);
-      context.strokeText(name, left, y - 5);
-      context.fillText(name, left, y - 5);
+      const iconSize = L.point(Math.ceil(context.measureText(name).width), LABEL_HEIGHT_PX);
+      const box = listLabelBoxes(pixels[site], iconSize)
+        .find((box) => view.contains(box) && !usedBoxes.some((other) => other.overlaps(box)));
+      if (!box) continue;
+      usedBoxes.push(box.pad(0.15));
+      const options = { className: "label", iconSize, iconAnchor: pixels[site].subtract(box.min) };
+      const icon = L.divIcon({ html: createTextElement(name), ...options });
+      L.marker(this.points[site], { icon, interactive: false, keyboard: false }).addTo(this.labels);
     }
   }
 }
 
-function getUtilizationStyle(utilization) {
-  return UTILIZATION_BANDS.find((band) => utilization <= band.maximum);
-}
-
-function getRange(values) {
-  return [
-    values.reduce((a, b) => Math.min(a, b), Infinity),
-    values.reduce((a, b) => Math.max(a, b), -Infinity),
+/** Return the boxes of that size to the right of pixel, to its left, above it and below it. */
+function listLabelBoxes(pixel, size) {
+  const offsets = [
+    [LABEL_GAP_PX, -size.y / 2], [-LABEL_GAP_PX - size.x, -size.y / 2],
+    [-size.x / 2, -LABEL_GAP_PX - size.y], [-size.x / 2, LABEL_GAP_PX],
   ];
+  return offsets.map((offset) => L.bounds(pixel.add(offset), pixel.add(offset).add(size)));
 }
 
-function computeSegmentDistance(x, y, [x0, y0, x1, y1]) {
-  const [dx, dy] = [x1 - x0, y1 - y0];
-  const projection = ((x - x0) * dx + (y - y0) * dy) / (dx * dx + dy * dy || 1);
-  const fraction = Math.min(Math.max(projection, 0), 1);
-  return Math.hypot(x0 + fraction * dx - x, y0 + fraction * dy - y);
+function listBundleSites({ arc_tail: arcTail }) {
+  return Array.from({ length: arcTail.length / 2 }, (_, bundle) => arcTail.slice(2 * bundle, 2 * bundle + 2));
+}
+
+/** A new selectionKey brings the scene's paths into view. */
+function MapView({ layout, scene, selectionKey, describeTarget, onSelect }) {
+  const container = useRef();
+  const handlers = Object.assign(useRef({}).current, { describeTarget, onSelect });
+  const getMap = () => container.current.networkMap;
+  useLayoutEffect(() => {
+    const element = container.current.appendChild(document.createElement("div"));
+    element.ariaLabel = "Map of the network. Arrow keys pan it; plus and minus zoom.";
+    const networkMap = (container.current.networkMap = new NetworkMap(element, layout, handlers));
+    return () => {
+      element.remove();
+      networkMap.remove();
+    };
+  }, [layout]);
+  useLayoutEffect(() => getMap().setScene(scene), [layout, scene]);
+  useLayoutEffect(() => getMap().revealPaths(), [selectionKey]);
+  return html`
+    <div class="map-frame">
+      <div class="map" ref=${container} />
+      <button onClick=${() => getMap().fitNetwork()}>Reset view</button>
+    </div>`;
 }

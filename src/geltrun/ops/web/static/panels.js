@@ -1,143 +1,140 @@
-// The contents of the panels, as functions of the page's data.
+// The panels that list problems, promises, slices, links, demands and compared runs.
 
-function createFigure([label, value, note, className = ""]) {
-  return createElement("div", { className: "figure" },
-    createElement("p", {}, label),
-    createElement("strong", { className }, value),
-    createElement("p", {}, note));
+function Problem({ problem }) {
+  const [changes, name] = describeSubject(problem);
+  return html`
+    <li>
+      <span class="badge ${problem.severity}">${formatName(problem.kind)}</span>${" "}
+      ${name && html`<${RouteLink} changes=${changes}>${name}<//>`}
+      <p>${problem.detail}</p>
+    </li>`;
 }
 
-function listReportFigures(report) {
-  return [
-    ["Delivered", formatRate(report.delivered_gbps),
-      `${formatPercent(report.throughput_vs_offered, 2)} of offered`],
-    ["Against a central solver", formatPercent(report.throughput_vs_central, 2),
-      `${formatPercent(report.worst_cycle_vs_central, 2)} in the worst cycle`],
-    ["Against the optimum", formatPercent(report.throughput_vs_optimum, 2),
-      `${formatPercent(report.worst_cycle_vs_optimum, 2)} in the worst cycle`],
-    ["Worst link", formatPercent(report.max_utilization),
-      `${report.overloaded_cycle_count} of ${report.cycle_count} cycles overloaded`,
-      report.overloaded_cycle_count ? "violated" : ""],
-    ["Cycle latency, p99", formatSeconds(report.cycle_latency_s.p99),
-      `median ${formatSeconds(report.cycle_latency_s.p50)}`],
-    ["Latency stretch", `${report.latency_stretch.toFixed(3)}×`, "over the shortest paths"],
-  ];
+function AttentionPanel({ state: { overview, promises, timeline, route }, isStale }) {
+  const violations = Object.entries(promises)
+    .filter(([, { status }]) => status === "violated")
+    .map(([name, { detail }]) => ({ severity: "critical", kind: `${name} promise violated`, detail }));
+  const problems = [...violations, ...overview.problems];
+  const [visibleProblems, button] = useRowLimit(problems);
+  const emptyText = isStale ? "Unknown." :
+    `Nothing at this instant.${timeline.length ? " The timeline has events at other times." : ""}`;
+  return html`
+    <${Panel} id="attention" title="Needs attention${problems.length ? ` (${problems.length})` : ""}"
+      note=${describeInstant(overview.status, route)}>
+      <div class="scrolling">
+        <ul>${visibleProblems.map((problem) => html`<${Problem} problem=${problem} />`)}</ul>
+        ${button}${!problems.length && html`<p class="empty">${emptyText}</p>`}
+      </div>
+    <//>`;
 }
 
-function listLiveFigures({ status, site_states: siteStates }) {
-  const plannedCount = siteStates.filter((state) => state === "plan").length;
-  const upCount = status.slices.filter((slice) => slice.controller !== "unreachable").length;
-  const busiest = status.busiest_links[0];
-  return [
-    ["Delivered", formatRate(status.delivered_gbps),
-      `of ${formatRate(status.offered_gbps)} offered`],
-    ["Rate-limited", formatRate(status.limited_gbps),
-      `${formatPercent(status.limited_gbps / (status.offered_gbps || 1), 2)} of offered`],
-    ["Worst link", formatPercent(busiest?.utilization), busiest ? formatPair(busiest) : "",
-      status.max_utilization > 1.000001 ? "violated" : ""],
-    ["Controllers up", `${upCount} / ${status.slices.length}`, "one per slice",
-      upCount < status.slices.length ? "violated" : ""],
-    ["Routers on plan", `${plannedCount} / ${siteStates.length}`, "one per site",
-      plannedCount < siteStates.length ? "attention" : ""],
-    ["Links down", status.down_links.length, `${status.drained_links.length} drained`,
-      status.down_links.length ? "attention" : ""],
-  ];
+function PromisePanel({ state: { promises, context: { report } }, isStale }) {
+  const rows = Object.entries(promises).map(([name, { status, detail }]) => html`
+    <div class="promise"><h3>${name}</h3><${Badge} status=${isStale ? "stale" : status} /><p>${detail}</p></div>`);
+  const note = report ? `checked from the logs of ${describeRunPeriod(report)}` :
+    rows.length ? "from the latest polls; not verified" : "not checked; run `geltrun report`";
+  return html`<${Panel} id="promises" title="Promises" note=${note}><div class="columns">${rows}</div><//>`;
 }
 
-function formatPair({ source, target }) {
-  return `${source} → ${target}`;
+function HistoryPanels({ state: { history, overview, route } }) {
+  const points = history.map((point) => point.figures);
+  const markedCycle = isLatest(route) ? null : overview.status.cycle;
+  return points.length > 0 && html`
+    <${Panel} id="throughput" title="Throughput" note="by cycle">
+      <${ThroughputChart} points=${points} markedCycle=${markedCycle} />
+    <//>
+    <${Panel} id="worst-link" title="Worst link" note="by cycle">
+      <${WorstLinkChart} points=${points} markedCycle=${markedCycle} />
+    <//>`;
 }
 
-function createPromise({ name, status, detail }) {
-  return createElement("div", { className: "promise" },
-    createElement("h3", {}, name), createBadge(status), createElement("p", {}, detail));
-}
-
-function createTimeline(states) {
-  const timeline = createElement("div", { className: "timeline" });
+function StateHistory({ states }) {
   const stops = states.flatMap((state, index) => state === states[index + 1] ? [] :
     `${STATE_COLORS[state]} 0 ${(100 * (index + 1)) / states.length}%`);
-  timeline.style.background = `linear-gradient(to right, ${stops.join()})`;
-  return timeline;
+  const label = states.filter((state, index) => state !== states[index + 1]).join(", then ");
+  const style = { background: `linear-gradient(to right, ${stops.join()})` };
+  return states.length ? html`<div class="states" role="img" title=${label} style=${style} />` : UNKNOWN;
 }
 
-function createSliceTable({ status, history }) {
-  const formatCounts = (counts) =>
-    Object.entries(counts).map(([state, count]) => `${count} ${state}`).join(", ");
-  return createTable(status.slices, [
-    ["Slice", (row) => createLegendItem(row.slice, getSliceColor(row.slice))],
-    ["Controller", (row) => createBadge(row.controller)],
-    ["Routers", (row) => formatCounts(row.routers)],
-    ["History", (row) => createTimeline(history.map((point) => point.slice_states[row.slice]))],
-    ["Plan age", (row) => row.plan_age_cycles ?? "–", "number"],
-    ["Lease left", (row) => formatSeconds(row.lease_remaining_s), "number"],
-    ["Limited", (row) => formatPercent(row.limited_gbps / (row.offered_gbps || 1), 2), "number"],
-  ]);
+const formatCounts = (counts) => Object.entries(counts).map(([name, count]) => `${count} ${name}`).join(", ");
+
+function SlicePanel({ state: { overview: { status }, history, route } }) {
+  const columns = [
+    ["slice", (row) => html`<${SliceLink} slice=${row.slice} />`],
+    ["controller", (row) => html`<${Badge} status=${row.controller} />`],
+    ["routers", (row) => formatCounts(row.routers)],
+    ["history", (row) => html`<${StateHistory} states=${history.map((point) => point.slice_states[row.slice])} />`],
+    ["plan age, cycles", (row) => row.plan_age_cycles ?? UNKNOWN, "number plan-age"],
+    ["lease left", (row) => formatSeconds(row.lease_remaining_s), "number"],
+    ["offered", (row) => formatRate(row.offered_gbps), "number"],
+    ["limited", (row) => formatPercent(computeRatio(row.limited_gbps, row.offered_gbps), 2), "number"],
+    ["policer drops", (row) => formatRate(row.policer_drop_gbps), "number"],
+  ];
+  const items = Object.entries(STATE_COLORS).map(([label, color]) => ({ label, color }));
+  return html`
+    <${Panel} id="slices" title="Slices" note=${describeInstant(status, route)}
+      controls=${html`<${Legend} items=${items} />`}>
+      <${Table} rows=${status.slices} columns=${columns} />
+    <//>`;
 }
 
-function createDemandTable(demands, onSelect) {
-  return createTable(demands, [
-    ["Demand", formatPair],
-    ["Limited", (row) => formatRate(row.offered_gbps - row.admitted_gbps), "number"],
-    ["Cause", (row) => row.limited_by.replace("_", " ")],
-    ["Limiting link", (row) => row.limiting_link?.join(" → ") ?? "–"],
-  ], onSelect);
+const DEMAND_COLUMNS = [
+  ["demand", (row) => html`<${SubjectLink} show="demand" sites=${[row.source, row.target]} />`],
+  ["limited", (row) => formatRate(row.offered_gbps - row.admitted_gbps), "number"],
+  ["cause", (row) => formatName(row.limited_by)],
+  ["limiting link", (row) => renderField("limiting_link", row.limiting_link)],
+];
+
+function TrafficPanels({ state: { overview, route } }) {
+  const { status } = overview;
+  const note = describeInstant(status, route);
+  const placeholder = !hasRouters(overview) && html`<p class="empty">Unknown.</p>`;
+  return html`
+    <${Panel} id="links" title="Busiest links" note=${note}>
+      ${placeholder || html`<${ViewTable} rows=${status.busiest_links} />`}
+    <//>
+    <${Panel} id="demands" title="Most limited demands" note=${note}>
+      ${placeholder || html`<${Table} rows=${overview.limited_demands} columns=${DEMAND_COLUMNS} />`}
+    <//>
+    ${status.classes && html`
+      <${Panel} id="classes" title="Traffic classes" note=${note}><${ViewTable} rows=${status.classes} /><//>`}`;
 }
 
-function createPathTable(paths) {
-  return createTable(paths, [
-    ["Path", (row) => row.sites.join(" → ")],
-    ["Split", (row) => (row.split ? formatPercent(row.split) : "standby"), "number"],
-    ["Flow", (row) => formatRate(row.flow_gbps), "number"],
-    ["Latency", (row) => `${row.latency_ms.toFixed(1)} ms`, "number"],
-    ["Bottleneck", (row) => row.bottleneck.join(" → ")],
-    ["Its utilization", (row) => formatPercent(row.utilization), "number"],
-    ["Slice's share used", (row) => formatPercent(row.share_use), "number"],
-  ]);
+function RunColumn({ run: { name, report }, differences, layout, maxUtilization }) {
+  const scene = useMemo(() => ({ ...buildPeakLayer(layout, report), paths: [] }), [layout, report]);
+  const columns = [
+    ["figure", ([label]) => label],
+    ["value", ([, value, , className]) => html`<b class=${className}>${value}</b>`, "number"],
+    [describeRunPeriod(report), ([, , note]) => note],
+  ];
+  return html`
+    <div class="run">
+      <div class="heading">
+        <h3>${report.mode}</h3><p>${name}</p>
+        ${differences.length > 0 && html`<p class="attention">other ${differences.join(", ")}</p>`}
+      </div>
+      <${MapView} layout=${layout} scene=${scene}
+        describeTarget=${(target) => describeMapTarget(layout, scene, target)} />
+      <${WorstLinkChart} points=${report.cycles} range=${[0, 1.1 * maxUtilization]} isSelectable=${false} />
+      <${Table} rows=${listRunFigures(report)} columns=${columns} />
+    </div>`;
 }
 
-function createArcTable(arcs) {
-  return createTable(arcs, [
-    ["Link", formatPair],
-    ["Live capacity", (row) => formatRate(row.capacityGbps), "number"],
-    ["Utilization", (row) => formatPercent(row.utilization), "number"],
-  ]);
-}
-
-function createNodeErrorTable(errors) {
-  return createTable(errors, [
-    ["Node", (row) => row.node], ["Site", (row) => row.site ?? "–"], ["Error", (row) => row.error],
-  ]);
-}
-
-/** The chart's axis covers all of runs, so that the columns are comparable. */
-function createRunColumn({ name, report }, layout, runs) {
-  const canvas = createElement("canvas", {});
-  const peaks = computeBundlePeaks(report, layout);
-  const getName = (arc) => layout.site_names[layout.arc_tail[arc]];
-  const describeTarget = ({ site, bundle }) => site !== undefined ? [layout.site_names[site]] :
-    [`${getName(2 * bundle)} ↔ ${getName(2 * bundle + 1)}: ${formatPercent(peaks[bundle])}`];
-  new NetworkMap(canvas, layout, describeTarget)
-    .setStyles(peaks.map(getUtilizationStyle), layout.site_names.map(() => COLORS.gray));
-  const figures = createTable(listReportFigures(report), [
-    ["", ([label]) => label],
-    ["", ([, value, , className = ""]) => createElement("b", { className }, value), "number"],
-    ["", ([, , note]) => createElement("p", {}, note)],
-  ]);
-  figures.deleteTHead();
-  return createElement("div", { className: "run" },
-    createElement("div", { className: "heading" },
-      createElement("h3", {}, report.mode), createElement("p", {}, name)),
-    canvas,
-    createWorstLinkChart(report.cycles, 2 * CHART_WIDTH / runs.length,
-      [0, ...runs.map((run) => run.report.max_utilization)]),
-    createElement("div", { className: "scrolling" }, figures));
-}
-
-function computeBundlePeaks(report, layout) {
-  const peaks = [];
-  layout.link_bundle.forEach((bundle, link) => {
-    peaks[bundle] = report.link_peak_utilization[link];
-  });
-  return peaks;
+/** The charts have one axis range, so that the columns are comparable. */
+function ComparisonPanel({ state: { context: { layout, compared_runs: runs } } }) {
+  const differences = runs.map(({ input_digests: digests }) =>
+    Object.keys(digests).filter((name) => digests[name] !== runs[0].input_digests[name]));
+  const names = [...new Set(differences.flat())];
+  const maxUtilization = Math.max(1, ...runs.map((run) => run.report.max_utilization));
+  return runs.length > 0 && html`
+    <${Panel} id="comparison" title=${names.length ? "Runs with different inputs" : "Modes side by side"}
+      note="each link's peak utilization">
+      ${names.length > 0 && html`
+        <p class="banner">These runs differ in ${names.join(", ")}, so they do not compare the modes.</p>`}
+      <div class="columns">
+        ${runs.map((run, index) => html`
+          <${RunColumn} run=${run} differences=${differences[index]} layout=${layout}
+            maxUtilization=${maxUtilization} />`)}
+      </div>
+    <//>`;
 }

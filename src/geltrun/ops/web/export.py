@@ -1,0 +1,85 @@
+"""The answers that an exported page holds, since it has no server to ask.
+
+A run has more views than a file can hold. The limits keep the most useful ones, and the page names
+the command for any other.
+"""
+
+import itertools
+from collections.abc import Iterator
+from dataclasses import dataclass, replace
+
+import numpy as np
+
+from geltrun.ops.inspection.link_history import LinkSample
+from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.ops.web.content import Detail, Overview, build_detail
+from geltrun.ops.web.source import Context, PageState, Query, RunSource
+
+MAX_CYCLE_COUNT = 48
+MAX_DETAIL_COUNT = 10_000
+# An answer's cost grows with the network, so its count times the site count is bounded too.
+MAX_SITE_CYCLE_COUNT = 4_000
+MAX_SITE_DETAIL_COUNT = 400_000
+
+Selection = tuple[str, ...]  # the arguments of ``geltrun show``
+
+
+@dataclass(frozen=True)
+class ExportedInstant:
+    query: Query
+    state: PageState
+    details: list[tuple[Selection, Detail]]
+
+
+@dataclass(frozen=True)
+class Export:
+    last_cycle: int
+    contexts: dict[str, Context | None]
+    instants: list[ExportedInstant]  # the page opens with the first
+    link_histories: list[tuple[Selection, list[LinkSample]]]
+
+
+def build_export(source: RunSource, first_query: Query) -> Export:
+    """Return the instant of ``first_query``, then the last cycle, then the nearest cycles."""
+    site_count = source.cluster.network.topology.site_count
+    first_cycle = source.select_view(first_query)[0].cycle
+    recording = source.get_recording()
+    last_cycle = recording.settings.get_cycle(recording.last_time_s)
+    all_cycles = range(recording.history.started_cycle_count)
+    nearest_cycles = sorted(all_cycles, key=lambda cycle: abs(cycle - first_cycle))
+    cycles = list(dict.fromkeys([first_cycle, last_cycle, *nearest_cycles]))
+    cycle_count = min(MAX_CYCLE_COUNT, max(MAX_SITE_CYCLE_COUNT // site_count, 2))
+    queries = [first_query] if first_query.time else []
+    queries += map(Query, cycles[:cycle_count])
+    detail_count = min(MAX_DETAIL_COUNT, MAX_SITE_DETAIL_COUNT // site_count)
+    export = Export(last_cycle, {}, [], [])
+    for query in queries:
+        state, (snapshot, overview) = source.build_state(query), source.select_view(query)
+        selections = dict.fromkeys(
+            itertools.islice(_list_selections(snapshot, overview), detail_count)
+        )
+        detail_count -= len(selections)
+        details = [(each, build_detail(snapshot, each[0], each[1:])) for each in selections]
+        export.contexts[state.context_id] = state.context
+        export.instants.append(ExportedInstant(query, replace(state, context=None), details))
+    export.link_histories.extend(
+        (selection, source.read_link_history(replace(first_query, site=selection[1:])))
+        for selection, _ in export.instants[0].details
+        if selection[0] == "link"
+    )
+    return export
+
+
+def _list_selections(snapshot: Snapshot, overview: Overview) -> Iterator[Selection]:
+    """Yield what the overview links to, then every site, link and demand; some of them twice."""
+    topology = snapshot.cluster.network.topology
+    names = topology.site_names
+    yield from (("demand", row.source, row.target) for row in overview.limited_demands)
+    yield from (("link", row.source, row.target) for row in overview.status.busiest_links)
+    subjects = [row.limiting_link for row in overview.limited_demands]
+    subjects += [problem.sites for problem in overview.problems]
+    yield from (("router" if len(sites) == 1 else "link", *sites) for sites in subjects if sites)
+    yield from (("router", name) for name in names)
+    for arc in np.argsort(-snapshot.utilization):
+        yield "link", names[topology.arc_tail[arc]], names[topology.arc_head[arc]]
+    yield from (("demand", *pair) for pair in itertools.permutations(names, 2))

@@ -1,0 +1,141 @@
+"""Follows a directory while its cluster stops and starts, and while other runs replace it.
+
+One poller feeds all browsers, so viewers add no load to the nodes.
+"""
+
+import asyncio
+import logging
+import time
+from collections.abc import Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from geltrun.model.errors import InputError, RunError
+from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.inspection.polling import open_poller
+from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.ops.web.live_history import LiveHistory
+from geltrun.ops.web.reports import ComparedRun
+from geltrun.ops.web.source import RunSource
+from geltrun.storage.run_directory import RunDirectory
+
+WATCH_INTERVAL_S = 0.5
+RETRY_INTERVAL_S = 10.0
+MIN_POLL_INTERVAL_S = 0.5
+MAX_POLL_INTERVAL_S = 10.0
+POLLS_PER_CYCLE = 3
+# Of one core. They lengthen the intervals for a large cluster and for long logs.
+MAX_POLL_CPU_FRACTION = 0.25
+MAX_LOG_CPU_FRACTION = 0.1
+# A poll is overdue this long after twice its usual period. One silent node delays it by a timeout.
+OVERDUE_MARGIN_S = 8.0
+READ_ERRORS = InputError, RunError, OSError
+
+logger = logging.getLogger(__name__)
+
+
+class _Revision(NamedTuple):
+    is_live: bool
+    manifest_time_ns: int | None
+    report_time_ns: int | None
+
+
+class DirectoryFollower:
+    def __init__(
+        self,
+        directory: RunDirectory,
+        compared_runs: Sequence[ComparedRun],
+        timeout_s: float | None,
+        always_polls: bool,
+    ) -> None:
+        self._directory = directory
+        self._compared_runs = compared_runs
+        self._timeout_s = timeout_s
+        self._always_polls = always_polls
+        self._revision = self._read_revision()
+        self._source: RunSource | str = self._open_source()  # or why there is none
+
+    def get_source(self) -> RunSource:
+        """Raise ``RunError`` unless a source for the directory's current run can answer."""
+        if isinstance(self._source, str):
+            raise RunError(self._source)
+        if _read_change_time(self._directory.manifest_path) != self._revision.manifest_time_ns:
+            raise RunError(f"another run is replacing the one in {self._directory.root}")
+        if self._revision.is_live and self._source.samples is None:
+            raise RunError("the first poll of the nodes is in progress")
+        return self._source
+
+    async def follow_directory(self) -> None:
+        while True:
+            try:
+                if isinstance(self._source, str):
+                    self._revision = self._read_revision()
+                    self._source = await asyncio.to_thread(self._open_source)
+                await self._update_until_change(self._source)
+                self._source = f"{self._directory.root} has changed and is being read"
+            except Exception as error:
+                if not isinstance(error, READ_ERRORS):
+                    logger.exception("cannot follow %s", self._directory.root)
+                self._source = str(error)
+                await asyncio.sleep(WATCH_INTERVAL_S)
+                await self._wait_for_change(time.monotonic() + RETRY_INTERVAL_S)
+
+    def _open_source(self) -> RunSource:
+        cluster = Cluster.from_directory(self._directory)
+        return RunSource(cluster, self._revision.is_live, self._compared_runs)
+
+    def _read_revision(self) -> _Revision:
+        directory = self._directory
+        is_live = self._always_polls or not has_stopped(directory)
+        report_time_ns = None if is_live else _read_change_time(directory.report_path)
+        return _Revision(is_live, _read_change_time(directory.manifest_path), report_time_ns)
+
+    async def _wait_for_change(self, deadline_s: float = float("inf")) -> None:
+        """A file that disappears while it is read is a change too."""
+        with suppress(*READ_ERRORS):
+            while time.monotonic() < deadline_s and self._read_revision() == self._revision:
+                await asyncio.sleep(WATCH_INTERVAL_S)
+
+    async def _update_until_change(self, source: RunSource) -> None:
+        coroutines = [self._wait_for_change()]
+        if self._revision.is_live:
+            interval_s = source.cluster.manifest.settings.cycle_s / POLLS_PER_CYCLE
+            interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
+            coroutines += self._poll_nodes(source, interval_s), _refresh_logs(source, interval_s)
+        tasks = list(map(asyncio.create_task, coroutines))
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            done.pop().result()
+        finally:
+            for task in tasks:
+                task.cancel()
+
+    async def _poll_nodes(self, source: RunSource, interval_s: float) -> None:
+        history = LiveHistory(source.cluster)
+        async with open_poller(source.cluster, self._timeout_s) as poller:
+            while True:
+                start_s, start_cpu_s = time.monotonic(), time.thread_time()
+                source.samples = history.add_snapshot(await poller.poll_snapshot())
+                delay_s = max(
+                    interval_s, (time.thread_time() - start_cpu_s) / MAX_POLL_CPU_FRACTION
+                )
+                source.max_age_s = 2 * (time.monotonic() - start_s + delay_s) + OVERDUE_MARGIN_S
+                await asyncio.sleep(delay_s)
+
+
+async def _refresh_logs(source: RunSource, interval_s: float) -> None:
+    while True:
+        start_s = time.monotonic()
+        try:
+            await asyncio.to_thread(source.read_logs)
+        except READ_ERRORS as error:
+            source.log_error = str(error)
+        await asyncio.sleep(max(interval_s, (time.monotonic() - start_s) / MAX_LOG_CPU_FRACTION))
+
+
+def _read_change_time(path: Path) -> int | None:
+    try:
+        return path.stat().st_mtime_ns
+    except FileNotFoundError:
+        return None

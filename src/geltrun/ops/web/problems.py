@@ -1,0 +1,113 @@
+"""What needs an operator's attention in a snapshot."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+from enum import StrEnum
+
+import numpy as np
+
+from geltrun.model.formatting import format_number
+from geltrun.model.node import Role
+from geltrun.model.settings import LEASE_CYCLES
+from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow, describe_arc
+
+OVERLOAD_UTILIZATION = 1.000001  # routers measure in single precision
+MAX_LOST_FRACTION = 0.05
+
+
+class Severity(StrEnum):
+    CRITICAL = "critical"
+    WARNING = "warning"
+    INTENDED = "intended"  # an operator's command caused it
+
+
+@dataclass(frozen=True)
+class Problem:
+    """``slice``, ``sites`` and ``link`` name its subject as in a ``TimelineEntry``."""
+
+    severity: Severity
+    kind: str
+    detail: str
+    slice: int | None = None
+    sites: tuple[str, ...] | None = None
+    link: str | None = None
+
+
+def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
+    """Return the most severe first."""
+    if not snapshot.routers:
+        error = next(iter(snapshot.node_errors.values()))
+        return [Problem(Severity.CRITICAL, "all_routers_unreachable", error)]
+    problems = [*_list_node_problems(snapshot)]
+    for row in status.slices:
+        problems += _list_slice_problems(row, snapshot.cluster.manifest.settings.cycle_s)
+    problems += _list_link_problems(snapshot, status)
+    problems += [
+        Problem(Severity.INTENDED, "site_drained", "closed to transit traffic", sites=(name,))
+        for name in status.drained_sites
+    ]
+    if len(status.deployments) > 1:
+        detail = f"routers run {len(status.deployments)} deployments"
+        problems.append(Problem(Severity.INTENDED, "migration", detail))
+    return sorted(problems, key=lambda problem: list(Severity).index(problem.severity))
+
+
+def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
+    """A cycle counts as missed from its middle, because its rollout takes some time."""
+    if row.lease_remaining_s is None:
+        return 0
+    return int(LEASE_CYCLES - row.lease_remaining_s / cycle_s - 0.5)
+
+
+def _list_node_problems(snapshot: Snapshot) -> Iterator[Problem]:
+    names = snapshot.cluster.network.topology.site_names
+    for node, error in sorted(snapshot.node_errors.items()):
+        kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
+        if node.role is Role.ROUTER:
+            sites = names[node.index : node.index + 1] or None  # a migration may add it later
+            yield Problem(Severity.CRITICAL, kind, detail, sites=sites)
+        else:
+            yield Problem(Severity.CRITICAL, kind, detail, node.index)
+
+
+def _list_slice_problems(row: SliceRow, cycle_s: float) -> Iterator[Problem]:
+    for state, kind in ("empty", "no_plan"), ("safe", "fallback"):
+        if state in row.routers:
+            detail = f"{row.routers[state]} of {sum(row.routers.values())} routers"
+            yield Problem(Severity.CRITICAL, kind, detail, row.slice)
+    if count_missed_cycles(row, cycle_s) > 0:
+        detail = f"fallback in {row.lease_remaining_s:.0f} s"
+        yield Problem(Severity.WARNING, "lease_not_renewed", detail, row.slice)
+    if row.controller == "frozen":
+        yield Problem(Severity.INTENDED, "freeze", "its plan does not follow traffic", row.slice)
+    for kind, lost_gbps, max_fraction in (
+        ("rate_limited", row.limited_gbps, MAX_LOST_FRACTION),
+        ("policer_drops", row.policer_drop_gbps, ROUNDING_LOSS),
+    ):
+        if lost_gbps and row.offered_gbps and lost_gbps > max_fraction * row.offered_gbps:
+            detail = (
+                f"{format_number(lost_gbps)} Gbps, {lost_gbps / row.offered_gbps:.1%} of offered"
+            )
+            yield Problem(Severity.WARNING, kind, detail, row.slice)
+
+
+def _list_link_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
+    arcs = np.flatnonzero(snapshot.utilization > OVERLOAD_UTILIZATION)
+    for arc in arcs[np.argsort(-snapshot.utilization[arcs])]:
+        row = describe_arc(snapshot, arc)
+        detail = f"{row.utilization:.1%} of its capacity"
+        yield Problem(Severity.CRITICAL, "overload", detail, sites=(row.source, row.target))
+    link_bundle = snapshot.cluster.network.topology.link_bundle
+    member_count = np.bincount(link_bundle)
+    unusable_links = [member.link for member in status.unusable_links or ()]
+    up_count = np.bincount(np.delete(link_bundle, unusable_links), minlength=len(member_count))
+    for member in status.unusable_links or ():
+        bundle = link_bundle[member.link]
+        yield Problem(
+            Severity.WARNING if member.state == "down" else Severity.INTENDED,
+            f"{'member' if up_count[bundle] else 'link'}_{member.state}",
+            f"{up_count[bundle]} of {member_count[bundle]} members in service",
+            sites=member.sites,
+            link=member.name,
+        )

@@ -1,0 +1,188 @@
+"""Answers the page's queries about one run, from its polls and from its logs.
+
+One answer holds everything that the page displays, so no page mixes two runs or two instants.
+"""
+
+import math
+import secrets
+import time
+from collections.abc import Sequence
+from dataclasses import dataclass, field
+from enum import StrEnum
+from functools import lru_cache
+
+from geltrun.model.errors import InputError, RunError
+from geltrun.ops.inspection.link_history import LinkSample, read_link_history, sample_link
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.search import find_arc
+from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
+from geltrun.ops.web import content, reports
+from geltrun.ops.web.layout import MapLayout, build_layout
+from geltrun.ops.web.live_history import Samples
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME
+
+MAX_TIMELINE_ENTRY_COUNT = 2000
+CACHED_SNAPSHOT_COUNT = 2
+# The cycles of one block have the same period of link history, which is then read only once.
+LINK_HISTORY_BLOCK_CYCLES = 6
+
+
+class Phase(StrEnum):
+    WAITING = "waiting"  # the directory holds no complete run
+    LIVE = "live"
+    UNREACHABLE = "unreachable"  # no router answers, but no supervisor has logged a stop
+    STOPPED = "stopped"
+    FINISHED = "finished"
+
+
+@dataclass(frozen=True)
+class Query:
+    """Without ``cycle`` and ``time``, it asks for the latest state."""
+
+    cycle: int | None = None
+    time: str | None = None
+    show: str | None = None  # "router", "link" or "demand"
+    site: tuple[str, ...] = ()
+    context_id: str = ""  # of the context that the browser already has
+
+
+@dataclass(frozen=True)
+class Context:
+    """The large part of a state that seldom changes."""
+
+    layout: MapLayout
+    report: reports.RunFigures | None
+    compared_runs: list[reports.ComparedRun]
+
+
+@dataclass(frozen=True)
+class PageState:
+    phase: Phase
+    error: str | None = None  # why there is no overview
+    context_id: str = ""
+    context: Context | None = None
+    overview: content.Overview | None = None
+    detail: content.Detail | None = None
+    age_s: float = 0.0  # of a poll
+    max_age_s: float | None = None  # after which the next poll is overdue
+    promises: dict[str, reports.PromiseRow] = field(default_factory=dict)
+    history: list[content.HistoryPoint] = field(default_factory=list)
+    timeline: list[TimelineEntry] = field(default_factory=list)
+    omitted_entry_count: int = 0
+    logged_cycle_count: int = 0
+    log_error: str | None = None
+
+
+class RunSource:
+    def __init__(
+        self, cluster: Cluster, is_live: bool, compared_runs: Sequence[reports.ComparedRun]
+    ) -> None:
+        """If ``is_live``, the caller sets ``samples`` and calls ``read_logs`` periodically."""
+        self.cluster = cluster
+        self.samples: Samples | None = None
+        self.max_age_s: float | None = None
+        self.log_error: str | None = "the logs have not been read yet"
+        self._id = secrets.token_hex(8)
+        self._logs: tuple[Recording, list[TimelineEntry]] | None = None
+        self._report: reports.RunFigures | None = None
+        self._runs = [run for run in compared_runs if reports.has_same_topology(run, cluster)]
+        self._layouts: dict[str, MapLayout] = {}  # by deployment ID
+        self._get_logged_view = lru_cache(CACHED_SNAPSHOT_COUNT)(self._read_logged_view)
+        if not cluster.manifest.is_simulated and cluster.manifest.settings.epoch_s == 0:
+            raise RunError(f"the nodes of {cluster.directory.root} are starting")
+        if is_live:
+            return
+        # Only its report shows that a simulation has written all of its logs.
+        if cluster.manifest.is_simulated or cluster.directory.report_path.exists():
+            self._report = reports.read_report(cluster.directory)
+            if self._runs:
+                self._runs.insert(0, reports.read_compared_run(cluster))
+        self.read_logs()
+
+    def read_logs(self) -> None:
+        recording = Recording(self.cluster)
+        self._logs, self.log_error = (recording, list_timeline(recording)), None
+
+    def get_recording(self) -> Recording:
+        if self._logs is None:
+            raise InputError(f"a past cycle needs the logs: {self.log_error}")
+        return self._logs[0]
+
+    def build_state(self, query: Query) -> PageState:
+        samples, report = self.samples, self._report
+        try:
+            snapshot, overview = self.select_view(query, samples)
+        except InputError as error:
+            return PageState(self._get_phase(samples), str(error))
+        context_id = f"{self._id}-{snapshot.cluster.deployment_id}"
+        promises = report.promises if report else {}
+        history = content.list_reported_history(report) if report else []
+        timeline = self._merge_timelines(samples)
+        return PageState(
+            self._get_phase(samples),
+            context_id=context_id,
+            context=None if context_id == query.context_id else self._get_context(snapshot.cluster),
+            overview=overview,
+            detail=content.build_detail(snapshot, query.show, query.site) if query.show else None,
+            age_s=time.time() - snapshot.time_s if snapshot.is_live else 0.0,
+            max_age_s=self.max_age_s if snapshot.is_live else None,
+            promises=samples.promises if samples else promises,
+            history=samples.history if samples else history,
+            timeline=timeline[-MAX_TIMELINE_ENTRY_COUNT:],
+            omitted_entry_count=max(len(timeline) - MAX_TIMELINE_ENTRY_COUNT, 0),
+            logged_cycle_count=self._logs[0].history.started_cycle_count if self._logs else 0,
+            log_error=self.log_error,
+        )
+
+    def read_link_history(self, query: Query) -> list[LinkSample]:
+        if len(query.site) != 2:
+            raise InputError(f"the query has {len(query.site)} sites; expected the 2 of a link")
+        samples = self.samples
+        snapshot, _ = self.select_view(query, samples)
+        arc = find_arc(snapshot.cluster.network.topology, *query.site)
+        if samples and snapshot.is_live:
+            snapshots = samples.link_snapshots
+            return [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
+        recording = self.get_recording()
+        end_cycle = (snapshot.cycle // LINK_HISTORY_BLOCK_CYCLES + 2) * LINK_HISTORY_BLOCK_CYCLES
+        last_cycle = min(end_cycle, recording.history.started_cycle_count) - 1
+        return read_link_history(recording, arc, recording.get_cycle_time(last_cycle))
+
+    def select_view(
+        self, query: Query, samples: Samples | None = None
+    ) -> tuple[Snapshot, content.Overview]:
+        if query.time is not None:
+            return self._get_logged_view(self.get_recording().parse_time(query.time))
+        if query.cycle is not None:
+            return self._get_logged_view(self.get_recording().get_cycle_time(query.cycle))
+        if samples:
+            return samples.snapshot, samples.overview
+        return self._get_logged_view(self.get_recording().last_time_s)
+
+    def _read_logged_view(self, time_s: float) -> tuple[Snapshot, content.Overview]:
+        snapshot = self.get_recording().read_snapshot(time_s)
+        return snapshot, content.build_overview(snapshot)
+
+    def _get_context(self, cluster: Cluster) -> Context:
+        if cluster.deployment_id not in self._layouts:
+            self._layouts[cluster.deployment_id] = build_layout(cluster.network)
+        return Context(self._layouts[cluster.deployment_id], self._report, self._runs)
+
+    def _get_phase(self, samples: Samples | None) -> Phase:
+        if samples:
+            return Phase.LIVE if samples.snapshot.routers else Phase.UNREACHABLE
+        is_run = RUN_SUPERVISOR_NAME in self.get_recording().history.logs.by_writer
+        has_last_cycle = self.cluster.manifest.is_simulated or is_run
+        return Phase.FINISHED if self._report and has_last_cycle else Phase.STOPPED
+
+    def _merge_timelines(self, samples: Samples | None) -> list[TimelineEntry]:
+        """The polls cover the time after the logs, or all of it if those are on other machines."""
+        entries: list[TimelineEntry] = []
+        end_cycle = -math.inf
+        if self._logs:
+            (recording, entries), settings = self._logs, self.cluster.manifest.settings
+            end_cycle = (recording.history.end_s - settings.epoch_s) / settings.cycle_s
+        if samples:
+            entries = entries + [each for each in samples.timeline if each.start_cycle > end_cycle]
+        return sorted(entries, key=lambda entry: entry.start_cycle)
