@@ -22,7 +22,7 @@ def measure_step_response(scenario: Scenario, directory: RunDirectory, step_s: f
     """Return the whole seconds until the admitted traffic stays within 1% of its settled value.
 
     Both are fractions of each row's optimum. The settled value is the median from half a cycle to
-    one cycle after the step.
+    one cycle after the step. The result is infinite if it is not reached within half a cycle.
     """
     time_s = step_s + np.arange(scenario.cycle_s)
     rows = [scenario.get_row(0, each) for each in time_s]
@@ -43,7 +43,7 @@ def measure_step_response(scenario: Scenario, directory: RunDirectory, step_s: f
         optimum_gbps[row] = solution.upper_bound_gbps
     early, late = np.array_split(admitted_gbps / [optimum_gbps[row] for row in rows], 2)
     is_low = early < (1 - SETTLED_TOLERANCE) * np.median(late)
-    return float(np.flatnonzero(is_low).max(initial=-1) + 1)
+    return np.inf if is_low[-1] else float(np.flatnonzero(is_low).max(initial=-1) + 1)
 
 
 def count_needless_detours(scenario: Scenario, directory: RunDirectory, time_s: float) -> int:

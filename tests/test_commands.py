@@ -66,13 +66,13 @@ def test_an_idle_headend_can_start_sending_on_an_idle_network(directory):
     assert read_throughput(directory) > 0.99
 
 
-def test_the_trace_omits_a_policy_that_has_no_weight(directory):
+def test_the_trace_lists_a_policy_without_weight_with_a_limit_of_zero(directory):
     add_event(directory, kind="link_down", link=1, start_cycle=1)
     assert run_simulation(directory) == 0
     trace = read_trace(directory, 1)
     total_weight = np.add.reduceat(trace["path_weight"], trace["policy_path_offset"][:-1])
     assert len(total_weight) == trace["change_policy_offset"][-1] == len(trace["policy_target"])
-    assert total_weight.min() > 0
+    assert set(trace["policy_rate_limit_gbps"][total_weight == 0]) == {0}
 
 
 def test_a_plan_outlives_its_controller_by_three_cycles_of_one_second(directory):
