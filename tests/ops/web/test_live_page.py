@@ -43,6 +43,8 @@ def test_the_page_follows_a_stop_and_a_start(page, tmp_path):
         with start_nodes(directory):
             wait_for_plans(page)
             expect(page.locator("#warning")).to_have_count(0)
+            pages.select_cycle(page, 0)
+            expect(page.locator("#warning")).to_contain_text("running, but these figures are from")
 
 
 def test_drains_and_freezes_are_named_drawn_and_dated(page, tmp_path):

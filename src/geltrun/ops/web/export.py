@@ -12,7 +12,7 @@ import numpy as np
 
 from geltrun.ops.inspection.link_history import LinkSample
 from geltrun.ops.inspection.snapshot import Snapshot
-from geltrun.ops.web.content import Detail, Overview, build_detail
+from geltrun.ops.web.content import ROW_COUNT, Detail, Overview, build_detail
 from geltrun.ops.web.source import Context, PageState, Query, RunSource
 
 MAX_CYCLE_COUNT = 48
@@ -55,10 +55,9 @@ def build_export(source: RunSource, first_query: Query) -> Export:
     export = Export(last_cycle, {}, [], [])
     for query in queries:
         state, (snapshot, overview) = source.build_state(query), source.select_view(query)
-        selections = dict.fromkeys(
-            itertools.islice(_list_selections(snapshot, overview), detail_count)
-        )
-        detail_count -= len(selections)
+        other_selections = list(itertools.islice(_list_all_selections(snapshot), detail_count))
+        detail_count -= len(other_selections)
+        selections = dict.fromkeys([*_list_linked_selections(overview), *other_selections])
         details = [(each, build_detail(snapshot, each[0], each[1:])) for each in selections]
         export.contexts[state.context_id] = state.context
         export.instants.append(ExportedInstant(query, replace(state, context=None), details))
@@ -70,15 +69,17 @@ def build_export(source: RunSource, first_query: Query) -> Export:
     return export
 
 
-def _list_selections(snapshot: Snapshot, overview: Overview) -> Iterator[Selection]:
-    """Yield what the overview links to, then every site, link and demand; some of them twice."""
-    topology = snapshot.cluster.network.topology
-    names = topology.site_names
+def _list_linked_selections(overview: Overview) -> Iterator[Selection]:
     yield from (("demand", row.source, row.target) for row in overview.limited_demands)
     yield from (("link", row.source, row.target) for row in overview.status.busiest_links)
     subjects = [row.limiting_link for row in overview.limited_demands]
-    subjects += [problem.sites for problem in overview.problems]
+    subjects += [problem.sites for problem in overview.problems[:ROW_COUNT]]
     yield from (("router" if len(sites) == 1 else "link", *sites) for sites in subjects if sites)
+
+
+def _list_all_selections(snapshot: Snapshot) -> Iterator[Selection]:
+    topology = snapshot.cluster.network.topology
+    names = topology.site_names
     yield from (("router", name) for name in names)
     for arc in np.argsort(-snapshot.utilization):
         yield "link", names[topology.arc_tail[arc]], names[topology.arc_head[arc]]

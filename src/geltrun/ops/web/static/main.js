@@ -27,6 +27,9 @@ function describeWarning(state, hasFailed, staleText) {
   if (state.phase === "unreachable" && state.overview) {
     return "No router answers: the cluster is stopped, or cut off from this server.";
   }
+  if (state.phase === "live" && state.overview?.status.origin === "logs") {
+    return `The cluster is running, but these figures are from ${formatTime(state.overview.status.time)}.`;
+  }
   return state.error;
 }
 
@@ -71,7 +74,7 @@ function Page() {
         ${warning && html`
           <p id="warning" class="banner" role="status">
             ${warning}${" "}
-            ${state.error && !isLatest(route) && html`<${RouteLink} changes=${LATEST}>Show the latest state<//>`}
+            ${!isStale && !isLatest(route) && html`<${RouteLink} changes=${LATEST}>Show the latest state<//>`}
           </p>`}
       </header>
       ${state.overview && html`<${Dashboard} state=${state} route=${route} isStale=${isStale} />`}
