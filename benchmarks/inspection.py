@@ -24,10 +24,11 @@ from geltrun.storage.run_directory import RunDirectory
 SCRAPED_ROUTER_COUNT = 20
 WAIT_FOR_FRAME = "new Promise(done => requestAnimationFrame(() => requestAnimationFrame(done)))"
 # Reading a pixel forces the browser to rasterize the frame.
-MEASURE_REDRAW = """() => {
+MEASURE_REDRAW = """async (element) => {
     const start = performance.now();
-    networkMap.drawFrame();
-    networkMap.canvas.getContext("2d").getImageData(0, 0, 1, 1);
+    element.networkMap.setScene(element.networkMap.scene);
+    await new Promise(requestAnimationFrame);
+    element.querySelector(".leaflet-overlay-pane canvas").getContext("2d").getImageData(0, 0, 1, 1);
     return performance.now() - start;
 }"""
 
@@ -77,7 +78,12 @@ def measure_directory(directory: Path, repeat_count: int) -> Measurements:
 def measure_page(directory: Path, repeat_count: int) -> Measurements:
     def load_page() -> None:
         page.goto(url)
+        page.locator("#network .map").wait_for()
         page.evaluate(WAIT_FOR_FRAME)
+
+    def open_link(result_selector: str) -> None:
+        page.locator("#links tbody a").first.click()
+        page.locator(result_selector).wait_for()
 
     command = [*GELTRUN, "web", directory, "--port", "0"]
     with sync_playwright() as playwright:
@@ -89,8 +95,11 @@ def measure_page(directory: Path, repeat_count: int) -> Measurements:
                 url = server.stdout.readline().split()[-1]
                 yield "`web` until it serves, ms", [1000 * (time.perf_counter() - start_s)]
                 yield "page load, ms", [measure_ms(load_page) for _ in range(repeat_count)]
-                yield "map redraw, ms", [page.evaluate(MEASURE_REDRAW) for _ in range(repeat_count)]
-                yield "page size, KiB", [len(page.goto(url).body()) / 1024]
+                redraw_map = partial(page.locator("#network .map").evaluate, MEASURE_REDRAW)
+                yield "map redraw, ms", [redraw_map() for _ in range(repeat_count)]
+                yield "link panel, ms", [measure_ms(partial(open_link, "#detail .members"))]
+                yield "its history, ms", [measure_ms(partial(open_link, "#link-history"))]
+                yield "first answer, KiB", [len(page.request.get(f"{url}state.json").body()) / 1024]
             finally:
                 server.kill()
 

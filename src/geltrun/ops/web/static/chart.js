@@ -2,10 +2,14 @@
 
 const CHART_HEIGHT_PX = 150;
 const AXIS_STYLE = {
-  stroke: COLORS.gray, font: "11px Inter, system-ui, sans-serif",
-  grid: { stroke: "#232c3c", width: 1 }, ticks: { show: false },
+  stroke: COLORS.gray,
+  font: "11px Inter, system-ui, sans-serif",
+  grid: { stroke: "#232c3c", width: 1 },
+  ticks: { show: false },
 };
-const CYCLE_STEPS = [0, 1, 2, 3, 4, 5, 6].flatMap((power) => [1, 2, 5].map((step) => step * 10 ** power));
+const CYCLE_STEPS = [0, 1, 2, 3, 4, 5, 6].flatMap((power) =>
+  [1, 2, 5].map((step) => step * 10 ** power),
+);
 
 function drawCycleMarker(plot, cycle) {
   if (cycle == null) return;
@@ -29,7 +33,11 @@ function buildChartOptions({ series, formatValue, range }, getMarkedCycle) {
     series: [
       { label: "cycle", value: (_, cycle) => (cycle == null ? "" : Math.floor(cycle)) },
       ...series.map(({ label, color, isDashed }) => ({
-        label, stroke: color, width: 1.8, dash: isDashed ? [3, 5] : [], value: formatLegendValue,
+        label,
+        stroke: color,
+        width: 1.8,
+        dash: isDashed ? [3, 5] : [],
+        value: formatLegendValue,
         points: { size: 3, fill: color, space: 20 },
       })),
     ],
@@ -45,9 +53,14 @@ function Chart(properties) {
   const data = [cycles, ...series.map(({ values }) => values)];
   marker.current = markedCycle;
   useLayoutEffect(() => {
-    const chart = new uPlot(buildChartOptions(properties, () => marker.current), data, container.current);
+    const chart = new uPlot(
+      buildChartOptions(properties, () => marker.current),
+      data,
+      container.current,
+    );
     const observer = new ResizeObserver(([{ contentRect }]) =>
-      chart.setSize({ width: contentRect.width, height: CHART_HEIGHT_PX }));
+      chart.setSize({ width: contentRect.width, height: CHART_HEIGHT_PX }),
+    );
     observer.observe(container.current);
     plot.current = chart;
     return () => {
@@ -71,14 +84,20 @@ function ThroughputChart({ points, markedCycle }) {
     { label: "delivered", color: COLORS.green, values: getValues("delivered_gbps") },
   ].filter(({ values }) => values.some((value) => value != null));
   return html`
-    <${Chart} cycles=${getValues("cycle")} series=${series} formatValue=${formatRate} markedCycle=${markedCycle} />`;
+    <${Chart} cycles=${getValues("cycle")} series=${series} formatValue=${formatRate}
+      markedCycle=${markedCycle} />`;
 }
 
 function WorstLinkChart({ points, ...properties }) {
   const series = [
     { label: "capacity", color: COLORS.red, values: points.map(() => 1), isDashed: true },
-    { label: "worst link", color: COLORS.blue, values: points.map((point) => point.max_utilization) },
+    {
+      label: "worst link",
+      color: COLORS.blue,
+      values: points.map((point) => point.max_utilization),
+    },
   ];
   const cycles = points.map((point) => point.cycle);
-  return html`<${Chart} cycles=${cycles} series=${series} formatValue=${formatPercent} ...${properties} />`;
+  return html`<${Chart} cycles=${cycles} series=${series} formatValue=${formatPercent}
+    ...${properties} />`;
 }

@@ -34,7 +34,9 @@ class ExportClient {
 
   static #decodeExport() {
     const bytes = Uint8Array.from(atob(PAGE.export_gzip), (character) => character.charCodeAt(0));
-    return new Response(new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip"))).json();
+    return new Response(
+      new Blob([bytes]).stream().pipeThrough(new DecompressionStream("gzip")),
+    ).json();
   }
 
   static #findAnswer(answers, { show, site }) {
@@ -77,7 +79,8 @@ function usePolledValue(fetchValue, key, isFinal = () => false) {
           setAnswer({ key, value, receivedAtMs: Date.now() });
           isActive &&= !isFinal(value);
         },
-        () => setAnswer((lastAnswer) => ({ ...lastAnswer, hasFailed: true }))));
+        () => setAnswer((lastAnswer) => ({ ...lastAnswer, hasFailed: true })),
+      ));
       if (!IS_EXPORTED) timerId = setTimeout(pollValue, REFRESH_INTERVAL_MS);
     };
     pollValue();

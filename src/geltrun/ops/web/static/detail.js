@@ -10,12 +10,14 @@ function LinkHistory({ route, status }) {
   const markedCycle = samples.findLast((sample) => sample.time <= status.time)?.cycle;
   const renderChart = (title, field, formatValue) => {
     const series = status.slices.map(({ slice }) => ({
-      label: `slice ${slice}`, color: getSliceColor(slice),
+      label: `slice ${slice}`,
+      color: getSliceColor(slice),
       values: samples.map((sample) => sample[field][slice]),
     }));
     return html`
       <h3>${title}</h3>
-      <${Chart} cycles=${cycles} series=${series} formatValue=${formatValue} markedCycle=${markedCycle} />`;
+      <${Chart} cycles=${cycles} series=${series} formatValue=${formatValue}
+        markedCycle=${markedCycle} />`;
   };
   return html`
     <div id="link-history">
@@ -30,20 +32,35 @@ function RelatedLinks({ route: { show, site: names }, layout, hasView }) {
   const neighbours = layout.arc_tail.filter((_, arc) => layout.arc_tail[arc ^ 1] === source);
   const targets = [];
   if (source >= 0 && target >= 0) {
-    targets.push(["router", [names[0]]], ["router", [names[1]]], [show, names.toReversed(), "reverse"]);
+    targets.push(
+      ["router", [names[0]]],
+      ["router", [names[1]]],
+      [show, names.toReversed(), "reverse"],
+    );
     if (show === "link") targets.push(["demand", names, "demand between these sites"]);
     else if (neighbours.includes(target)) targets.push(["link", names, "direct link"]);
   } else if (!hasView) {
     targets.push(...neighbours.map((site) => ["link", [layout.site_names[site], names[0]]]));
   }
-  return targets.length > 0 && html`
+  return (
+    targets.length > 0 &&
+    html`
     <nav aria-label="Related">
-      ${targets.map(([subject, sites, label]) =>
-        html`<${SubjectLink} show=${subject} sites=${sites} children=${label} />`)}
-    </nav>`;
+      ${targets.map(
+        ([subject, sites, label]) =>
+          html`<${SubjectLink} show=${subject} sites=${sites} children=${label} />`,
+      )}
+    </nav>`
+  );
 }
 
-function SliceDetail({ slice, state: { overview, context: { layout } } }) {
+function SliceDetail({
+  slice,
+  state: {
+    overview,
+    context: { layout },
+  },
+}) {
   const row = overview.status.slices[slice];
   if (!row) return html`<p class="empty">There is no slice ${slice}.</p>`;
   const sites = layout.site_names
@@ -53,13 +70,23 @@ function SliceDetail({ slice, state: { overview, context: { layout } } }) {
 }
 
 function DetailContent({ state }) {
-  const { route, detail, overview: { status }, context: { layout } } = state;
+  const {
+    route,
+    detail,
+    overview: { status },
+    context: { layout },
+  } = state;
   if (route.show === "slice") return html`<${SliceDetail} slice=${route.slice} state=${state} />`;
   return html`
     <${RelatedLinks} route=${route} layout=${layout} hasView=${Boolean(detail.view)} />
-    ${detail.view ? html`<${View} view=${detail.view} />` : html`<p class="banner">${detail.error}</p>`}
-    ${detail.view && route.show === "link" && html`
-      <${LinkHistory} key=${state.context_id} route=${route} status=${status} />`}`;
+    ${detail.view && html`<${View} view=${detail.view} />`}
+    ${detail.error && html`<p class="banner">${detail.error}</p>`}
+    ${
+      detail.view &&
+      route.show === "link" &&
+      html`
+      <${LinkHistory} key=${state.context_id} route=${route} status=${status} />`
+    }`;
 }
 
 /** route is the requested one. Until state answers its selection, the panel is empty. */
@@ -76,16 +103,21 @@ function DetailPanel({ route, state, staleText }) {
     heading.current.focus({ preventScroll: true });
     document.getElementById("network").scrollIntoView({ block: "nearest" });
   }, [selectionKey]);
-  const subject = Object.hasOwn(SUBJECT_LABELS, route.show) ? SUBJECT_LABELS[route.show] : route.show;
+  const subject = Object.hasOwn(SUBJECT_LABELS, route.show)
+    ? SUBJECT_LABELS[route.show]
+    : route.show;
   return html`
     <aside id="detail" aria-labelledby="detail-title">
       <div class="heading">
-        <h2 id="detail-title" tabindex="-1" ref=${heading}>${subject} ${route.slice ?? route.site.join(" → ")}</h2>
+        <h2 id="detail-title" tabindex="-1" ref=${heading}>
+          ${subject} ${route.slice ?? route.site.join(" → ")}
+        </h2>
         <p>${staleText || describeInstant(state.overview.status, state.route)}</p>
         <button onClick=${() => changeRoute(NO_SELECTION)} aria-keyshortcuts="Escape">Close</button>
       </div>
       <div class="content" key=${selectionKey}>
-        ${isAnswered ? html`<${DetailContent} state=${state} />` : html`<p class="empty">Loading.</p>`}
+        ${isAnswered && html`<${DetailContent} state=${state} />`}
+        ${!isAnswered && html`<p class="empty">Loading.</p>`}
       </div>
     </aside>`;
 }

@@ -9,8 +9,12 @@ const UNKNOWN = "–";
 const OVERLOAD_UTILIZATION = 1.000001;
 const COLORS = { blue: "#58a6ff", green: "#43d39e", gray: "#8d9ab0", red: "#ff6170" };
 const STATE_COLORS = {
-  plan: "#2c9672", aging: "#c9c25a", bridge: "#f59b42", safe: "#a583f0",
-  empty: "#ffb3c1", unreachable: COLORS.red,
+  plan: "#2c9672",
+  aging: "#c9c25a",
+  bridge: "#f59b42",
+  safe: "#a583f0",
+  empty: "#ffb3c1",
+  unreachable: COLORS.red,
 };
 const INITIAL_ROW_COUNT = 100;
 
@@ -70,7 +74,9 @@ function Panel({ id, title, note, controls, children }) {
 /** Return the first of rows, and a button that adds the rest. */
 function useRowLimit(rows) {
   const [rowCount, setRowCount] = useState(INITIAL_ROW_COUNT);
-  const button = rows.length > rowCount && html`
+  const button =
+    rows.length > rowCount &&
+    html`
     <button onClick=${() => setRowCount(Infinity)}>Show all ${formatCount(rows.length)}</button>`;
   return [rows.slice(0, rowCount), button];
 }
@@ -80,13 +86,18 @@ function Table({ rows, columns, getTitle }) {
   const [visibleRows, button] = useRowLimit(rows);
   if (!rows.length) return html`<p class="empty">None.</p>`;
   const renderRow = (row) => html`
-    ${getTitle && html`
-      <tr class="row-title"><td colspan=${columns.length}>${getTitle(row)}</td></tr>`}
+    ${
+      getTitle &&
+      html`
+      <tr class="row-title"><td colspan=${columns.length}>${getTitle(row)}</td></tr>`
+    }
     <tr>${columns.map(([, getCell, name]) => html`<td class=${name}>${getCell(row)}</td>`)}</tr>`;
   return html`
     <div class="scrolling">
       <table>
-        <thead><tr>${columns.map(([title, , name]) => html`<th class=${name}>${title}</th>`)}</tr></thead>
+        <thead>
+          <tr>${columns.map(([title, , name]) => html`<th class=${name}>${title}</th>`)}</tr>
+        </thead>
         <tbody>${visibleRows.map(renderRow)}</tbody>
       </table>
       ${button}

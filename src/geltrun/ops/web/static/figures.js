@@ -12,34 +12,60 @@ function describeInstant(status, route) {
 
 function listRunFigures(report) {
   return [
-    ["Delivered", formatRate(report.delivered_gbps),
-      `${formatPercent(report.throughput_vs_offered, 2)} of offered`],
-    ["Against a central solver", formatPercent(report.throughput_vs_central, 2),
-      `${formatPercent(report.worst_cycle_vs_central, 2)} in the worst cycle`],
-    ["Against the optimum", formatPercent(report.throughput_vs_optimum, 2),
-      `${formatPercent(report.worst_cycle_vs_optimum, 2)} in the worst cycle`],
-    ["Worst link", formatPercent(report.max_utilization),
+    [
+      "Delivered",
+      formatRate(report.delivered_gbps),
+      `${formatPercent(report.throughput_vs_offered, 2)} of offered`,
+    ],
+    [
+      "Against a central solver",
+      formatPercent(report.throughput_vs_central, 2),
+      `${formatPercent(report.worst_cycle_vs_central, 2)} in the worst cycle`,
+    ],
+    [
+      "Against the optimum",
+      formatPercent(report.throughput_vs_optimum, 2),
+      `${formatPercent(report.worst_cycle_vs_optimum, 2)} in the worst cycle`,
+    ],
+    [
+      "Worst link",
+      formatPercent(report.max_utilization),
       `${report.overloaded_cycle_count} of ${report.cycle_count} cycles overloaded`,
-      getOverloadClass(report.max_utilization)],
-    ["Cycle latency, p99", formatSeconds(report.cycle_latency_s.p99),
-      `median ${formatSeconds(report.cycle_latency_s.p50)}`],
+      getOverloadClass(report.max_utilization),
+    ],
+    [
+      "Cycle latency, p99",
+      formatSeconds(report.cycle_latency_s.p99),
+      `median ${formatSeconds(report.cycle_latency_s.p50)}`,
+    ],
     ["Latency stretch", `${report.latency_stretch.toFixed(3)}×`, "over the shortest paths"],
   ];
 }
 
 function buildDeliveredFigure({ delivered_gbps: deliveredGbps, offered_gbps: offeredGbps }) {
   const fraction = formatPercent(computeRatio(deliveredGbps, offeredGbps), 2);
-  return ["Delivered", formatRate(deliveredGbps), `${fraction} of ${formatRate(offeredGbps)} offered`];
+  return [
+    "Delivered",
+    formatRate(deliveredGbps),
+    `${fraction} of ${formatRate(offeredGbps)} offered`,
+  ];
 }
 
 function listCycleFigures(figures) {
   const formatFraction = (gbps) => formatPercent(computeRatio(figures.delivered_gbps, gbps), 2);
   return [
     buildDeliveredFigure(figures),
-    ["Against a central solver", formatFraction(figures.central_gbps),
-      `${formatFraction(figures.optimum_gbps)} of the optimum`],
-    ["Worst link", formatPercent(figures.max_utilization), "peak in this cycle",
-      getOverloadClass(figures.max_utilization)],
+    [
+      "Against a central solver",
+      formatFraction(figures.central_gbps),
+      `${formatFraction(figures.optimum_gbps)} of the optimum`,
+    ],
+    [
+      "Worst link",
+      formatPercent(figures.max_utilization),
+      "peak in this cycle",
+      getOverloadClass(figures.max_utilization),
+    ],
   ];
 }
 
@@ -47,11 +73,17 @@ function listInstantFigures(status) {
   const [busiest] = status.busiest_links;
   return [
     buildDeliveredFigure(status),
-    ["Rate-limited", formatRate(status.limited_gbps),
-      `${formatPercent(computeRatio(status.limited_gbps, status.offered_gbps), 2)} of offered`],
-    ["Worst link", formatPercent(status.max_utilization),
+    [
+      "Rate-limited",
+      formatRate(status.limited_gbps),
+      `${formatPercent(computeRatio(status.limited_gbps, status.offered_gbps), 2)} of offered`,
+    ],
+    [
+      "Worst link",
+      formatPercent(status.max_utilization),
       busiest && html`<${SubjectLink} show="link" sites=${[busiest.source, busiest.target]} />`,
-      getOverloadClass(status.max_utilization)],
+      getOverloadClass(status.max_utilization),
+    ],
   ];
 }
 
@@ -61,13 +93,25 @@ function listEquipmentFigures(overview, instant) {
   const upCount = status.slices.filter((slice) => slice.controller !== "unreachable").length;
   const countKnown = (items) => (hasRouters(overview) ? items.length : UNKNOWN);
   return [
-    ["Controllers up", `${upCount} / ${status.slices.length}`, `${countKnown(status.frozen_slices)} frozen`,
-      upCount < status.slices.length ? "violated" : ""],
-    ["Routers on plan", `${hasRouters(overview) ? plannedCount : UNKNOWN} / ${siteStates.length}`, instant,
-      plannedCount < siteStates.length ? "attention" : ""],
-    ["Links down", countKnown(status.down_links),
-      `drained links: ${countKnown(status.drained_links)}, sites: ${countKnown(status.drained_sites)}`,
-      status.down_links.length ? "attention" : ""],
+    [
+      "Controllers up",
+      `${upCount} / ${status.slices.length}`,
+      `${countKnown(status.frozen_slices)} frozen`,
+      upCount < status.slices.length ? "violated" : "",
+    ],
+    [
+      "Routers on plan",
+      `${hasRouters(overview) ? plannedCount : UNKNOWN} / ${siteStates.length}`,
+      instant,
+      plannedCount < siteStates.length ? "attention" : "",
+    ],
+    [
+      "Links down",
+      countKnown(status.down_links),
+      `drained links: ${countKnown(status.drained_links)}, ` +
+        `sites: ${countKnown(status.drained_sites)}`,
+      status.down_links.length ? "attention" : "",
+    ],
   ];
 }
 
@@ -85,7 +129,7 @@ function chooseFigures({ phase, route, overview, context: { report } }) {
     return [period, [...listCycleFigures(cycleFigures), ...equipmentFigures]];
   }
   const silentCount = overview.site_states.filter((state) => state === "unreachable").length;
-  const period = `${instant}${silentCount ? `; totals omit ${silentCount} unreachable routers` : ""}`;
+  const period = instant + (silentCount ? `; totals omit ${silentCount} unreachable routers` : "");
   return [period, [...listInstantFigures(status), ...equipmentFigures]];
 }
 
@@ -94,7 +138,11 @@ function Figures({ state }) {
   return html`
     <div id="figures">
       <h2>${period}</h2>
-      ${figures.map(([label, value, note, className]) => html`
-        <div class="figure"><p>${label}</p><strong class=${className}>${value}</strong><p>${note}</p></div>`)}
+      ${figures.map(
+        ([label, value, note, className]) => html`
+        <div class="figure">
+          <p>${label}</p><strong class=${className}>${value}</strong><p>${note}</p>
+        </div>`,
+      )}
     </div>`;
 }

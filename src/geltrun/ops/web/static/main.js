@@ -11,8 +11,10 @@ function handleShortcut(event) {
 
 function describeCluster({ context: { layout }, overview: { status } }) {
   return [
-    `mode ${status.mode}`, `${formatCount(layout.site_names.length)} sites`,
-    `${formatCount(layout.link_bundle.length)} links`, `${status.slices.length} slices`,
+    `mode ${status.mode}`,
+    `${formatCount(layout.site_names.length)} sites`,
+    `${formatCount(layout.link_bundle.length)} links`,
+    `${status.slices.length} slices`,
     ...Object.keys(status.deployments).map((id) => `deployment ${id}`),
     ...Object.keys(status.software_versions ?? {}).map((version) => `version ${version}`),
   ].join(" · ");
@@ -21,16 +23,14 @@ function describeCluster({ context: { layout }, overview: { status } }) {
 function describeWarning(state, hasFailed, staleText) {
   if (hasFailed) return `The web server does not answer. ${staleText}`;
   if (staleText) return `No recent poll of the nodes has arrived. ${staleText}`;
-  if (state.phase === "stopped" && state.overview) {
-    return `The cluster is stopped. These figures are from its logs at ${formatTime(state.overview.status.time)}.`;
-  }
-  if (state.phase === "unreachable" && state.overview) {
-    return "No router answers: the cluster is stopped, or cut off from this server.";
-  }
-  if (state.phase === "live" && state.overview?.status.origin === "logs") {
-    return `The cluster is running, but these figures are from ${formatTime(state.overview.status.time)}.`;
-  }
-  return state.error;
+  if (!state.overview) return state.error;
+  const { origin, time } = state.overview.status;
+  const logTime = origin === "logs" && formatTime(time);
+  return {
+    stopped: `The cluster is stopped. These figures are from its logs at ${logTime}.`,
+    unreachable: "No router answers: the cluster is stopped, or cut off from this server.",
+    live: logTime && `The cluster is running, but these figures are from ${logTime}.`,
+  }[state.phase];
 }
 
 function Dashboard({ state, route, isStale }) {
@@ -57,7 +57,8 @@ function Page() {
   const state = answer.value ?? { phase: "waiting" };
   const ageS = useElapsedSeconds(answer.receivedAtMs) + state.age_s;
   const isStale = answer.hasFailed || ageS > (state.max_age_s ?? REQUEST_TIMEOUT_MS / 1000);
-  const staleText = isStale && state.overview ? `These figures are stale: ${formatAge(ageS)} old.` : "";
+  const staleText =
+    isStale && state.overview ? `These figures are stale: ${formatAge(ageS)} old.` : "";
   const warning = describeWarning(state, answer.hasFailed, staleText);
   const hasDetail = Boolean(state.overview && route.show);
   return html`
@@ -68,14 +69,21 @@ function Page() {
         <p id="activity">
           ${answer.key !== key ? "loading" : state.max_age_s && `polled ${formatAge(ageS)} ago`}
         </p>
-        ${state.overview && html`
+        ${
+          state.overview &&
+          html`
           <p id="facts">${describeCluster(state)}</p>
-          <${Search} layout=${state.context.layout} />`}
-        ${warning && html`
+          <${Search} layout=${state.context.layout} />`
+        }
+        ${
+          warning &&
+          html`
           <p id="warning" class="banner" role="status">
             ${warning}${" "}
-            ${!isStale && !isLatest(route) && html`<${RouteLink} changes=${LATEST}>Show the latest state<//>`}
-          </p>`}
+            ${!isStale && !isLatest(route) && html`
+              <${RouteLink} changes=${LATEST}>Show the latest state<//>`}
+          </p>`
+        }
       </header>
       ${state.overview && html`<${Dashboard} state=${state} route=${route} isStale=${isStale} />`}
       ${hasDetail && html`<${DetailPanel} route=${route} state=${state} staleText=${staleText} />`}

@@ -20,8 +20,14 @@ class NetworkMap {
     this.layout = layout;
     this.points = layout.positions.map(([x, y]) => L.latLng(y, layout.is_geographic ? x : 2 * x));
     this.map = L.map(container, {
-      crs: L.CRS.Simple, renderer: L.canvas({ tolerance: 3 }), attributionControl: false,
-      minZoom: -5, zoomSnap: 0, scrollWheelZoom: false, zoomAnimation: false, trackResize: false,
+      crs: L.CRS.Simple,
+      renderer: L.canvas({ tolerance: 3 }),
+      attributionControl: false,
+      minZoom: -5,
+      zoomSnap: 0,
+      scrollWheelZoom: false,
+      zoomAnimation: false,
+      trackResize: false,
     });
     this.fitNetwork();
     this.map.setMaxZoom(this.homeZoom + MAX_ZOOM_LEVELS);
@@ -33,9 +39,11 @@ class NetworkMap {
     this.halos = L.layerGroup().addTo(this.map);
     this.labels = L.layerGroup().addTo(this.map);
     this.lines = listBundleSites(layout).map((sites, bundle) =>
-      L.polyline(this.listSegments(...sites), { target: { bundle } }));
+      L.polyline(this.listSegments(...sites), { target: { bundle } }),
+    );
     this.markers = this.points.map((point, site) => L.circleMarker(point, { target: { site } }));
-    const describeLayer = (layer) => createTextElement(handlers.describeTarget(layer.options.target));
+    const describeLayer = (layer) =>
+      createTextElement(handlers.describeTarget(layer.options.target));
     this.features = L.featureGroup([...this.lines, ...this.markers])
       .bindTooltip(describeLayer, { sticky: true })
       .on("click", (event) => handlers.onSelect?.(event.propagatedFrom.options.target))
@@ -94,17 +102,22 @@ class NetworkMap {
     const shift = this.layout.is_geographic ? 360 * Math.round((a.lng - b.lng) / 360) : 0;
     if (!shift) return [[a, b]];
     const latitude = a.lat + ((b.lat - a.lat) * (shift / 2 - a.lng)) / (b.lng + shift - a.lng || 1);
-    return [[a, [latitude, shift / 2]], [[latitude, -shift / 2], b]];
+    return [
+      [a, [latitude, shift / 2]],
+      [[latitude, -shift / 2], b],
+    ];
   }
 
-  /** scene has bundleStyles, siteStyles and the highlighted paths, each {sites} or {sites, split}. */
+  /** scene has bundleStyles, siteStyles and highlighted paths, each {sites} or {sites, split}. */
   setScene(scene) {
     this.scene = scene;
     this.halos.clearLayers();
     for (const { sites, split } of scene.paths.filter((path) => "split" in path)) {
       const segments = sites.slice(1).flatMap((site, hop) => this.listSegments(sites[hop], site));
       const style = { color: "#9fdcff", opacity: 0.3 + 0.2 * split, weight: 1 + 8 * split };
-      L.polyline(segments, { ...style, interactive: false }).addTo(this.halos).bringToBack();
+      L.polyline(segments, { ...style, interactive: false })
+        .addTo(this.halos)
+        .bringToBack();
     }
     this.applyStyles();
     this.updateLabels();
@@ -118,24 +131,42 @@ class NetworkMap {
     const pixelsPerBundle = widthPx / this.lines.length;
     const baseOpacity = Math.min(0.33 * Math.sqrt(pixelsPerBundle), 1.3);
     const getKey = (sites) => String(sites.toSorted());
-    const hops = new Set(paths.filter(({ split = 1 }) => split >= MIN_COLORED_SPLIT).flatMap(({ sites }) =>
-      sites.slice(1).map((site, hop) => getKey([sites[hop], site]))));
-    const order = [...this.lines.keys()].sort((a, b) => bundleStyles[a].emphasis - bundleStyles[b].emphasis);
+    const hops = new Set(
+      paths
+        .filter(({ split = 1 }) => split >= MIN_COLORED_SPLIT)
+        .flatMap(({ sites }) => sites.slice(1).map((site, hop) => getKey([sites[hop], site]))),
+    );
+    const order = [...this.lines.keys()].sort(
+      (a, b) => bundleStyles[a].emphasis - bundleStyles[b].emphasis,
+    );
     for (const bundle of order) {
       const { color, emphasis, shape, isAlert } = bundleStyles[bundle];
-      const isHighlighted = hops.has(getKey(this.layout.arc_tail.slice(2 * bundle, 2 * bundle + 2)));
+      const isHighlighted = hops.has(
+        getKey(this.layout.arc_tail.slice(2 * bundle, 2 * bundle + 2)),
+      );
       const opacity = Math.min(baseOpacity * (paths.length ? 0.25 : emphasis), 1);
-      this.lines[bundle].bringToFront().setStyle({
-        color, dashArray: shape === "dashed" ? "3 7" : null,
-        opacity: isAlert || isHighlighted ? 1 : opacity,
-        weight: isAlert ? 3 : pixelsPerBundle > 10 || isHighlighted ? 2 : 1 / devicePixelRatio,
-      });
+      this.lines[bundle]
+        .bringToFront()
+        .setStyle({
+          color,
+          dashArray: shape === "dashed" ? "3 7" : null,
+          opacity: isAlert || isHighlighted ? 1 : opacity,
+          weight: isAlert ? 3 : pixelsPerBundle > 10 || isHighlighted ? 2 : 1 / devicePixelRatio,
+        });
     }
     const radius = Math.min(0.8 + 0.55 * Math.sqrt(widthPx / this.points.length), 4.5);
-    siteStyles.forEach(({ color, isAlert, isDrained }, site) => this.markers[site].bringToFront().setStyle({
-      fillColor: color, fillOpacity: 1, stroke: isDrained, color: DRAINED_COLOR, weight: 2,
-      radius: isDrained ? 6 : radius + (isAlert ? 1.5 : 0),
-    }));
+    siteStyles.forEach(({ color, isAlert, isDrained }, site) =>
+      this.markers[site]
+        .bringToFront()
+        .setStyle({
+          fillColor: color,
+          fillOpacity: 1,
+          stroke: isDrained,
+          color: DRAINED_COLOR,
+          weight: 2,
+          radius: isDrained ? 6 : radius + (isAlert ? 1.5 : 0),
+        }),
+    );
   }
 
   /** Label highlighted sites, then those that need attention, then the best connected ones. */
@@ -147,9 +178,12 @@ class NetworkMap {
       const radius = this.markers[site].getRadius() + 1;
       return L.bounds(pixel.subtract([radius, radius]), pixel.add([radius, radius]));
     });
-    const candidates = paths.length ?
-      [...paths.flatMap(({ sites }) => [sites[0], sites.at(-1)]), ...paths.flatMap(({ sites }) => sites)] :
-      [...this.sitesByDegree.filter((site) => siteStyles[site].isAlert), ...this.sitesByDegree];
+    const candidates = paths.length
+      ? [
+          ...paths.flatMap(({ sites }) => [sites[0], sites.at(-1)]),
+          ...paths.flatMap(({ sites }) => sites),
+        ]
+      : [...this.sitesByDegree.filter((site) => siteStyles[site].isAlert), ...this.sitesByDegree];
     const context = new OffscreenCanvas(1, 1).getContext("2d");
     context.font = LABEL_FONT;
     this.labels.clearLayers();
@@ -157,8 +191,9 @@ class NetworkMap {
       if (usedBoxes.length - pixels.length > (view.max.x * view.max.y) / AREA_PER_LABEL_PX) break;
       const name = this.layout.site_names[site];
       const iconSize = L.point(Math.ceil(context.measureText(name).width), LABEL_HEIGHT_PX);
-      const box = listLabelBoxes(pixels[site], iconSize)
-        .find((box) => view.contains(box) && !usedBoxes.some((other) => other.overlaps(box)));
+      const box = listLabelBoxes(pixels[site], iconSize).find(
+        (box) => view.contains(box) && !usedBoxes.some((other) => other.overlaps(box)),
+      );
       if (!box) continue;
       usedBoxes.push(box.pad(0.15));
       const options = { className: "label", iconSize, iconAnchor: pixels[site].subtract(box.min) };
@@ -171,14 +206,18 @@ class NetworkMap {
 /** Return the boxes of that size to the right of pixel, to its left, above it and below it. */
 function listLabelBoxes(pixel, size) {
   const offsets = [
-    [LABEL_GAP_PX, -size.y / 2], [-LABEL_GAP_PX - size.x, -size.y / 2],
-    [-size.x / 2, -LABEL_GAP_PX - size.y], [-size.x / 2, LABEL_GAP_PX],
+    [LABEL_GAP_PX, -size.y / 2],
+    [-LABEL_GAP_PX - size.x, -size.y / 2],
+    [-size.x / 2, -LABEL_GAP_PX - size.y],
+    [-size.x / 2, LABEL_GAP_PX],
   ];
   return offsets.map((offset) => L.bounds(pixel.add(offset), pixel.add(offset).add(size)));
 }
 
 function listBundleSites({ arc_tail: arcTail }) {
-  return Array.from({ length: arcTail.length / 2 }, (_, bundle) => arcTail.slice(2 * bundle, 2 * bundle + 2));
+  return Array.from({ length: arcTail.length / 2 }, (_, bundle) =>
+    arcTail.slice(2 * bundle, 2 * bundle + 2),
+  );
 }
 
 /** A new selectionKey brings the scene's paths into view. */

@@ -41,28 +41,41 @@ function getBundleStyle(utilizations, members, memberCount) {
   return BUNDLE_STYLES[`${members.length < memberCount ? "member" : "link"}_${state}`];
 }
 
-function buildUtilizationLayer(layout, { status, arc_utilization: utilization, site_states: states }) {
+function buildUtilizationLayer(
+  layout,
+  { status, arc_utilization: utilization, site_states: states },
+) {
   const names = layout.site_names;
   const bundles = listBundleSites(layout).map(() => ({ members: [], memberCount: 0 }));
   for (const bundle of layout.link_bundle) bundles[bundle].memberCount += 1;
-  for (const row of status.unusable_links ?? []) bundles[layout.link_bundle[row.link]].members.push(row);
+  for (const row of status.unusable_links ?? [])
+    bundles[layout.link_bundle[row.link]].members.push(row);
   const isDrained = (site) => status.drained_sites.includes(names[site]);
   const describeArc = (arc) =>
-    `${names[layout.arc_tail[arc]]} → ${names[layout.arc_tail[arc ^ 1]]}: ${formatPercent(utilization[arc])}`;
+    `${names[layout.arc_tail[arc]]} → ${names[layout.arc_tail[arc ^ 1]]}: ` +
+    formatPercent(utilization[arc]);
   return {
     bundleStyles: bundles.map(({ members, memberCount }, bundle) =>
-      getBundleStyle(utilization.slice(2 * bundle, 2 * bundle + 2), members, memberCount)),
+      getBundleStyle(utilization.slice(2 * bundle, 2 * bundle + 2), members, memberCount),
+    ),
     siteStyles: states.map((state, site) => ({
-      color: state !== "plan" ? STATE_COLORS[state] : isDrained(site) ? MAP_BACKGROUND_COLOR : SITE_COLOR,
+      color:
+        state !== "plan"
+          ? STATE_COLORS[state]
+          : isDrained(site)
+            ? MAP_BACKGROUND_COLOR
+            : SITE_COLOR,
       isDrained: isDrained(site),
       isAlert: state !== "plan" || isDrained(site),
     })),
     legend: [...UTILIZATION_BANDS, ...Object.values(BUNDLE_STYLES), ...SITE_LEGEND],
     describeSite: (site) => `${states[site]}${isDrained(site) ? ", drained" : ""}`,
-    describeBundle: (bundle) => [
-      describeArc(2 * bundle), describeArc(2 * bundle + 1),
-      ...bundles[bundle].members.map(({ name, state }) => `link ${name} is ${state}`),
-    ].join("\n"),
+    describeBundle: (bundle) =>
+      [
+        describeArc(2 * bundle),
+        describeArc(2 * bundle + 1),
+        ...bundles[bundle].members.map(({ name, state }) => `link ${name} is ${state}`),
+      ].join("\n"),
   };
 }
 
@@ -92,7 +105,10 @@ function buildSliceLayer(layout, overview) {
       return first === second ? { color: getSliceColor(first), emphasis: 2 } : CROSS_SLICE_STYLE;
     }),
     siteStyles: layout.site_slice.map((slice) => ({ color: getSliceColor(slice) })),
-    legend: overview.status.slices.map(({ slice }) => ({ label: `slice ${slice}`, color: getSliceColor(slice) })),
+    legend: overview.status.slices.map(({ slice }) => ({
+      label: `slice ${slice}`,
+      color: getSliceColor(slice),
+    })),
     describeSite: (site) => `slice ${layout.site_slice[site]}`,
   };
 }
@@ -107,16 +123,31 @@ function listHighlightedPaths(layout, { show, site: names, slice }, view) {
   const sites = findSites(names);
   if (!show || sites.includes(-1)) return [];
   if (show === "demand") {
-    const paths = (view?.paths ?? []).map((path) => ({ sites: findSites(path.sites), split: path.split }));
+    const paths = (view?.paths ?? []).map((path) => ({
+      sites: findSites(path.sites),
+      split: path.split,
+    }));
     return [...sites.map((site) => ({ sites: [site] })), ...paths];
   }
-  const isSelected = (ends) => show === "router" ? ends.includes(sites[0]) :
-    ends.every((end) => (show === "slice" ? layout.site_slice[end] === slice : sites.includes(end)));
-  return listBundleSites(layout).filter(isSelected)
+  const isSelected = (ends) =>
+    show === "router"
+      ? ends.includes(sites[0])
+      : ends.every((end) =>
+          show === "slice" ? layout.site_slice[end] === slice : sites.includes(end),
+        );
+  return listBundleSites(layout)
+    .filter(isSelected)
     .map((ends) => ({ sites: ends, ...(show === "link" && { split: 1 }) }));
 }
 
-function NetworkPanel({ state: { context: { layout, report }, overview, detail, route } }) {
+function NetworkPanel({
+  state: {
+    context: { layout, report },
+    overview,
+    detail,
+    route,
+  },
+}) {
   const layerBuilders = {
     Utilization: () => buildUtilizationLayer(layout, overview),
     ...(report && { Peak: () => buildPeakLayer(layout, report) }),
@@ -126,21 +157,31 @@ function NetworkPanel({ state: { context: { layout, report }, overview, detail, 
   const layerName = chosenName in layerBuilders ? chosenName : "Utilization";
   const selectionKey = formatQuery({ ...route, ...LATEST });
   const scene = useMemo(
-    () => ({ ...layerBuilders[layerName](), paths: listHighlightedPaths(layout, route, detail?.view) }),
-    [layout, layerName, selectionKey, overview.status.time]);
+    () => ({
+      ...layerBuilders[layerName](),
+      paths: listHighlightedPaths(layout, route, detail?.view),
+    }),
+    [layout, layerName, selectionKey, overview.status.time],
+  );
   const onSelect = ({ site, bundle }) => {
     const sites = site === undefined ? listBundleSites(layout)[bundle] : [site];
-    if (overview.arc_utilization[2 * bundle + 1] > overview.arc_utilization[2 * bundle]) sites.reverse();
+    if (overview.arc_utilization[2 * bundle + 1] > overview.arc_utilization[2 * bundle])
+      sites.reverse();
     const names = sites.map((index) => layout.site_names[index]);
     changeRoute(selectSubject(site === undefined ? "link" : "router", ...names));
   };
   const controls = html`
     <div class="buttons" role="group" aria-label="Colour by">
-      ${Object.keys(layerBuilders).map((name) => html`
-        <button aria-pressed=${name === layerName} onClick=${() => setLayerName(name)}>${name}</button>`)}
+      ${Object.keys(layerBuilders).map(
+        (name) => html`
+        <button aria-pressed=${name === layerName}
+          onClick=${() => setLayerName(name)}>${name}</button>`,
+      )}
     </div>`;
-  const note = layerName === "Peak" ? `peak of ${describeRunPeriod(report)}` :
-    describeInstant(overview.status, route);
+  const note =
+    layerName === "Peak"
+      ? `peak of ${describeRunPeriod(report)}`
+      : describeInstant(overview.status, route);
   return html`
     <${Panel} id="network" title="Network" note=${note} controls=${controls}>
       <${MapView} layout=${layout} scene=${scene} selectionKey=${selectionKey} onSelect=${onSelect}

@@ -13,13 +13,19 @@ function Problem({ problem }) {
 function AttentionPanel({ state: { overview, promises, timeline, route }, isStale }) {
   const violations = Object.entries(promises)
     .filter(([, { status }]) => status === "violated")
-    .map(([name, { detail }]) => ({ severity: "critical", kind: `${name} promise violated`, detail }));
+    .map(([name, { detail }]) => ({
+      severity: "critical",
+      kind: `${name} promise violated`,
+      detail,
+    }));
   const problems = [...violations, ...overview.problems];
   const [visibleProblems, button] = useRowLimit(problems);
-  const emptyText = isStale ? "Unknown." :
-    `Nothing at this instant.${timeline.length ? " The timeline has events at other times." : ""}`;
+  const emptyText = isStale
+    ? "Unknown."
+    : `Nothing at this instant.${timeline.length ? " The timeline has other events." : ""}`;
   return html`
-    <${Panel} id="attention" title="Needs attention${problems.length ? ` (${problems.length})` : ""}"
+    <${Panel} id="attention"
+      title="Needs attention${problems.length ? ` (${problems.length})` : ""}"
       note=${describeInstant(overview.status, route)}>
       <div class="scrolling">
         <ul>${visibleProblems.map((problem) => html`<${Problem} problem=${problem} />`)}</ul>
@@ -28,46 +34,85 @@ function AttentionPanel({ state: { overview, promises, timeline, route }, isStal
     <//>`;
 }
 
-function PromisePanel({ state: { promises, context: { report } }, isStale }) {
-  const rows = Object.entries(promises).map(([name, { status, detail }]) => html`
-    <div class="promise"><h3>${name}</h3><${Badge} status=${isStale ? "stale" : status} /><p>${detail}</p></div>`);
-  const note = report ? `checked from the logs of ${describeRunPeriod(report)}` :
-    rows.length ? "from the latest polls; not verified" : "not checked; run `geltrun report`";
-  return html`<${Panel} id="promises" title="Promises" note=${note}><div class="columns">${rows}</div><//>`;
+function PromisePanel({
+  state: {
+    promises,
+    context: { report },
+  },
+  isStale,
+}) {
+  const rows = Object.entries(promises).map(
+    ([name, { status, detail }]) => html`
+    <div class="promise">
+      <h3>${name}</h3><${Badge} status=${isStale ? "stale" : status} /><p>${detail}</p>
+    </div>`,
+  );
+  const note = report
+    ? `checked from the logs of ${describeRunPeriod(report)}`
+    : rows.length
+      ? "from the latest polls; not verified"
+      : "not checked; run `geltrun report`";
+  return html`
+    <${Panel} id="promises" title="Promises" note=${note}><div class="columns">${rows}</div><//>`;
 }
 
 function HistoryPanels({ state: { history, overview, route } }) {
   const points = history.map((point) => point.figures);
   const markedCycle = isLatest(route) ? null : overview.status.cycle;
-  return points.length > 0 && html`
+  return (
+    points.length > 0 &&
+    html`
     <${Panel} id="throughput" title="Throughput" note="by cycle">
       <${ThroughputChart} points=${points} markedCycle=${markedCycle} />
     <//>
     <${Panel} id="worst-link" title="Worst link" note="by cycle">
       <${WorstLinkChart} points=${points} markedCycle=${markedCycle} />
-    <//>`;
+    <//>`
+  );
 }
 
 function StateHistory({ states }) {
-  const stops = states.flatMap((state, index) => state === states[index + 1] ? [] :
-    `${STATE_COLORS[state]} 0 ${(100 * (index + 1)) / states.length}%`);
+  const stops = states.flatMap((state, index) =>
+    state === states[index + 1]
+      ? []
+      : `${STATE_COLORS[state]} 0 ${(100 * (index + 1)) / states.length}%`,
+  );
   const label = states.filter((state, index) => state !== states[index + 1]).join(", then ");
   const style = { background: `linear-gradient(to right, ${stops.join()})` };
-  return states.length ? html`<div class="states" role="img" title=${label} style=${style} />` : UNKNOWN;
+  return states.length
+    ? html`<div class="states" role="img" title=${label} style=${style} />`
+    : UNKNOWN;
 }
 
-const formatCounts = (counts) => Object.entries(counts).map(([name, count]) => `${count} ${name}`).join(", ");
+const formatCounts = (counts) =>
+  Object.entries(counts)
+    .map(([name, count]) => `${count} ${name}`)
+    .join(", ");
 
-function SlicePanel({ state: { overview: { status }, history, route } }) {
+function SlicePanel({
+  state: {
+    overview: { status },
+    history,
+    route,
+  },
+}) {
   const columns = [
     ["slice", (row) => html`<${SliceLink} slice=${row.slice} />`],
     ["controller", (row) => html`<${Badge} status=${row.controller} />`],
     ["routers", (row) => formatCounts(row.routers)],
-    ["history", (row) => html`<${StateHistory} states=${history.map((point) => point.slice_states[row.slice])} />`],
+    [
+      "history",
+      (row) =>
+        html`<${StateHistory} states=${history.map((point) => point.slice_states[row.slice])} />`,
+    ],
     ["plan age, cycles", (row) => row.plan_age_cycles ?? UNKNOWN, "number plan-age"],
     ["lease left", (row) => formatSeconds(row.lease_remaining_s), "number"],
     ["offered", (row) => formatRate(row.offered_gbps), "number"],
-    ["limited", (row) => formatPercent(computeRatio(row.limited_gbps, row.offered_gbps), 2), "number"],
+    [
+      "limited",
+      (row) => formatPercent(computeRatio(row.limited_gbps, row.offered_gbps), 2),
+      "number",
+    ],
     ["policer drops", (row) => formatRate(row.policer_drop_gbps), "number"],
   ];
   const items = Object.entries(STATE_COLORS).map(([label, color]) => ({ label, color }));
@@ -94,10 +139,16 @@ function TrafficPanels({ state: { overview, route } }) {
       ${placeholder || html`<${ViewTable} rows=${status.busiest_links} />`}
     <//>
     <${Panel} id="demands" title="Most limited demands" note=${note}>
-      ${placeholder || html`<${Table} rows=${overview.limited_demands} columns=${DEMAND_COLUMNS} />`}
+      ${placeholder || html`
+        <${Table} rows=${overview.limited_demands} columns=${DEMAND_COLUMNS} />`}
     <//>
-    ${status.classes && html`
-      <${Panel} id="classes" title="Traffic classes" note=${note}><${ViewTable} rows=${status.classes} /><//>`}`;
+    ${
+      status.classes &&
+      html`
+      <${Panel} id="classes" title="Traffic classes" note=${note}>
+        <${ViewTable} rows=${status.classes} />
+      <//>`
+    }`;
 }
 
 function RunColumn({ run: { name, report }, differences, layout, maxUtilization }) {
@@ -115,26 +166,43 @@ function RunColumn({ run: { name, report }, differences, layout, maxUtilization 
       </div>
       <${MapView} layout=${layout} scene=${scene}
         describeTarget=${(target) => describeMapTarget(layout, scene, target)} />
-      <${WorstLinkChart} points=${report.cycles} range=${[0, 1.1 * maxUtilization]} isSelectable=${false} />
+      <${WorstLinkChart} points=${report.cycles} range=${[0, 1.1 * maxUtilization]}
+        isSelectable=${false} />
       <${Table} rows=${listRunFigures(report)} columns=${columns} />
     </div>`;
 }
 
 /** The charts have one axis range, so that the columns are comparable. */
-function ComparisonPanel({ state: { context: { layout, compared_runs: runs } } }) {
+function ComparisonPanel({
+  state: {
+    context: { layout, compared_runs: runs },
+  },
+}) {
   const differences = runs.map(({ input_digests: digests }) =>
-    Object.keys(digests).filter((name) => digests[name] !== runs[0].input_digests[name]));
+    Object.keys(digests).filter((name) => digests[name] !== runs[0].input_digests[name]),
+  );
   const names = [...new Set(differences.flat())];
   const maxUtilization = Math.max(1, ...runs.map((run) => run.report.max_utilization));
-  return runs.length > 0 && html`
-    <${Panel} id="comparison" title=${names.length ? "Runs with different inputs" : "Modes side by side"}
+  return (
+    runs.length > 0 &&
+    html`
+    <${Panel} id="comparison"
+      title=${names.length ? "Runs with different inputs" : "Modes side by side"}
       note="each link's peak utilization">
-      ${names.length > 0 && html`
-        <p class="banner">These runs differ in ${names.join(", ")}, so they do not compare the modes.</p>`}
+      ${
+        names.length > 0 &&
+        html`
+        <p class="banner">
+          These runs differ in ${names.join(", ")}, so they do not compare the modes.
+        </p>`
+      }
       <div class="columns">
-        ${runs.map((run, index) => html`
+        ${runs.map(
+          (run, index) => html`
           <${RunColumn} run=${run} differences=${differences[index]} layout=${layout}
-            maxUtilization=${maxUtilization} />`)}
+            maxUtilization=${maxUtilization} />`,
+        )}
       </div>
-    <//>`;
+    <//>`
+  );
 }

@@ -19,8 +19,9 @@ function readRoute() {
 }
 
 function formatQuery(fields) {
-  const pairs = Object.entries(fields)
-    .flatMap(([name, value]) => [value ?? []].flat().map((item) => [name, item]));
+  const pairs = Object.entries(fields).flatMap(([name, value]) =>
+    [value ?? []].flat().map((item) => [name, item]),
+  );
   return new URLSearchParams(pairs).toString();
 }
 

@@ -10,13 +10,18 @@ function findSites(layout, part) {
   const names = layout.site_names.map((name) => name.toLowerCase());
   return [...names.keys()]
     .filter((site) => names[site].includes(text))
-    .sort((a, b) => names[a].indexOf(text) - names[b].indexOf(text) || names[a].length - names[b].length);
+    .sort(
+      (a, b) =>
+        names[a].indexOf(text) - names[b].indexOf(text) || names[a].length - names[b].length,
+    );
 }
 
 /** Yield [source, target] for each way to read query as one name or as two. */
 function* findSitePairs(layout, query) {
-  const parts = [...query.matchAll(/[\s>→]+/g)]
-    .map(({ index }) => [query.slice(0, index), query.slice(index)]);
+  const parts = [...query.matchAll(/[\s>→]+/g)].map(({ index }) => [
+    query.slice(0, index),
+    query.slice(index),
+  ]);
   for (const [first, second] of [...parts, [query, ""]]) {
     const targets = findSites(layout, second);
     for (const source of findSites(layout, first)) {
@@ -55,15 +60,23 @@ function findMatches(layout, text) {
       if (distinctItems.set(String(item), item).size > MATCHES_PER_SUBJECT) break;
     }
     hasMore ||= distinctItems.size > MATCHES_PER_SUBJECT;
-    return [...distinctItems.values()].slice(0, MATCHES_PER_SUBJECT).map((item) =>
-      ({ show, sites: item.slice(0, 2).map((site) => layout.site_names[site]), alias: item[2] }));
+    return [...distinctItems.values()]
+      .slice(0, MATCHES_PER_SUBJECT)
+      .map((item) => ({
+        show,
+        sites: item.slice(0, 2).map((site) => layout.site_names[site]),
+        alias: item[2],
+      }));
   });
   return [matches, hasMore];
 }
 
 function Search({ layout }) {
   const [{ text, index }, setInput] = useState({ text: "", index: 0 });
-  const [matches, hasMore] = useMemo(() => (text ? findMatches(layout, text) : [[]]), [layout, text]);
+  const [matches, hasMore] = useMemo(
+    () => (text ? findMatches(layout, text) : [[]]),
+    [layout, text],
+  );
   const openMatch = ({ show, sites }) => {
     setInput({ text: "", index: 0 });
     changeRoute(selectSubject(show, ...sites));
@@ -80,7 +93,8 @@ function Search({ layout }) {
     document.getElementById(`match-${index}`)?.scrollIntoView({ block: "nearest" });
   }, [index]);
   const renderMatch = (match, row) => html`
-    <li id="match-${row}" role="option" aria-selected=${row === index} onClick=${() => openMatch(match)}>
+    <li id="match-${row}" role="option" aria-selected=${row === index}
+      onClick=${() => openMatch(match)}>
       <small>${SUBJECT_LABELS[match.show]}</small> ${match.sites.join(" → ")}
       ${match.alias && ` (${match.alias})`}
     </li>`;
@@ -89,7 +103,8 @@ function Search({ layout }) {
       <input role="combobox" aria-label="Find a site, link or demand" aria-controls="matches"
         aria-expanded=${Boolean(text)} aria-activedescendant="match-${index}" value=${text}
         placeholder="Find a site, link or demand ( / )" maxlength=${MAX_QUERY_LENGTH}
-        onInput=${(event) => setInput({ text: event.target.value, index: 0 })} onKeyDown=${onKeyDown} />
+        onInput=${(event) => setInput({ text: event.target.value, index: 0 })}
+          onKeyDown=${onKeyDown} />
       <div class="popup" hidden=${!text} onMouseDown=${(event) => event.preventDefault()}>
         <ul id="matches" role="listbox">${matches.map(renderMatch)}</ul>
         ${hasMore && html`<p>More match. Type more of a name, or parts of two names.</p>`}

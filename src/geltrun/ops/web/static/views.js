@@ -11,15 +11,20 @@ function Path({ sites }) {
   return sites.map((site, hop) => {
     const pair = sites.slice(hop - 1, hop + 1);
     return html`
-      ${hop > 0 && html`
-        <${SubjectLink} show="link" sites=${pair} class="hop" aria-label="link ${pair.join(" to ")}">→<//>`}
+      ${
+        hop > 0 &&
+        html`
+        <${SubjectLink} show="link" sites=${pair} class="hop"
+          aria-label="link ${pair.join(" to ")}">→<//>`
+      }
       <${SubjectLink} show="router" sites=${[site]} />`;
   });
 }
 
 function renderField(name, value) {
   if (value == null) return name === "rate_limit_gbps" ? "no limit" : UNKNOWN;
-  if (["source", "target"].includes(name)) return html`<${SubjectLink} show="router" sites=${[value]} />`;
+  if (["source", "target"].includes(name))
+    return html`<${SubjectLink} show="router" sites=${[value]} />`;
   if (LINK_FIELDS.includes(name)) return html`<${SubjectLink} show="link" sites=${value} />`;
   if (name === "sites") return html`<${Path} sites=${value} />`;
   if (name === "slice") return html`<${SliceLink} slice=${value} />`;
@@ -43,13 +48,15 @@ function ViewTable({ rows }) {
   const getTitle = "split" in firstRow && ((row) => renderField("sites", row.sites));
   const isOmitted = { target: true, traffic_class: !firstRow.traffic_class, sites: getTitle };
   const names = Object.keys(firstRow).filter((name) => !isOmitted[name]);
-  const columns = names.map((name) => name === "source" ?
-    [show, (row) => html`<${SubjectLink} show=${show} sites=${[row.source, row.target]} />`] :
-    [
-      formatFieldName(name),
-      (row) => renderField(name, row[name]),
-      UNIT_SUFFIX.test(name) || FRACTION_FIELD.test(name) ? "number" : name,
-    ]);
+  const columns = names.map((name) =>
+    name === "source"
+      ? [show, (row) => html`<${SubjectLink} show=${show} sites=${[row.source, row.target]} />`]
+      : [
+          formatFieldName(name),
+          (row) => renderField(name, row[name]),
+          UNIT_SUFFIX.test(name) || FRACTION_FIELD.test(name) ? "number" : name,
+        ],
+  );
   return html`<${Table} rows=${rows} columns=${columns} getTitle=${getTitle} />`;
 }
 
@@ -61,6 +68,12 @@ function View({ view }) {
     <div class=${name}><dt>${formatFieldName(name)}</dt><dd>${renderField(name, value)}</dd></div>`;
   return html`
     ${scalars.length > 0 && html`<dl>${scalars.map(renderScalar)}</dl>`}
-    ${Object.entries(view).filter(isTable).map(([name, rows]) => html`
-      <div class=${name} key=${name}><h3>${formatName(name)}</h3><${ViewTable} rows=${rows} /></div>`)}`;
+    ${Object.entries(view)
+      .filter(isTable)
+      .map(
+        ([name, rows]) => html`
+      <div class=${name} key=${name}>
+        <h3>${formatName(name)}</h3><${ViewTable} rows=${rows} />
+      </div>`,
+      )}`;
 }
