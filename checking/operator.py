@@ -13,7 +13,7 @@ Any number of disks can be lost or restored, but not the last of three or more c
 """
 
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, field, replace
 from math import inf
 
@@ -78,6 +78,7 @@ class OperatedWorld(CheckedWorld):
         self._operations: dict[IntentKey, list[_Operation]] = {}
         self._copy_holders: dict[IntentRecord, set[int]] = defaultdict(set)  # at any time
         self._running_count = 0
+        self._checked_down_links: list[frozenset[int]] = []
         super().start_nodes()
         self._follow_routers()
 
@@ -223,8 +224,19 @@ class OperatedWorld(CheckedWorld):
             arcs = self._topology.find_outgoing_arcs(router.node.index)
             excess = total[:, arcs] - router.core.shares.policer_share
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
-        modes = {router.core.get_share_conditions().mode for router in routers}
-        self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
+
+    def _check_state(self) -> None:
+        def has_distant_modes(routers: Iterable[RouterProcess]) -> bool:
+            modes = {router.core.get_share_conditions().mode for router in routers}
+            return modes >= {ShareMode.STATIC, ShareMode.DYNAMIC}
+
+        super()._check_state()
+        down_links = [router.synchronizer.down_links for router in self.routers.values()]
+        if down_links != self._checked_down_links:
+            self._checked_down_links = down_links
+            self._check_share(0)
+        if has_distant_modes(self.routers.values()):
+            self._check_invariant(not has_distant_modes(self._list_forwarding_routers()), "mode")
 
 
 def set_flag(site_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:

@@ -17,6 +17,7 @@ import pytest
 from geltrun.controller.core import Controller
 from geltrun.model import events
 from geltrun.model.codec import compute_digest, decode_value
+from geltrun.model.intent import Intent
 from geltrun.router.lease import RouterRecord
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.run_directory import RunDirectory
@@ -81,7 +82,7 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
         # The run can stop between a plan's write and its acknowledgment.
         assert record.version >= accepted.version
         assert compute_digest(record.plan) == sent_digests[site, record.version]
-        drained_links |= record.drained_links
+        drained_links |= Intent.from_records(record.list_intent()).drained_links
     assert drained_links == {0}
 
 

@@ -21,7 +21,7 @@ from geltrun.model.migration import (
 from geltrun.model.settings import ClusterSettings
 from geltrun.ops.history.migrations import apply_capacity_changes, find_capacity_changes
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
-from geltrun.ops.operations import ballot
+from geltrun.ops.operations import ballot, commands
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.router import migration
 from geltrun.router.core import Router, build_initial_record
@@ -57,6 +57,27 @@ def test_commands_in_any_permitted_order_are_safe_under_faults():
 def test_each_rule_of_a_migration_is_needed(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
     with pytest.raises(InvariantError, match=r"capacity|policer"):
+        run_schedules()
+
+
+def test_command_that_no_router_stores_is_found_lost(monkeypatch):
+    def confirm_at_once(*_):
+        yield from ()
+
+    monkeypatch.setattr(commands, "write_flags", confirm_at_once)
+    with pytest.raises(InvariantError, match="confirmed"):
+        run_schedules()
+
+
+def test_transition_between_share_modes_is_needed(monkeypatch):
+    def skip_transition(site_slice, mode, version):
+        current = ballot.Ballot(site_slice, can_skip_drained_sites=False)
+        yield from current.read_states()
+        yield from current.acquire(version)
+        yield from current.write_step(current.selections, mode)
+
+    monkeypatch.setattr(ballot, "change_share_mode", skip_transition)
+    with pytest.raises(InvariantError, match="mode violated"):
         run_schedules()
 
 
