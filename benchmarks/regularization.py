@@ -11,9 +11,12 @@ from tabulate import tabulate
 from benchmarks.settled_cycles import measure_cycles, plan_cycles
 from benchmarks.throughput import provision_workload
 from benchmarks.workloads import build_workload
+from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import Deployment
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.settings import Mode
+from geltrun.model.traffic import DemandEstimate
+from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import FlowSolution
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings
@@ -29,17 +32,26 @@ VARIANTS = {
     "link penalty 0.1": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.1), True),
     "link penalty 0.3": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.3), True),
     "budgeted": (Mode.BUDGETED, PlannerSettings(), True),
+    "budgeted, no link penalty": (Mode.BUDGETED, PlannerSettings(link_penalty=0), True),
+    "budgeted, no pruning": (Mode.BUDGETED, PlannerSettings(), False),
+    "budgeted, no link or budget penalty": (
+        Mode.BUDGETED,
+        PlannerSettings(link_penalty=0, budget_penalty=0),
+        True,
+    ),
 }
 
 
 def compute_disagreement(first: FlowSolution, second: FlowSolution) -> float:
-    """Return the fraction of traffic that two solutions on the same paths route differently."""
+    """Return the fraction of traffic that ``second`` routes otherwise than ``first``."""
+
+    def compute_splits(solution: FlowSolution) -> FloatArray:
+        paths, flow_gbps = solution.problem.paths, solution.flow_gbps
+        return flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
+
     paths = first.problem.paths
-    first_split, second_split = (
-        flow_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)[paths.path_demand]
-        for flow_gbps in (first.flow_gbps, second.flow_gbps)
-    )
-    difference = paths.sum_by_demand(np.abs(first_split - second_split)) / 2
+    other = take_matches(compute_splits(second), match_paths(paths, second.problem.paths), 0.0)
+    difference = paths.sum_by_demand(np.maximum(compute_splits(first) - other, 0.0))
     return float(np.average(difference, weights=first.problem.demand_gbps))
 
 
@@ -53,13 +65,17 @@ def measure_variant(
     scenario = build_workload(workload, seed, cycle_count, deployment.network.site_slice)
     cycles = list(plan_cycles(scenario, deployment, mode, settings))
     capacity_gbps = scenario.topology.compute_arc_capacity()
-    planners = [Planner(deployment.build_controller_config(i), mode, settings) for i in (0, 1)]
+    config, sites = deployment.build_controller_config(0), deployment.network.find_slice_sites(0)
+    planners = [Planner(config, mode, settings) for _ in range(2)]
+
+    def solve_view(planner: Planner, estimate: DemandEstimate) -> FlowSolution:
+        if mode is not Mode.BUDGETED:
+            return planner.solve_network(estimate.demands, capacity_gbps)
+        result = planner.compute_routings(estimate, capacity_gbps, config.share, sites)
+        return result.allocation.solutions[-1]
+
     disagreement = [
-        compute_disagreement(
-            planners[0].solve_network(cycle.estimates[0].demands, capacity_gbps),
-            planners[1].solve_network(cycle.estimates[1].demands, capacity_gbps),
-        )
-        for cycle in cycles
+        compute_disagreement(*map(solve_view, planners, cycle.estimates)) for cycle in cycles
     ]
     return {
         "workload": workload,

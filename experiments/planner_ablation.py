@@ -8,6 +8,7 @@ import argparse
 from collections.abc import Sequence
 from contextlib import ExitStack
 from dataclasses import replace
+from functools import partial
 from unittest.mock import patch
 
 import numpy as np
@@ -31,9 +32,9 @@ CYCLE_COUNTS = {"peak": 13, "heavy-drift-1.3": 13, "longhaul": 16, "abilene-0.9"
 INTRA_CYCLE_SIGMA = 0.15
 
 
-def iterate_claims(estimate, paths, entry_arc, flow_gbps, spare_gbps):
+def iterate_claims(traffic, paths, entry_arc, flow_gbps, spare_gbps):
     """Move spare budget toward the entries that limit single bursts, by multiplicative updates."""
-    rate_gbps, deviation = estimate.demands.rate_gbps, estimate.log_deviation
+    rate_gbps, deviation = traffic.demands.rate_gbps, traffic.log_deviation
     hop_key = paths.path_demand[paths.hop_path].astype(np.int64) * len(entry_arc) + paths.arc
     _, hop_group, group_size = np.unique(hop_key, return_inverse=True, return_counts=True)
     claim = paths.compute_arc_load(rate_gbps[paths.path_demand], len(entry_arc))
@@ -50,9 +51,18 @@ def iterate_claims(estimate, paths, entry_arc, flow_gbps, spare_gbps):
     return claim
 
 
-def sum_claims(estimate, paths, entry_arc, flow_gbps, spare_gbps):
-    claim_gbps = flow_gbps + 0.3 * estimate.demands.rate_gbps[paths.path_demand]
+def sum_claims(traffic, paths, entry_arc, flow_gbps, spare_gbps):
+    claim_gbps = flow_gbps + 0.3 * traffic.demands.rate_gbps[paths.path_demand]
     return paths.compute_arc_load(claim_gbps, len(entry_arc))
+
+
+def divide_by_claims(compute_claims, traffic, paths, entry_arc, selection, settings):
+    """Divide all spare budget in proportion to the result of ``compute_claims``."""
+    flow_gbps = selection.class_flow_gbps.sum(axis=0)
+    spare_gbps = compute_spare(selection.paths, flow_gbps, selection.allocation.budget_gbps)
+    claim = compute_claims(traffic, paths, entry_arc, flow_gbps, spare_gbps) + EPSILON_GBPS
+    part_gbps = claim * (spare_gbps[entry_arc] / np.bincount(entry_arc, claim)[entry_arc])
+    return paths.compute_arc_load(flow_gbps, len(entry_arc)) + part_gbps
 
 
 def plan_with_background(
@@ -69,7 +79,7 @@ def plan_with_background(
         problem = replace(problem, path_cost=path_cost, curvature=problem.curvature + curvature)
         return solve_flows(problem, *arguments)
 
-    with patch("geltrun.te.slice_routing.solve_flows", solve_with_penalty):
+    with patch("geltrun.solver.column_generation.solve_flows", solve_with_penalty):
         return compute_routings(planner, estimate, capacity_gbps, share, sites)
 
 
@@ -101,21 +111,27 @@ def spill_excess(policies, budget_gbps, offered_gbps):
     return replace(fitted, rate_limit_gbps=limit_gbps)
 
 
-# Divides all spare budget in proportion to what the patched function returns.
-RAW_CLAIMS = {"allowances._CLAIM_EXPONENT": 1, "allowances._MAX_HEDGE_DEVIATIONS": 1e30}
-# Name: (changes to the settings, replaced attributes under geltrun.controller).
+DIVISION = "te.allowances._divide_budget"
+SEVEN_TIERS = {
+    "te.objective._TIER_END_DEVIATIONS": np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5]),
+    "te.objective._TIER_VALUE": np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07]),
+}
+# Name: (changes to the settings, replaced attributes under geltrun).
 PLANNER_VARIANTS = {
     "default": ({}, {}),
-    "no path generation": ({"path_rounds": 0, "cold_path_rounds": 0}, {}),
-    "no refinement": ({"refinement_steps": 0}, {}),
-    "with the network solve": ({}, {"planner.Planner.compute_routings": plan_with_background}),
-    "no hedging": ({"is_hedged": False}, {}),
+    "shortest paths only": ({"path_rounds": 0, "cold_path_rounds": 0}, {}),
+    "sampled allowances": ({"refinement_steps": 40}, {}),
+    "with the network solve": ({}, {"te.planner.Planner.compute_routings": plan_with_background}),
+    "no headroom": ({"deviation_factor": 0}, {}),
+    "seven tiers": ({}, SEVEN_TIERS),
     "no budget penalty": ({"budget_penalty": 0}, {}),
     "no churn penalty": ({"churn_penalty": 0}, {}),
+    "no limit on detours": ({"max_stretch": 1e9}, {}),
     "no burst paths": ({"burst_path_count": 0}, {}),
-    "no mean reversion": ({}, {"estimator._MAX_REVERSION": 0.0}),
-    "claims by summed load": ({}, RAW_CLAIMS | {"allowances._compute_variance": sum_claims}),
-    "claims by iteration": ({}, RAW_CLAIMS | {"allowances._compute_variance": iterate_claims}),
+    "no standbys": ({"standby_count": 0}, {}),
+    "no mean reversion": ({}, {"controller.estimator._MAX_REVERSION": 0.0}),
+    "claims by summed load": ({}, {DIVISION: partial(divide_by_claims, sum_claims)}),
+    "claims by iteration": ({}, {DIVISION: partial(divide_by_claims, iterate_claims)}),
 }
 HEADEND_VARIANTS = {
     "headend: no fitting": keep_policies,
@@ -130,7 +146,7 @@ def measure_variant(workload, variant, deployment, seed):
     changes, attributes = PLANNER_VARIANTS[variant]
     with ExitStack() as stack:
         for name, value in attributes.items():
-            stack.enter_context(patch(f"geltrun.controller.{name}", value))
+            stack.enter_context(patch(f"geltrun.{name}", value))
         cycles = list(plan_cycles(scenario, deployment, Mode.BUDGETED, PlannerSettings(**changes)))
     rng = np.random.default_rng(seed)
 

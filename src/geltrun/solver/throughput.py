@@ -21,7 +21,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
-from geltrun.solver.flows import solve_flows
+from geltrun.solver.column_generation import generate_columns
 from geltrun.solver.paths import (
     compute_demand_minimum,
     concatenate_paths,
@@ -130,23 +130,31 @@ def maximize_throughput(
     # The solves and the paths not generated may each use a part of the tolerance.
     settings = SolverSettings(gap_tolerance / 4, ROUND_ITERATIONS)
     curvature = SPREAD_PRICE / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
-    for _ in range(MAX_SPREAD_ROUNDS):
-        problem = _build_problem(paths, capacity_gbps, tiers)
-        flows = solve_flows(replace(problem, curvature=curvature), flows, settings)
+
+    def build_problem(paths: PathSet, _: FlowSolution | None) -> FlowProblem:
+        return replace(_build_problem(paths, capacity_gbps, tiers), curvature=curvature)
+
+    def update_spread_paths(flows: FlowSolution) -> PathSet | None:
+        nonlocal paths
         paths, bound_gbps, gain_gbps = generator.exchange_paths(flows, SPREAD_GAP_TOLERANCE)
-        if gain_gbps <= spread_tolerance * bound_gbps:
-            break
-    for _ in range(MAX_ROUNDS):
-        problem = _build_problem(paths, capacity_gbps, tiers)
-        flows = solve_flows(problem, flows, settings)
-        if compute_relative_gap(flows.objective, upper_bound_gbps) > settings.gap_tolerance:
-            min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
-            paths, bound_gbps, _ = generator.exchange_paths(flows, min_gain)
-            upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
-        solution = ThroughputSolution(demands, flows, upper_bound_gbps)
-        if solution.gap <= gap_tolerance:
-            break
-    return solution
+        return paths if gain_gbps > spread_tolerance * bound_gbps else None
+
+    def update_paths(flows: FlowSolution) -> PathSet | None:
+        nonlocal upper_bound_gbps
+        if compute_relative_gap(flows.objective, upper_bound_gbps) <= settings.gap_tolerance:
+            return None
+        min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
+        updated, bound_gbps, _ = generator.exchange_paths(flows, min_gain)
+        upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
+        gap = compute_relative_gap(flows.objective, upper_bound_gbps)
+        return updated if gap > gap_tolerance else None
+
+    flows = generate_columns(
+        paths, build_problem, update_spread_paths, flows, settings, MAX_SPREAD_ROUNDS
+    )
+    curvature = np.zeros(len(capacity_gbps))
+    flows = generate_columns(paths, build_problem, update_paths, flows, settings, MAX_ROUNDS)
+    return ThroughputSolution(demands, flows, upper_bound_gbps)
 
 
 class _Exchange(NamedTuple):

@@ -34,6 +34,7 @@ from geltrun.te.planner_settings import PlannerSettings
 _INTERACTIVE_VALUE = 4.0
 _HEADROOM_VALUE = 1.0
 _BOUND_COST = 1.2
+_MAX_CONGESTION_COST = 0.7  # of a path, so that lower classes never move it above its bound
 # A second search multiplies latency by this, to find an alternative inside the bound.
 _BOUNDED_SEARCH_FACTOR = 30.0
 
@@ -242,7 +243,8 @@ class _Interactive(_Stage):
         return Utility(tier_gbps, np.array([_INTERACTIVE_VALUE, _HEADROOM_VALUE]))
 
     def _compute_path_cost(self, paths: PathSet) -> FloatArray:
-        cost = paths.sum_along_paths(self._arc_cost + self._congestion_cost)
+        cost = paths.sum_along_paths(self._arc_cost)
+        cost += np.minimum(paths.sum_along_paths(self._congestion_cost), _MAX_CONGESTION_COST)
         return cost + _BOUND_COST * self._find_unbounded_paths(paths)
 
     def _search_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:

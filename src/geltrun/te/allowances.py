@@ -49,15 +49,14 @@ def build_routings(
     entry_paths = replace(paths, arc=hop_entry.astype(np.int32))
 
     class_flow_gbps = selection.class_flow_gbps.copy()
-    entry_gbps = _divide_budget(
-        traffic, entry_paths, entry_arc, selection, share * capacity_gbps, settings
-    )
+    entry_gbps = _divide_budget(traffic, entry_paths, entry_arc, selection, settings)
     if settings.refinement_steps:
+        limit_price = selection.allocation.solutions[-1].limit_price
         fixed_gbps = entry_paths.compute_arc_load(class_flow_gbps[:-1].sum(axis=0), len(entry_arc))
         class_flow_gbps[-1], entry_gbps = refine_division(
             Division(class_flow_gbps[-1], np.maximum(entry_gbps - fixed_gbps, 0.0)),
             traffic, entry_paths, entry_arc,
-            selection.arc_cost, selection.limit_price, settings.refinement_steps,
+            selection.arc_cost, limit_price, settings.refinement_steps,
         )  # fmt: skip
         entry_gbps = entry_gbps + fixed_gbps
     arc_gbps = sum_by_index(entry_arc, entry_gbps, arc_count)
@@ -89,10 +88,13 @@ def _divide_budget(
     entry_paths: PathSet,
     entry_arc: IntArray,
     selection: PolicyPaths,
-    budget_gbps: FloatArray,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its expected load, headroom, and an even part of the rest."""
+    """Return each entry's Gbps: its load, parts for standbys and headroom, and an even rest.
+
+    The standbys' parts can exceed the budget of a full arc. The caller then scales that arc.
+    """
+    budget_gbps = selection.allocation.budget_gbps
 
     def sum_by_arc(entry_value: FloatArray) -> FloatArray:
         return sum_by_index(entry_arc, entry_value, len(budget_gbps))
@@ -102,18 +104,27 @@ def _divide_budget(
 
     flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
-    spare_gbps = np.maximum(
-        budget_gbps - sum_by_arc(entry_gbps), settings.min_spare_fraction * budget_gbps
-    )
+    spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
     variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
-    # A failure moves all of the primaries on one link at once, so their flows add linearly.
-    variance += (
-        settings.repair_deviation * entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
-    ) ** 2
+    # An allowance scales with the slice's share, so a standby needs a part of the arc beforehand.
+    standby_gbps = np.maximum(
+        settings.standby_fraction * spare_gbps, settings.min_standby_fraction * budget_gbps
+    )
+    standby_claim = entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
+    entry_gbps += divide_by_claim(standby_gbps, standby_claim**settings.standby_exponent)
+    spare_gbps *= 1 - settings.standby_fraction
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
-    return entry_gbps + divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
+    entry_gbps += divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
+    if traffic.has_classes and settings.interactive_standby_fraction:
+        fraction = traffic.class_gbps[0] / traffic.demands.rate_gbps
+        repair_gbps = repair_gbps * fraction[entry_paths.path_demand]
+        min_gbps = (
+            selection.class_flow_gbps[0] + settings.interactive_standby_fraction * repair_gbps
+        )
+        entry_gbps = np.maximum(entry_gbps, entry_paths.compute_arc_load(min_gbps, len(entry_arc)))
+    return entry_gbps
 
 
 def _compute_variance(

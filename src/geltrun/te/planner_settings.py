@@ -22,8 +22,8 @@ class PlannerSettings:
 
     # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
     default_value: float = 16.0
-    interactive_headroom: float = 4.0  # in log deviations; lower classes of the pair use it
-    congestion_cost: float = 0.1  # the part of the lower classes' prices that interactive pays
+    interactive_headroom: float = 2.0  # in log deviations; lower classes of the pair use it
+    congestion_cost: float = 0.45  # the part of the lower classes' prices that interactive pays
 
     # Column generation. A round runs if its paths would gain round_gain of the total demand.
     path_rounds: int = 8
@@ -42,10 +42,12 @@ class PlannerSettings:
     narrowness_cost: float = 0.012  # of an arc with the mean budget; steers them to wide arcs
 
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
-    variance_exponent: float = 0.55
+    variance_exponent: float = 0.6
     max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
-    repair_deviation: float = 0.04  # of the flow that standbys receive when their primaries fail
-    min_spare_fraction: float = 0.003  # of a full budget, so that its standbys have an allowance
+    standby_fraction: float = 0.15  # of the spare budget; divided by the standbys' traffic
+    min_standby_fraction: float = 0.003  # of the budget, so that a full arc's standbys have a part
+    standby_exponent: float = 0.35  # below 1, so that small pairs survive a failure too
+    interactive_standby_fraction: float = 0.0  # of its standbys' traffic, reserved before bulk
     # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
     # and nothing at peak load, but triple the planning time, so only safe plans use them. Enable
     # them where plans are rarely replaced. See journal/sampled-allowances.md.

@@ -22,7 +22,7 @@ class PolicyPaths(NamedTuple):
     class_flow_gbps: FloatArray  # [class, path]
     repair_gbps: FloatArray  # [path], what a standby receives if the primary fails
     arc_cost: FloatArray  # [arc], of latency
-    limit_price: FloatArray  # [arc], of the budget
+    allocation: Allocation  # has the budget and its prices
 
 
 def select_policy_paths(
@@ -55,10 +55,7 @@ def select_policy_paths(
     repair_gbps = sum_by_index(
         index[standby_index], standby_gbps.take(standbys.path_demand), paths.path_count
     )
-    limit_price = allocation.solutions[-1].limit_price
-    return _limit_path_count(
-        PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, limit_price)
-    )
+    return _limit_path_count(PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation))
 
 
 def _compute_expected_flows(

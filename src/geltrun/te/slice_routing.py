@@ -37,15 +37,17 @@ def route_slice(
     *,
     drained_sites: frozenset[int] = frozenset(),
     previous: Allocation | None = None,
+    expected_share: FloatArray | None = None,
     settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
 ) -> SliceRouting:
     """Return verified routings of ``sites``, with a policy for every reachable endpoint and class.
 
-    ``estimate`` may cover any pairs.
+    ``estimate`` may cover any pairs. The allowances divide ``share`` in the proportions that are
+    best at ``expected_share``, which by default is ``share``.
     """
     traffic = complete_estimate(estimate, sites, network)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
-    budget_gbps = share * capacity_gbps
+    budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, previous, settings)
     selection = select_policy_paths(finder, allocation, budget_gbps, settings)

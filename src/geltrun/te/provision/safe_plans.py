@@ -12,25 +12,50 @@ from geltrun.model.traffic import DemandEstimate
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.provision.forecast import add_unseen_pairs
 from geltrun.te.provision.workers import Workers
+from geltrun.te.shares.settled import SharePredictor
 from geltrun.te.slice_routing import route_slice
 
 # A headend pools its policies' rates, so each pair gets less headroom than its forecast error.
 FORECAST_MARGIN = 1.1
-LOG_DEVIATION = 0.15
-SAFE_SETTINGS = PlannerSettings(round_gain=1e-4, refinement_steps=40)
+LOG_DEVIATION = 0.27
+# No replan follows a failure, and the time to compute is no concern.
+SAFE_SETTINGS = PlannerSettings(
+    round_gain=1e-4,
+    standby_count=6.0,
+    burst_path_count=6.0,
+    standby_fraction=0.3,
+    min_standby_fraction=0.02,
+    interactive_standby_fraction=0.6,
+    refinement_steps=40,
+)
+# A safe plan serves static and dynamic shares. It is computed for a weighted mean of the static
+# shares and of those that the routers would grant at this multiple of the forecast.
+DYNAMIC_LOAD = 1.3
+DYNAMIC_WEIGHT = 0.4
 
 
 def compute_safe_routings(
     network: Network, model: PlanningModel, share: FloatArray, workers: Workers
 ) -> tuple[Routing, ...]:
     """Return each site's routing. A slice's allowances sum to at most its ``share[slice]``."""
-    results = workers.map_tasks(partial(_route_forecast, network, model), range(len(share)), share)
+    forecast = model.build_estimate().demands
+    demands = replace(forecast, rate_gbps=DYNAMIC_LOAD * forecast.rate_gbps)
+    capacity_gbps = network.topology.compute_arc_capacity()
+    dynamic_share = SharePredictor(network, share).compute_shares(demands, capacity_gbps)
+    expected_share = share + DYNAMIC_WEIGHT * (dynamic_share - share)
+    results = workers.map_tasks(
+        partial(_route_forecast, network, model), range(len(share)), share, expected_share
+    )
     routings = list(workers.track_progress(results, "Computing safe plans", len(share)))
     return tuple(routings[index][site] for site, index in enumerate(network.site_slice))
 
 
 def _route_forecast(
-    network: Network, model: PlanningModel, slice_index: int, share: FloatArray
+    network: Network,
+    model: PlanningModel,
+    slice_index: int,
+    share: FloatArray,
+    expected_share: FloatArray,
 ) -> dict[int, Routing]:
     forecast = model.build_estimate().demands
     if forecast.has_classes:
@@ -41,5 +66,12 @@ def _route_forecast(
     capacity_gbps = network.topology.compute_arc_capacity()
     sites = network.find_slice_sites(slice_index)
     return route_slice(
-        network, estimate, model, capacity_gbps, share, sites, settings=SAFE_SETTINGS
+        network,
+        estimate,
+        model,
+        capacity_gbps,
+        share,
+        sites,
+        expected_share=expected_share,
+        settings=SAFE_SETTINGS,
     ).routings
