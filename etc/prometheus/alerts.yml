@@ -57,6 +57,17 @@ groups:
           sum by (job, slice)
           (label_replace(geltrun_router_exhausted_shares, "slice", "$1", "traffic_slice", "(.*)"))
 
+      - alert: GeltrunInteractiveDrops
+        expr: >
+          sum by (job, slice)
+          (rate(geltrun_router_class_admitted_bytes_total{traffic_class="interactive"}[5m]))
+          < 0.995 * sum by (job, slice)
+          (rate(geltrun_router_class_offered_bytes_total{traffic_class="interactive"}[5m]))
+        for: 5m
+        labels: {severity: critical}
+        annotations:
+          summary: "Rate limits drop interactive traffic of slice {{ $labels.slice }}."
+
       - alert: GeltrunRateLimitDrops
         expr: slice:geltrun_rate_limited:ratio5m > 0.05
         for: 10m

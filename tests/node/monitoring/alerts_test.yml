@@ -99,6 +99,24 @@ tests:
           - exp_labels: {site: a, neighbour: b, severity: critical}
             exp_annotations: {summary: The link from a to b is overloaded.}
 
+  - name: one of two slices loses interactive traffic
+    interval: 1m
+    input_series:
+      - series: geltrun_router_class_offered_bytes_total{slice="0",traffic_class="interactive"}
+        values: 0+1000x12
+      - series: geltrun_router_class_admitted_bytes_total{slice="0",traffic_class="interactive"}
+        values: 0+990x12
+      - series: geltrun_router_class_offered_bytes_total{slice="1",traffic_class="bulk"}
+        values: 0+1000x12
+      - series: geltrun_router_class_admitted_bytes_total{slice="1",traffic_class="bulk"}
+        values: 0+500x12
+    alert_rule_test:
+      - alertname: GeltrunInteractiveDrops
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {slice: "0", severity: critical}
+            exp_annotations: {summary: Rate limits drop interactive traffic of slice 0.}
+
   - name: a certificate enters its last 21 days
     interval: 1m
     input_series:
