@@ -37,3 +37,24 @@ Otherwise a grow step could be read without the shrink step before it.
 **A restarted owner** polices at the floors while headends still hold its earlier grants, which the check took for an
 excess. Allowing any slice the unassigned capacity needs no state, but would miss one slice above its grant. So the check
 keeps the shares from before the restart, until the owner assigns the capacity again or their lease ends.
+
+## The cost of `verify`
+
+No solver delivers more than is offered, so `verify` solves the central baseline only for cycles that lose over 5%.
+Without baselines it also uses long ranges, because each range decodes the logs from their last keyframes.
+On one static `backbone` run (seed 1, 12 cycles, single timings on a busy machine) the first change took it from
+15.7 to 9.5 CPU seconds, together with the rewritten replay, and the second to 7.9, together with skipping records by header.
+
+Dynamic shares and replans then took most of that back: a router now logs about 12 tables per cycle, not 3. CPU seconds
+for 16 cycles of `backbone`, seed 101, each version on its own simulation; median (worst) of three alternating runs:
+
+| Command | 0.2.0 | Now |
+| --- | --- | --- |
+| `geltrun verify RUN --workers 1` | 25.5 (26.0) | 20.6 (23.8) |
+| `geltrun status RUN --cycle 9` | 1.0 (1.3) | 2.6 (2.9) |
+| `geltrun events RUN` | | 2.0 (2.1) |
+| `geltrun report RUN --cycle 9 --workers 1` | | 15.0 (15.2) |
+
+That is 1.29 s per cycle, and the target of 0.5 is missed. The profile is flat: the first pass over the logs takes 35%,
+the second 20% and the replay 29%. Disabling the garbage collector gained 4% in one timing, and was not kept. The next
+step would be one pass that feeds both the history and the replay, and a compiled loop over a cycle's changes.
