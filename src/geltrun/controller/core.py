@@ -153,7 +153,7 @@ class Controller:
         if session is None:
             return
         self._merge_status(status, now_s)
-        self._scheduler.set_granted_units(status.granted_units, now_s)
+        self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
         has_restarted = session.status is None or session.status.boot_nonce != status.boot_nonce
         is_deposed = status.election_id > self._election.election_id
         is_clock_ahead = status.clock_s > now_s and session.has_clock_fault(status, now_s)
@@ -173,6 +173,7 @@ class Controller:
 
     def finish_planning(self, result: PlanningResult, now_s: float) -> None:
         """Roll ``result`` out. After a failure the last plans stay, and their leases run down."""
+        self._scheduler.record_progress(now_s)
         if not self._scheduler.finish_job(result):
             return
         rollout = Rollout(
@@ -241,6 +242,7 @@ class Controller:
             return
         if isinstance(request, Plan):
             self._reservation_table.record_acknowledged(request)
+            self._scheduler.record_progress(now_s)
             self._log(events.PlanAcknowledged(now_s, site, request.election_id, request.version))
         else:
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)

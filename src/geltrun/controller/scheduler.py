@@ -30,6 +30,7 @@ from geltrun.te.traffic_change import has_traffic_changed
 
 # How long after a cycle's start a replan waits for that cycle's telemetry.
 TELEMETRY_WAIT_S = 1.0
+MAX_PAUSE_S = 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays, and how
 # long restored capacity waits for its shares. Nothing is lost meanwhile that was carried before.
 SHARE_TRANSFER_S = 1.6
@@ -52,7 +53,8 @@ class PlanningScheduler:
         self._estimate: DemandEstimate | None = None
         self._rate_gbps: FloatArray = np.zeros(0)  # of the slice's own pairs
         self._planned_rate_gbps: FloatArray | None = None
-        self._granted_units = b""
+        self._granted_units, self._followed_site = b"", -1
+        self._follow_until_s = self._started_at_s = self._idle_until_s = -math.inf
         self._share = self._planned_share = config.share
         self._backoff = Backoff()
         self._triggered_at_s: dict[Trigger, float] = {}
@@ -74,15 +76,17 @@ class PlanningScheduler:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             is_heal = link_state.down_links < previous.down_links and bool(self._granted_units)
             if not link_state.down_links <= previous.down_links:
-                self._failed_at_s = now_s
+                self._failed_at_s = self._follow_until_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
             self._request_job("link_state", now_s, max(delay_s, HEAL_DELAY_S * is_heal))
 
-    def set_granted_units(self, granted_units: bytes, now_s: float) -> None:
-        """Take one router's grants. Where it has none, the slice's other routers may."""
-        if granted_units == self._granted_units:
+    def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
+        """Follow one router at a time, since the others repeat its changes with other delays."""
+        is_followed = site == self._followed_site or now_s >= self._follow_until_s
+        if granted_units == self._granted_units or not is_followed:
             return
-        self._granted_units = granted_units
+        self._granted_units, self._followed_site = granted_units, site
+        self._follow_until_s = now_s + self._settings.share_epoch_s / 4
         share = decode_granted_share(granted_units, len(self._share))
         self._share = (
             np.where(share > 0, share, self._share) if granted_units else self._config.share
@@ -93,8 +97,7 @@ class PlanningScheduler:
             SHORTFALL_DEADBAND if self._is_short else 1
         ):
             self._request_job("shares", now_s, SHARE_TRANSFER_S)
-        is_repair = now_s < self._failed_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
-        if is_repair and np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
+        if self._is_repairing(now_s) and np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             self._request_job("shares", now_s, delay_s)
 
@@ -112,7 +115,14 @@ class PlanningScheduler:
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._triggered_at_s:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
+        if self._triggered_at_s.keys() <= {"demand", "shares"} and not self._is_repairing(now_s):
+            earliest_s = max(earliest_s, self._idle_until_s)
         return max(earliest_s, self._due_at_s)
+
+    def record_progress(self, now_s: float) -> None:
+        """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
+        duration_s = min(now_s - self._started_at_s, MAX_PAUSE_S)
+        self._idle_until_s = now_s + duration_s
 
     def start_job(
         self, compute_available_share: Callable[[frozenset[int], float], FloatArray], now_s: float
@@ -124,6 +134,7 @@ class PlanningScheduler:
         triggered_at_s = self._triggered_at_s[trigger]
         self._triggered_at_s, self._due_at_s, self._is_running = {}, math.inf, True
         self._planned_rate_gbps, self._planned_share = self._rate_gbps, self._share
+        self._started_at_s = now_s
         unusable_links = link_state.down_links | link_state.drained_links
         capacity_gbps = self._config.network.topology.compute_arc_capacity(unusable_links)
         provisioned_share = self._config.share
@@ -148,6 +159,9 @@ class PlanningScheduler:
         if self._has_discarded_result:
             self._triggered_at_s[result.trigger] = self._due_at_s = result.triggered_at_s
         return not self._has_discarded_result
+
+    def _is_repairing(self, now_s: float) -> bool:
+        return now_s < self._failed_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
 
     def _set_inputs(self, inputs: PlanningInputs, trigger: Trigger, now_s: float) -> None:
         if inputs != self._inputs:

@@ -45,12 +45,13 @@ class Grants(msgspec.Struct, frozen=True):
     owner: IntArray  # [owner], site index
     issued_at_s: FloatArray  # [owner], the start of the lease
     revised_at_s: FloatArray  # [owner], when the owner last reduced any share
-    arc: IntArray  # [entry], the owners' outgoing arcs
+    arc: IntArray | None  # [entry], the owners' outgoing arcs; None for all arcs
     share_units: IntArray  # [slice, entry], uint16; from a relay, only the receiver's slice
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
     sender: int  # site index
+    sent_at_s: float
 
 
 class MemberReport(Message, frozen=True):
@@ -74,10 +75,10 @@ class SliceClaims(Message, frozen=True):
     """From a relay to each relay: one round of the price iteration."""
 
     round_index: int
-    claim_gbps: FloatArray  # [class, arc], float32, at these prices
-    price: FloatArray  # [arc], float32
+    claim_root: FloatArray  # [class, arc], the square root of Gbps, which fits float16
+    price: FloatArray  # [arc], float32; empty in most rounds
     claimant_count: int  # the routers whose traffic the prices reflect
-    member_count: int  # the routers whose traffic claim_gbps covers
+    member_count: int  # the routers whose traffic the claims cover
     publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
 
 

@@ -5,6 +5,7 @@ import logging
 import math
 import secrets
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
@@ -22,7 +23,7 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import ShareMessage
+from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.model.topology import Topology
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.clock import MAX_READING_INTERVAL_S, ClockReading
@@ -69,6 +70,7 @@ class RouterRuntime:
             store.is_current,
         )
         self._sequencer = Sequencer(self._core, settings, log.append, reading)
+        self._share_messages: deque[ShareMessage] = deque()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()
@@ -138,9 +140,11 @@ class RouterRuntime:
         self._reschedule_timers()
 
     def receive_share_message(self, message: ShareMessage, causal_context: bytes) -> None:
-        self.data_plane.merge_causal_context(causal_context)
-        self._sequencer.receive_share_message(message, self._read_clock())
-        self._publish_changes(self._read_clock())
+        """The timer task acts on it, so that messages which arrive together cost one refit."""
+        if causal_context:
+            self.data_plane.merge_causal_context(causal_context)
+        self._share_messages.append(message)
+        self._deadline_moved.set()
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
@@ -193,6 +197,8 @@ class RouterRuntime:
     async def _run_timers(self) -> None:
         while True:
             now_s = self._read_clock()
+            while self._share_messages:
+                self._sequencer.receive_share_message(self._share_messages.popleft(), now_s)
             self._poll_neighbours(now_s)
             self._update_own_links(now_s)
             self._merge_due_advertisements(now_s)
@@ -285,7 +291,8 @@ class RouterRuntime:
         if output.envelopes:
             causal_context = self.data_plane.get_causal_context()
             for receiver, message in output.envelopes:
-                self._send_share_message(receiver, message, causal_context)
+                moves_capacity = not isinstance(message, SliceClaims)
+                self._send_share_message(receiver, message, causal_context * moves_capacity)
         if output.status:
             self._push_status(output.status, now_s)
         self._reschedule_timers()

@@ -9,6 +9,7 @@ from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.shares import (
     Grants,
     MemberReport,
@@ -30,6 +31,7 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
         raise InputError(f"the share message is malformed: {error}") from error
     if message.sender != sender:
         raise InputError(f"sender is {message.sender}; expected {sender}")
+    _check_array("sent_at_s", np.array(message.sent_at_s), "f", (), -MAX_TIME_S)
     is_same_slice = network.site_slice[sender] == network.site_slice[site]
     if isinstance(message, MemberReport | RelayUpdate) and not is_same_slice:
         raise InputError(f"a {type(message).__name__} comes from router-{sender} of another slice")
@@ -47,7 +49,7 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
 
 
 def _check_claims(claims: SliceClaims) -> None:
-    _check_class_array("claim_gbps", claims.claim_gbps, (None,))
+    _check_class_array("claim_root", claims.claim_root, (None,))
     _check_array("price", claims.price, "f", (None,))
     last_round = max(claims.publication_rounds, default=0)
     if last_round > claims.round_index + MAX_PENDING_ROUNDS:
@@ -59,10 +61,11 @@ def _check_claims(claims: SliceClaims) -> None:
 
 def _check_grants(grants: Grants, slice_count: int) -> None:
     _check_array("owner", grants.owner, "i", (None,))
-    _check_array("arc", grants.arc, "i", (None,))
     _check_array("issued_at_s", grants.issued_at_s, "f", grants.owner.shape, -np.inf)
     _check_array("revised_at_s", grants.revised_at_s, "f", grants.owner.shape, -np.inf)
-    _check_array("share_units", grants.share_units, "u", (slice_count, len(grants.arc)))
+    _check_array("share_units", grants.share_units, "u", (slice_count, None))
+    if grants.arc is not None:
+        _check_array("arc", grants.arc, "i", grants.share_units.shape[1:])
 
 
 def _check_class_array(name: str, array: np.ndarray[Any, Any], shape: Shape) -> None:

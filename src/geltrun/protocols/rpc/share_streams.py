@@ -1,6 +1,7 @@
 """Carries a router's share messages: service ``Shares`` of ``shares.proto``, and its clients."""
 
 import asyncio
+import itertools
 import logging
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
@@ -23,6 +24,7 @@ from geltrun.protocols.rpc.streams import (
 
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
+ENVELOPES_PER_CREDIT = 3
 
 logger = logging.getLogger(__name__)
 
@@ -58,9 +60,11 @@ class ShareSender:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
         call = stub.StreamShares(metadata=metadata, wait_for_ready=True)
         try:
-            while True:
+            for sent_count in itertools.count():
                 async with asyncio.timeout(IDLE_TIMEOUT_S):
                     await call.wait_for_connection()
+                    if sent_count > ENVELOPES_PER_CREDIT and sent_count % ENVELOPES_PER_CREDIT == 0:
+                        await call.read()
                     await mailbox.has_messages.wait()
                     if call.done():
                         return
@@ -101,16 +105,22 @@ class ShareService:
 
     async def StreamShares(  # noqa: N802 (gRPC dictates the name)
         self, envelopes: AsyncIterator[shares_pb2.ShareEnvelope], call: Call
-    ) -> shares_pb2.ShareStreamEnd:
+    ) -> None:
         def handle_envelope(envelope: shares_pb2.ShareEnvelope) -> None:
             network, site = self._get_network(), self._context.node.index
             if sender.index < network.topology.site_count:
                 message = decode_share_message(envelope.message, network, sender.index, site)
                 self._receive_message(message, envelope.causal_context)
 
+        async def read_envelopes() -> AsyncIterator[shares_pb2.ShareEnvelope]:
+            counts = itertools.count(1)
+            async for envelope in envelopes:
+                yield envelope
+                if next(counts) % ENVELOPES_PER_CREDIT == 0:
+                    await call.write(shares_pb2.ShareCredit())
+
         site_count = self._get_network().topology.site_count
         sender = await authorize_sender(
             self._context, call, [NodeId(Role.ROUTER, site) for site in range(site_count)]
         )
-        await consume_stream(envelopes, sender, handle_envelope)
-        return shares_pb2.ShareStreamEnd()
+        await consume_stream(read_envelopes(), sender, handle_envelope)

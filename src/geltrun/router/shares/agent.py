@@ -220,7 +220,7 @@ class ShareAgent:
         envelopes = self._relay.advance(now_s) if self._relay else []
         if self._is_report_due:
             self._is_report_due = False
-            envelopes.append((self._relay_site, self._build_report()))
+            envelopes.append((self._relay_site, self._build_report(now_s)))
         return envelopes
 
     def _find_relay(self) -> int:
@@ -289,7 +289,7 @@ class ShareAgent:
             self._renew_at_s = now_s + (1 + _EPOCH_TOLERANCE) * self._timing.epoch_s
             self._renewed_at_s, self._is_report_due = now_s, True
 
-    def _build_report(self) -> MemberReport:
+    def _build_report(self, now_s: float) -> MemberReport:
         grant, self._reported_gbps = self._owner.grant, self._rate_gbps
         is_issued = np.isfinite(grant.share).all()
         grants = Grants(
@@ -301,7 +301,7 @@ class ShareAgent:
         )
         acknowledged_at_s = self._held.revised_at_s.copy()
         return MemberReport(
-            self._site, self._rate_gbps, grants, acknowledged_at_s, self._held.required_at_s
+            self._site, now_s, self._rate_gbps, grants, acknowledged_at_s, self._held.required_at_s
         )
 
 

@@ -8,7 +8,7 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.shares import SHARE_UNIT_COUNT, Grants
 from geltrun.model.topology import Topology
 from geltrun.router.shares.timing import ShareTiming
@@ -48,26 +48,29 @@ class GrantTable:
         owner, revised_at_s = owner[is_accepted], grants.revised_at_s[is_accepted]
         is_replaced = np.zeros(len(self.issued_at_s), bool)
         is_replaced[owner] = True
-        # The extra column receives the arcs that only the sender's topology has.
-        slice_count, arc_count = self._share_units.shape
-        received = np.zeros((slice_count, arc_count + 1), np.uint16)
-        received[:, np.minimum(grants.arc, arc_count)] = grants.share_units
-        units = np.where(is_replaced.take(self._arc_owner), received[:, :-1], self._share_units)
+        arcs = np.flatnonzero(is_replaced.take(self._arc_owner))
+        units = _select_units(grants, arcs, len(self._arc_owner))
         is_urgent = (
             held_at_s[is_accepted].min() < now_s - self._timing.peer_timeout_s
             or (revised_at_s != self.revised_at_s[owner]).any()
-            or (units != self._share_units).any()
+            or (units != self._share_units.take(arcs, axis=1)).any()
         )
         self.issued_at_s[owner], self.revised_at_s[owner] = issued_at_s[is_accepted], revised_at_s
-        self._share_units = units
+        self._share_units[:, arcs] = units
         return bool(is_urgent)
 
-    def build_grants(self, slice_index: int = 0) -> Grants:
+    def build_grants(self) -> Grants:
+        owner = np.arange(len(self.issued_at_s), dtype=np.int32)
+        times_s = self.issued_at_s.copy(), self.revised_at_s.copy()
+        return Grants(owner, *times_s, None, self._share_units.copy())
+
+    def build_slice_grants(self) -> list[Grants]:
+        """Return, for each slice, its part of the known owners' grants."""
         is_known = self.issued_at_s > -math.inf
         owner = np.flatnonzero(is_known).astype(np.int32)
         arc = np.flatnonzero(is_known.take(self._arc_owner)).astype(np.int32)
-        units = self._share_units[slice_index].take(arc)[None]
-        return Grants(owner, self.issued_at_s[owner], self.revised_at_s[owner], arc, units)
+        times_s = self.issued_at_s[owner], self.revised_at_s[owner]
+        return [Grants(owner, *times_s, arc, row[None]) for row in self._share_units.take(arc, 1)]
 
     def compute_leased_units(self, now_s: float) -> tuple[bytes, float]:
         """Return the first slice's units by arc, 0 without a lease, and the next lease's end."""
@@ -75,3 +78,13 @@ class GrantTable:
         is_leased = expires_at_s > now_s
         units = self._share_units[0] * is_leased.take(self._arc_owner)
         return units.astype("<u2").tobytes(), float(expires_at_s[is_leased].min(initial=math.inf))
+
+
+def _select_units(grants: Grants, arcs: IntArray, arc_count: int) -> IntArray:
+    """Return the columns of ``arcs``; 0 for one that the sender's topology lacks."""
+    if grants.arc is None:
+        return resize_with_zeros(grants.share_units, arc_count).take(arcs, axis=1)
+    entry_count = len(grants.arc)
+    arc_entry = np.full(arc_count + 1, entry_count)
+    arc_entry[np.minimum(grants.arc, arc_count)] = np.arange(entry_count)
+    return resize_with_zeros(grants.share_units, entry_count + 1).take(arc_entry[arcs], axis=1)

@@ -10,6 +10,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.shares import MemberReport, RelayReport, RelayUpdate, ShareMessage, SliceClaims
+from geltrun.router.shares.congestion import CongestionEstimator
 from geltrun.router.shares.grants import GrantTable
 from geltrun.router.shares.rounds import PricingRounds
 from geltrun.router.shares.timing import ShareTiming
@@ -28,6 +29,7 @@ class Relay:
             each: topology.find_outgoing_arcs(each) for each in self._slice_sites
         }
         self._rounds = PricingRounds(site, view)
+        self._congestion = CongestionEstimator()
         self._member_grants = GrantTable(topology, network.slice_count, timing)
         self._slice_grants = GrantTable(topology, 1, timing)
         # By each router of this slice, and by each slice; then by owner.
@@ -41,7 +43,7 @@ class Relay:
         self._relays: dict[int, float] = {site: math.inf}  # likewise
         self._epoch_at_s = now_s + timing.epoch_s / 2
         self._rates_at_s = self._report_at_s = self._update_at_s = math.inf
-        self._rounds_started_at_s = self._updated_at_s = -math.inf
+        self._rounds_started_at_s = self._resume_at_s = self._updated_at_s = -math.inf
         self._view_changed_at_s = now_s
         self._adopt_view(view)
 
@@ -64,6 +66,8 @@ class Relay:
     ) -> None:
         peers = self._members if isinstance(message, MemberReport) else self._relays
         is_new = message.sender not in peers
+        if message.sender != self._site:
+            self._congestion.record_message(message.sender, message.sent_at_s, now_s)
         peers[message.sender] = max(peers.get(message.sender, now_s), now_s)
         if isinstance(message, SliceClaims):
             self._rounds.receive_claims(message)
@@ -83,22 +87,26 @@ class Relay:
         if now_s >= self._epoch_at_s:
             self._epoch_at_s = now_s + self._timing.epoch_s
             self._forget_peers(now_s)
-            self._rounds.start_epoch()
         if now_s >= self._rates_at_s:
             self._collect_rates(now_s)
         envelopes: list[Envelope] = []
         published_claim = self._rounds.published_claim
         relays = self._first_candidates.union(self._relays)
+        if self._rounds.timeout_at_s == math.inf:
+            self._rounds_started_at_s = now_s
         if claims := self._rounds.advance(relays, now_s):
+            # Changes of traffic keep the relays and headends busy for at most half of the time.
+            pause_s = now_s - self._rounds_started_at_s + 8 * self._get_update_interval(now_s)
+            self._resume_at_s = now_s + min(pause_s, self._timing.peer_timeout_s)
             envelopes += [(site, claims) for site in sorted(relays)]
         if self._rounds.published_claim is not published_claim:
             self._update_at_s = now_s
         if now_s >= self._report_at_s:
             self._report_at_s = math.inf
-            envelopes += self._build_reports()
+            envelopes += self._build_reports(now_s)
         if now_s >= self._update_at_s:
             self._update_at_s, self._updated_at_s = math.inf, now_s
-            envelopes += self._build_updates()
+            envelopes += self._build_updates(now_s)
         return envelopes
 
     def get_next_deadline(self) -> float:
@@ -125,9 +133,7 @@ class Relay:
     def _receive_member_report(self, report: MemberReport, now_s: float) -> None:
         if report.rate_gbps is not None:
             self._rates[report.sender] = report.rate_gbps
-            earliest_at_s = self._rounds_started_at_s + self._timing.epoch_s / 2
-            collect_at_s = max(now_s + self._timing.reading_delay_s, earliest_at_s)
-            self._rates_at_s = min(self._rates_at_s, collect_at_s)
+            self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
         row = self._member_acknowledgments[self._slice_sites.index(report.sender)]
         is_urgent = _merge_acknowledgments(row, report.acknowledged_at_s)
         is_urgent |= self._member_grants.merge_grants(report.grants, now_s)
@@ -144,13 +150,18 @@ class Relay:
     def _compute_send_time(self, is_urgent: bool, now_s: float) -> float:
         timing = self._timing
         is_awaited = now_s < self._required_at_s + timing.clock_margin_s + timing.renewal_delay_s
-        return now_s + (timing.batch_delay_s if is_urgent or is_awaited else timing.renewal_delay_s)
+        delay_s = timing.batch_delay_s if is_urgent or is_awaited else timing.renewal_delay_s
+        return now_s + max(delay_s, 2 * self._congestion.get_queueing_delay(now_s))
+
+    def _get_update_interval(self, now_s: float) -> float:
+        interval_s = self._timing.get_update_interval(now_s - self._view_changed_at_s)
+        return max(interval_s, 4 * self._congestion.get_queueing_delay(now_s))
 
     def _schedule_report(self, is_urgent: bool, now_s: float) -> None:
         self._report_at_s = min(self._report_at_s, self._compute_send_time(is_urgent, now_s))
 
     def _schedule_update(self, is_urgent: bool, now_s: float) -> None:
-        interval_s = self._timing.get_update_interval(now_s - self._view_changed_at_s)
+        interval_s = self._get_update_interval(now_s)
         send_at_s = max(self._compute_send_time(is_urgent, now_s), self._updated_at_s + interval_s)
         self._update_at_s = min(self._update_at_s, send_at_s)
 
@@ -162,26 +173,33 @@ class Relay:
         for row, site in enumerate(self._slice_sites):
             if (member_gbps := self._rates.get(site)) is not None:
                 rate_gbps[-len(member_gbps) :, row] = resize_with_zeros(member_gbps, site_count)
-        if self._rounds.set_rates(rate_gbps, len(self._rates)):
-            self._rounds_started_at_s = now_s
+        self._rounds.set_rates(rate_gbps, len(self._rates))
+        if now_s >= self._resume_at_s:
+            self._rounds.start_needed_rounds()
+        else:
+            self._rates_at_s = self._resume_at_s
 
-    def _build_reports(self) -> list[Envelope]:
-        """Every candidate gets a report, so that a new relay discovers the others."""
+    def _build_reports(self, now_s: float) -> list[Envelope]:
+        """A relay that the others do not expect reports to all candidates, to be discovered."""
         acknowledged_at_s = self._member_acknowledgments.min(axis=0)
         site_slice = self._view.network.site_slice
         envelopes: list[Envelope] = []
-        for site in sorted(self._candidates.union(self._relays)):
-            grants = self._member_grants.build_grants(site_slice[site])
-            report = RelayReport(self._site, grants, acknowledged_at_s, self._required_at_s)
+        slice_grants = self._member_grants.build_slice_grants()
+        is_expected = self._site in self._first_candidates
+        candidates = self._first_candidates if is_expected else self._candidates
+        for site in sorted(candidates.union(self._relays)):
+            grants = slice_grants[site_slice[site]]
+            report = RelayReport(self._site, now_s, grants, acknowledged_at_s, self._required_at_s)
             envelopes.append((site, report))
         return envelopes
 
-    def _build_updates(self) -> list[Envelope]:
+    def _build_updates(self, now_s: float) -> list[Envelope]:
         grants, claim = self._slice_grants.build_grants(), self._rounds.published_claim
         envelopes: list[Envelope] = []
         for site in self._members:
             update = RelayUpdate(
                 self._site,
+                now_s,
                 grants,
                 self._slice_acknowledgments[:, site].copy(),
                 self._required_at_s,

@@ -49,6 +49,7 @@ class PricingRounds:
         self._claimed_rate_gbps: FloatArray | None = None
         self._member_count = self._claimant_count = self._round_index = 0
         self._residual = 0.0
+        self._is_continuing = False  # whether the next claims directly follow a finished round
         self._publication_rounds: set[int] = set()
         self._claims: dict[int, list[SliceClaims]] = {}  # each relay's last two, oldest first
         self._late_relays: set[int] = set()
@@ -59,16 +60,18 @@ class PricingRounds:
         self._view = view
         self._schedule_publications(LINK_STATE_ROUNDS)
 
-    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> bool:
-        """Return whether they start rounds."""
+    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
         self._rate_gbps, self._member_count = rate_gbps, member_count
-        if self._publication_rounds or not has_traffic_changed(self._claimed_rate_gbps, rate_gbps):
-            return False
-        self._schedule_publications(TRAFFIC_ROUNDS)
-        return True
 
-    def start_epoch(self) -> None:
-        if self._residual > MAX_RESIDUAL and not self._publication_rounds:
+    def start_needed_rounds(self) -> None:
+        if (
+            self._rate_gbps is not None
+            and not self._publication_rounds
+            and (
+                self._residual > MAX_RESIDUAL
+                or has_traffic_changed(self._claimed_rate_gbps, self._rate_gbps)
+            )
+        ):
             self._schedule_publications(TRAFFIC_ROUNDS)
 
     def receive_claims(self, claims: SliceClaims) -> None:
@@ -80,7 +83,7 @@ class PricingRounds:
             self._publication_rounds = {
                 max(each, self._round_index) for each in self._publication_rounds
             }
-            if claims.claimant_count > self._claimant_count:
+            if len(claims.price) and claims.claimant_count > self._claimant_count:
                 self._prices.price = resize_with_zeros(claims.price, len(self._prices.price))
         elif claims.round_index + 1 < self._round_index:
             # The sender is new or late. It learns the round and the prices from a repetition.
@@ -108,24 +111,27 @@ class PricingRounds:
         if not self._publication_rounds or self._rate_gbps is None:
             return None
         self.timeout_at_s = now_s + ROUND_TIMEOUT_S
-        return self._compute_claims(self._rate_gbps)
+        return self._compute_claims(self._rate_gbps, now_s)
 
     def _schedule_publications(self, round_counts: tuple[int, ...]) -> None:
         for round_count in round_counts:
             period_count = math.ceil((self._round_index + round_count) / PUBLICATION_PERIOD)
             self._publication_rounds.add(period_count * PUBLICATION_PERIOD)
 
-    def _compute_claims(self, rate_gbps: FloatArray) -> SliceClaims:
+    def _compute_claims(self, rate_gbps: FloatArray, now_s: float) -> SliceClaims:
         if self._model_view is not self._view:
             self._model_view = self._view
             self._model.set_capacity(self._view.capacity_gbps, self._view.drained_sites)
         self._claimed_rate_gbps = rate_gbps
         price = self._prices.price.astype(np.float32)
+        has_price = self._round_index % PUBLICATION_PERIOD == 0 or not self._is_continuing
+        self._is_continuing = False
         return SliceClaims(
             self._site,
+            now_s,
             self._round_index,
-            self._model.compute_claims(rate_gbps, price).astype(np.float32),
-            price,
+            np.sqrt(self._model.compute_claims(rate_gbps, price)).clip(max=6e4).astype(np.float16),
+            price if has_price else price[:0],
             self._claimant_count,
             self._member_count,
             tuple(sorted(self._publication_rounds)),
@@ -138,32 +144,34 @@ class PricingRounds:
             claims[0] if claims[0].round_index == self._round_index else claims[-1]
             for _, claims in sorted(self._claims.items())
         ]
-        class_count = max(len(claims.claim_gbps) for claims in round_claims)
+        class_count = max(len(claims.claim_root) for claims in round_claims)
         claim_gbps = np.zeros((class_count, network.slice_count, arc_count), np.float32)
         member_count = np.zeros(network.slice_count, int)
         for claims in round_claims:
             # The maximum counts a router once while it moves between two relays of its slice.
             index = network.site_slice[claims.sender]
-            slice_gbps = claim_gbps[-len(claims.claim_gbps) :, index]
-            np.maximum(slice_gbps, resize_with_zeros(claims.claim_gbps, arc_count), out=slice_gbps)
+            root = claims.claim_root[:, :arc_count].astype(np.float32)
+            slice_gbps = claim_gbps[-len(root) :, index, : root.shape[1]]
+            np.maximum(slice_gbps, root * root, out=slice_gbps)
             member_count[index] = max(member_count[index], claims.member_count)
-        reference = max(
-            round_claims,
-            key=lambda claims: (claims.round_index == self._round_index, claims.claimant_count),
-        )
-        self._prices.price = resize_with_zeros(reference.price, arc_count)
+        current = (each for each in round_claims if each.round_index == self._round_index)
+        if priced := [claims for claims in current if len(claims.price)]:
+            reference = max(priced, key=lambda claims: claims.claimant_count)
+            if reference.claimant_count >= self._claimant_count:
+                self._prices.price = resize_with_zeros(reference.price, arc_count)
         self._residual = self._prices.update(claim_gbps.sum(axis=0), view.capacity_gbps)
         self._claimant_count = int(member_count.sum())
         if not member_count[network.site_slice[view.find_reachable_sites(self._site)]].all():
             # Without a reachable slice's claims the shares stay, and the next epoch tries again.
             self._residual = math.inf
         elif self._round_index in self._publication_rounds or self._residual <= MAX_RESIDUAL:
-            claim = compute_utilization(claim_gbps, view.capacity_gbps)
+            claim = compute_utilization(claim_gbps, view.capacity_gbps.astype(np.float32))
             if _exceeds_deadband(self.published_claim, claim, view.capacity_gbps):
                 self.published_claim = claim
         self._publication_rounds.discard(self._round_index)
         if self._residual <= MAX_RESIDUAL and self._model_view is view:
             self._publication_rounds.clear()
+        self._is_continuing = bool(self._publication_rounds)
         self._round_index, self.timeout_at_s = self._round_index + 1, math.inf
 
 
@@ -173,7 +181,7 @@ def _exceeds_deadband(
     """Compare the parts of the shares that follow from claims alone."""
     if published_claim is None or published_claim.shape != claim.shape:
         return True
-    no_share = np.zeros(claim.shape[1:])
+    no_share = np.zeros_like(claim[0])
     present, proposed = (divide_arcs(each, no_share, no_share) for each in (published_claim, claim))
     cumulative_claim = claim.cumsum(axis=0)
     unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from geltrun.model.settings import ClusterSettings
 
 ROUND_TIMEOUT_S = 1.0
+MIN_BATCH_DELAY_S = 0.01  # a few refits
 # Of the clock error: two clocks' offsets, and the lateness of a timer.
 _CLOCK_MARGIN = 2.25
 
@@ -37,16 +38,17 @@ class ShareTiming:
     @property
     def batch_delay_s(self) -> float:
         """How long a relay collects changes before it forwards them."""
-        return self.epoch_s / 300
+        return max(self.epoch_s / 300, MIN_BATCH_DELAY_S)
 
     @property
     def reading_delay_s(self) -> float:
         """How long a relay waits after one member's reading for the others'."""
-        return self.epoch_s / 100
+        return 3 * self.batch_delay_s
 
     def get_update_interval(self, link_state_age_s: float) -> float:
         """Return the least time between a relay's updates, each of which makes members refit."""
-        return self.epoch_s / (70 if link_state_age_s < self.epoch_s / 4 else 20)
+        is_repair = link_state_age_s < self.epoch_s / 4
+        return max(4 * self.batch_delay_s, 0.0 if is_repair else self.epoch_s / 20)
 
     @property
     def renewal_delay_s(self) -> float:

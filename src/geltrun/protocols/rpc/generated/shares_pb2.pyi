@@ -12,6 +12,6 @@ class ShareEnvelope(_message.Message):
     causal_context: bytes
     def __init__(self, message: _Optional[bytes] = ..., causal_context: _Optional[bytes] = ...) -> None: ...
 
-class ShareStreamEnd(_message.Message):
+class ShareCredit(_message.Message):
     __slots__ = ()
     def __init__(self) -> None: ...

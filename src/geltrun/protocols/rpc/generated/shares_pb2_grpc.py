@@ -34,10 +34,10 @@ class SharesStub(object):
         Args:
             channel: A grpc.Channel.
         """
-        self.StreamShares = channel.stream_unary(
+        self.StreamShares = channel.stream_stream(
                 '/geltrun.v1.Shares/StreamShares',
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.SerializeToString,
-                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareStreamEnd.FromString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.FromString,
                 _registered_method=True)
 
 
@@ -55,10 +55,10 @@ class SharesServicer(object):
 
 def add_SharesServicer_to_server(servicer, server):
     rpc_method_handlers = {
-            'StreamShares': grpc.stream_unary_rpc_method_handler(
+            'StreamShares': grpc.stream_stream_rpc_method_handler(
                     servicer.StreamShares,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.FromString,
-                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareStreamEnd.SerializeToString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -82,12 +82,12 @@ class Shares(object):
             wait_for_ready=None,
             timeout=None,
             metadata=None):
-        return grpc.experimental.stream_unary(
+        return grpc.experimental.stream_stream(
             request_iterator,
             target,
             '/geltrun.v1.Shares/StreamShares',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.SerializeToString,
-            geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareStreamEnd.FromString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.FromString,
             options,
             channel_credentials,
             insecure,
