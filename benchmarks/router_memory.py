@@ -23,19 +23,20 @@ from tabulate import tabulate
 
 from benchmarks.durability import TIMEOUT_S, PlanSender
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.arrays import select_rows
 from geltrun.model.deployment import Deployment
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
-from geltrun.model.messages import Fence
+from geltrun.model.messages import Fence, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.entry import NodeOptions
-from geltrun.node.inventory import get_node_slice
+from geltrun.node.inventory import get_node_slice, list_nodes
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient
-from geltrun.protocols.rpc.forwarding_messages import encode_flow_update
+from geltrun.protocols.rpc.forwarding_messages import encode_flow_update, encode_link_state
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.storage.deployment import read_deployment
@@ -48,6 +49,7 @@ UPDATES_PER_ROW = 8
 class Neighbour(forwarding_pb2_grpc.ForwardingServicer):
     def __init__(self, has_update: asyncio.Event) -> None:
         self._has_update = has_update
+        self.confirmations: asyncio.Queue[forwarding_pb2.LinkStateUpdate] = asyncio.Queue()
 
     async def StreamFlows(self, messages: AsyncIterator, _: Call) -> object:  # noqa: N802 (gRPC)
         async for _message in messages:
@@ -55,8 +57,9 @@ class Neighbour(forwarding_pb2_grpc.ForwardingServicer):
         return forwarding_pb2.StreamSummary()
 
     async def StreamLinkState(self, messages: AsyncIterator, _: Call) -> object:  # noqa: N802 (gRPC)
-        async for _message in messages:
-            pass
+        async for message in messages:
+            update = LinkStateUpdate(witnessed_sequence=message.record_sequence)
+            self.confirmations.put_nowait(encode_link_state(update))
         return forwarding_pb2.StreamSummary()
 
 
@@ -93,7 +96,12 @@ async def start_neighbour(
     channel = await stack.enter_async_context(connector.open_channel(options.node))
     stub = forwarding_pb2_grpc.ForwardingStub(channel)
     arguments = {"metadata": [(SENDER_METADATA_KEY, str(node))], "wait_for_ready": True}
-    stack.callback(stub.StreamLinkState(**arguments).cancel)
+
+    async def generate_confirmations() -> AsyncIterator[forwarding_pb2.LinkStateUpdate]:
+        while True:
+            yield await service.confirmations.get()
+
+    stack.callback(stub.StreamLinkState(generate_confirmations(), **arguments).cancel)
     return stub.StreamFlows(**arguments)
 
 
@@ -149,7 +157,9 @@ def main(argv: Sequence[str] | None = None) -> None:
     neighbours = topology.arc_head[topology.find_outgoing_arcs(site)].tolist()
     nodes = [NodeId(Role.ROUTER, each) for each in (site, *neighbours)]
     nodes.append(NodeId(Role.CONTROLLER, int(deployment.network.site_slice[site])))
-    with tempfile.TemporaryDirectory() as name, reserve_loopback_ports(nodes) as inventory:
+    raise_descriptor_limit()
+    all_nodes = list_nodes(deployment.network)  # The router also calls its relays.
+    with tempfile.TemporaryDirectory() as name, reserve_loopback_ports(all_nodes) as inventory:
         directory = RunDirectory(Path(name))
         directory.deployment_directory.symlink_to(arguments.deployment_directory.resolve())
         write_json(inventory, directory.inventory_path)
@@ -159,7 +169,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         directory.write_manifest(RunManifest(settings, 1, is_simulated=False))
         options = NodeOptions(directory, inventory, nodes[0])
         command = [sys.executable, "-m", "geltrun", "node", name, str(nodes[0])]
-        process = subprocess.Popen(command, stderr=subprocess.DEVNULL)
+        process = subprocess.Popen(command)
         try:
             rows = asyncio.run(measure_router(deployment, options, process.pid, arguments.flows))
         finally:

@@ -6,6 +6,7 @@ from checking.contended_network import build_adversarial_controller, build_conte
 from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedWorld
 from geltrun.lab.simulation.environment import Environment
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 
 SITE, HUBS = 2, (0, 1)
@@ -115,3 +116,25 @@ def test_a_clock_before_the_epoch_makes_no_first_start(world, is_blank):
     world._check_state = lambda: None  # The router cannot know before a neighbour's first message.
     restart_routers(world, [SITE], is_restored=is_blank, clock_offset_s=-1000.0)
     assert not is_admitting(world)
+
+
+def test_a_router_that_its_neighbours_verified_forwards_but_abstains(world):
+    for loses_power in True, False:
+        restart_routers(world, [SITE], loses_power)
+        assert is_admitting(world) and world.routers[SITE].status.abstains
+
+
+def test_a_slice_keeps_its_quorum_when_its_first_router_loses_all_links():
+    network = build_contended_network(2, is_saturated=False)
+    world = CheckedWorld(*network, SETTINGS, [0], Environment(), build_adversarial_controller)
+    world.start_nodes()
+    run_for(world, SETTINGS.cycle_s)
+    for link in 2, 3:
+        world.log_external_fault(FaultKind.LINK_DOWN, link, is_active=True)
+        world.link_layer.set_link_failure(link, True)
+    run_for(world, 8 * SETTINGS.cycle_s)
+    assert [world.routers[site].status.kind for site in (2, 3)] == ["safe", "plan"]
+    assert world.routers[3].status.safe_at_s == SETTINGS.get_cycle_start(8 + LEASE_CYCLES)
+    world.link_layer.set_link_failure(2, False)
+    run_for(world, 5)
+    assert world.routers[2].status.kind == "plan"

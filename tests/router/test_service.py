@@ -18,6 +18,7 @@ from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import adjacency, liveness, service
+from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
@@ -179,6 +180,7 @@ async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_path, monkeypatch):
+    monkeypatch.setattr(RouterRuntime, "receive_share_message", lambda *_: None)
     merged_sites, tokens = [], {3: np.array([(3, 10**17)], CONTEXT_ENTRY).tobytes()}
     monkeypatch.setattr(
         Forwarder, "merge_generations", lambda _, site, __: merged_sites.extend(site)

@@ -4,7 +4,7 @@ After each input, and at ``get_next_deadline()``, the adapter calls ``advance`` 
 requests, then calls ``start_planning`` and runs the job. A lost message needs no handling.
 
 The parts, each with its invariants: ``scheduler`` (when to solve), ``rollout`` (what to send),
-``ledger`` (how much is safe), ``election`` (who may send) and ``session`` (retries and timeouts).
+``reservations`` (how much is safe), ``election`` (who may send) and ``session`` (retries).
 """
 
 import logging
@@ -12,6 +12,8 @@ import math
 from collections import Counter
 from collections.abc import Callable, Iterable
 from dataclasses import dataclass
+
+import numpy as np
 
 from geltrun.controller.election import Election
 from geltrun.controller.estimator import Estimator
@@ -222,6 +224,7 @@ class Controller:
             self._migrated_sites[status.site] = status.deployment_id
         if self._database.merge_advertisements(status.advertisements):
             self._scheduler.set_link_state(self._database.link_state, now_s)
+            self._update_isolated_sites(now_s)
             key = IntentKey(IntentKind.FREEZE, self._config.slice_index)
             freeze = self._database.advertisements.get(key)
             if isinstance(freeze, IntentRecord) and freeze.is_set != self.is_frozen:
@@ -282,13 +285,20 @@ class Controller:
             digest = compute_digest(plan)
             self._log(events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest))
 
-    def _update_unresponsive_sites(self, now_s: float) -> None:
-        sessions, topology = self._sessions.items(), self._config.network.topology
+    def _update_isolated_sites(self, now_s: float) -> None:
+        topology = self._config.network.topology
         is_live = topology.compute_arc_capacity(self._database.link_state.down_links) > 0
-        for site in self._sessions.keys() - set(topology.arc_tail[is_live].tolist()):
-            self._sessions[site].record_isolation()
+        isolated_sites = set(np.setdiff1d(topology.arc_tail, topology.arc_tail[is_live]).tolist())
+        for site, session in self._sessions.items():
+            if session.is_isolated != (site in isolated_sites):
+                session.is_isolated, self._timer_at_s = site in isolated_sites, now_s
+
+    def _update_unresponsive_sites(self, now_s: float) -> None:
+        sessions = self._sessions.items()
         unresponsive_sites = frozenset(
-            site for site, session in sessions if session.is_unresponsive(now_s)
+            site
+            for site, session in sessions
+            if session.is_isolated or session.is_unresponsive(now_s)
         )
         self._awaited_sites = {
             site for site, session in sessions if session.request

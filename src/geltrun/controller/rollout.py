@@ -69,7 +69,8 @@ class Rollout:
         targets = {}
         for site in self.find_unfinished_sites():
             session = self._election.sessions[site]
-            if session.is_idle(now_s) and 0 < (session.fenced_sequence or 0) < quorum.sequence:
+            is_fenced = 0 < (session.fenced_sequence or 0) < quorum.sequence
+            if is_fenced and session.is_idle(now_s) and not session.is_isolated:
                 targets[site] = self.result.routings[site].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []

@@ -15,7 +15,6 @@ from geltrun.model.settings import ClusterSettings
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
 RESPONSE_TIMEOUT_S = 40.0
-ISOLATED_RESPONSE_TIMEOUT_S = 1.0
 # For a router that this instance has never heard. The instance's first plan waits that long for it.
 FIRST_RESPONSE_TIMEOUT_S = 3.0
 REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as unresponsive
@@ -34,6 +33,7 @@ class RouterSession:
         self.status: RouterStatus | None = None  # of the last accepted reply
         self._unresponsive_at_s = math.inf
         self._exempt_until_s = -math.inf
+        self.is_isolated = False  # all of its links are down, so no witness could confirm a plan
         self.reset_election()
 
     def reset_election(self) -> None:
@@ -53,12 +53,6 @@ class RouterSession:
 
     def is_unresponsive(self, now_s: float) -> bool:
         return now_s >= self._unresponsive_at_s
-
-    def record_isolation(self) -> None:
-        """Give up sooner on the open request, because all of the router's links are down."""
-        if self.request:
-            timeout_at_s = self._sent.time_s + ISOLATED_RESPONSE_TIMEOUT_S
-            self._unresponsive_at_s = min(self._unresponsive_at_s, timeout_at_s)
 
     def get_next_deadline(self, now_s: float) -> float:
         deadlines_s = (self._send_at_s, self._unresponsive_at_s, math.inf)
@@ -100,7 +94,8 @@ class RouterSession:
         return not self._sent.time_s - tolerance_s <= status.clock_s <= now_s + tolerance_s
 
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
-        self.confirmed, self.is_voter = self._sent, status.kind is not ForwardingKind.EMPTY
+        self.confirmed = self._sent
+        self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
         elif self.installed and (self.installed.version != status.version or not self.is_voter):

@@ -77,6 +77,7 @@ class RouterStatus:
     clock_s: float = 0.0  # the router's clock at its latest input
     software_version: str = SOFTWARE_VERSION
     granted_units: bytes = b""  # see RouterShares
+    abstains: bool = False  # it may have lost a fence, so like an empty router it has no vote
 
 
 @dataclass(frozen=True, eq=False)

@@ -181,6 +181,12 @@ class Router:
             return self._refuse_request(request, Refusal.FOREIGN, detail)
         return self._build_reply(request)
 
+    def may_acknowledge(self, sequence: int) -> bool:
+        """Return whether the record with ``sequence`` has the witness that it needs."""
+        if not self.synchronizer.has_live_neighbour:
+            sequence = min(sequence, self._recovery.essential_sequence)
+        return self.synchronizer.is_witnessed(sequence)
+
     def receive_intent(self, write: IntentWrite, now_s: float) -> None:
         self.receive_advertisements(self._intent.select_accepted(write, self._boot_nonce), now_s)
 
@@ -223,7 +229,7 @@ class Router:
         sequence = response.witnessed_sequence
         if self._recovery.is_rolled_back(sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
-        self._recovery.record_witness(neighbour, sequence, self.synchronizer.bundles, now_s)
+        self._recovery.record_witness(neighbour, sequence)
         self._merge_link_state(response.advertisements)
 
     def record_clock_step(self, step_s: float) -> None:
@@ -273,6 +279,7 @@ class Router:
             safe_at_s=safe_at_s,
             advertisements=tuple(self._database.advertisements.values()),
             clock_s=self._now_s,
+            abstains=self._now_s < record.abstains_until_s,
             granted_units=self.shares.granted_units,
         )
 
@@ -362,6 +369,7 @@ class Router:
                 self.synchronizer.interrupt_pending()
                 self.synchronizer.advance(self._now_s)
         if self._was_synchronized:
+            self._recovery.verify_store(self.synchronizer.bundles, self._now_s)
             self._recovery.advance(self._now_s)
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:

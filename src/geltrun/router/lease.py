@@ -36,8 +36,9 @@ class RouterRecord:
     is_site_drained: bool = False
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
     sequence: int = UNVERIFIED_SEQUENCE + 1
-    is_verified: bool = True  # this and the next: see ``router.recovery``
+    is_verified: bool = True  # these three: see ``router.recovery``
     quarantined_until_s: float = -math.inf
+    abstains_until_s: float = -math.inf
     intent: tuple[IntentRecord, ...] = ()
 
     @property
@@ -80,7 +81,7 @@ class RouterRecord:
                 Refusal.OVER_LIMIT,
                 f"safe_at_s is {plan.safe_at_s}; expected at most {lease_bound_s}",
             )
-        return replace(self, plan=plan, empty_until_s=None)
+        return replace(self, plan=plan, empty_until_s=None, abstains_until_s=-math.inf)
 
 
 def _check_increment(name: str, value: int, current: int) -> None:

@@ -4,7 +4,10 @@ A store is *current* if it holds the router's last acknowledged write. Either of
 
 1. The write marker in the machine's memory names the record (see ``storage.write_marker``).
 2. Every neighbour has heard a sequence of this router since its own start, and none a later one
-   than the record's. No write is acknowledged before some neighbour has heard its sequence.
+   than the record's. No plan is acknowledged before some neighbour has heard its sequence.
+
+A router without a live neighbour does acknowledge a fence, so that its slice keeps a quorum. After
+fact 2 a router therefore forwards, but abstains from voting until its next plan or for one lease.
 
 In any other state than CURRENT the router admits no traffic and has no vote::
 
@@ -49,11 +52,13 @@ class Recovery:
         self._settings = settings
         self._witnesses: set[int] = set()  # the neighbours for which fact 2 holds
         self._written_sequence = 0  # of the last request that this process began to write
+        self.essential_sequence = 0  # of the last write that changed what the router may admit
         self.state, self.ends_at_s = StoreState.CURRENT, math.inf
         if record is None:
             self.discard_record(now_s)
             return
         self.record = replace(record, sequence=max(record.sequence, RouterRecord.sequence))
+        self.essential_sequence = self.record.sequence
         if has_marker and record.is_verified:
             self._accept_record(now_s)
         else:
@@ -84,13 +89,14 @@ class Recovery:
         else:
             self._accept_record(now_s)
 
-    def record_witness(
-        self, neighbour: int, sequence: int, neighbours: Collection[int], now_s: float
-    ) -> None:
+    def record_witness(self, neighbour: int, sequence: int) -> None:
         """Take the highest ``sequence`` that ``neighbour`` has heard from this router."""
         if UNVERIFIED_SEQUENCE < sequence <= self.record.sequence:
             self._witnesses.add(neighbour)
+
+    def verify_store(self, neighbours: Collection[int], now_s: float) -> None:
         if self.state is StoreState.UNVERIFIED and self._witnesses.issuperset(neighbours):
+            self.record = replace(self.record, abstains_until_s=self.ends_at_s)
             self._accept_record(now_s)
 
     def record_clock_step(self, step_s: float) -> None:
@@ -112,6 +118,8 @@ class Recovery:
         )
 
     def finish_write(self, record: RouterRecord) -> None:
+        if record.plan is not self.record.plan or self.state is not StoreState.CURRENT:
+            self.essential_sequence = record.sequence
         if record.plan is not self.record.plan:
             self.state, self.ends_at_s = StoreState.CURRENT, math.inf
         self.record = record

@@ -178,17 +178,19 @@ class Sequencer:
         return None
 
     def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
+        if reply.refusal or not reply.election_id:  # It acknowledges nothing.
+            send_reply(reply)
+            return
         sequence = self._router.synchronizer.record_sequence
         self._held_replies.append(_HeldReply(reply, send_reply, sequence))
         self._overdue_at_s = min(self._overdue_at_s, now_s + CONFIRMATION_TIMEOUT_S)
 
     def _release_replies(self, now_s: float) -> None:
-        synchronizer = self._router.synchronizer
-        while self._held_replies and synchronizer.is_witnessed(self._held_replies[0].sequence):
+        while self._held_replies and self._router.may_acknowledge(self._held_replies[0].sequence):
             held = self._held_replies.popleft()
             held.send_reply(held.reply)
         if self._held_replies and now_s >= self._overdue_at_s:
-            synchronizer.announce_to_all()
+            self._router.synchronizer.announce_to_all()
         if not self._held_replies or now_s >= self._overdue_at_s:
             self._overdue_at_s = math.inf
 

@@ -74,6 +74,10 @@ class Synchronizer:
         self._announced_sequences: dict[int, int] = {}  # by neighbour
         self._neighbours_to_confirm: set[int] = set()
 
+    @property
+    def has_live_neighbour(self) -> bool:
+        return any(map(self._is_live, self.bundles))
+
     def is_witnessed(self, sequence: int) -> bool:
         return self.confirmed_sequence >= sequence or not self.bundles
 

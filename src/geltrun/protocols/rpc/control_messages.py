@@ -140,6 +140,7 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         intent=encode_intent(status.advertisements),
         software_version=status.software_version,
         clock_s=status.clock_s,
+        abstains=status.abstains,
         granted_units=status.granted_units,
     )
 
@@ -162,6 +163,7 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         ),
         software_version=message.software_version,
         clock_s=message.clock_s,
+        abstains=message.abstains,
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
     )
 

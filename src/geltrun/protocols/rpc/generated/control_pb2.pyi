@@ -191,7 +191,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -205,6 +205,7 @@ class RouterStatus(_message.Message):
     INTENT_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     GRANTED_UNITS_FIELD_NUMBER: _ClassVar[int]
+    ABSTAINS_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -218,7 +219,8 @@ class RouterStatus(_message.Message):
     intent: _containers.RepeatedCompositeFieldContainer[IntentRecord]
     software_version: str
     granted_units: bytes
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ...) -> None: ...
+    abstains: bool
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
