@@ -47,6 +47,10 @@ BENCHMARKS = {
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --flows 1000"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),
+    "shadow": Arguments(
+        "--scenario {scenario} --deployment {deployment}",
+        "--duration-seconds 2 --scrape-ms 500 --cycle-seconds 2",
+    ),
     "simulated_day": Arguments("", "--workload demo --workers 1"),
     "solver_peers": Arguments("", "--workload demo --repeats 1 --methods clarabel"),
     "throughput": Arguments("", "demo"),

@@ -98,3 +98,10 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: The link from {{ $labels.site }} to {{ $labels.neighbour }} is overloaded.
+
+      - alert: GeltrunShadowTrafficStale
+        expr: time() - geltrun_shadow_poll_timestamp_seconds > 2 * geltrun_cycle_seconds
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Slice {{ $labels.slice }} has had no live traffic for two cycles.

@@ -1,4 +1,4 @@
-"""The options that ``import`` and ``plan`` share for reading a user's files."""
+"""The options that ``import``, ``plan`` and ``shadow`` share for reading a user's files."""
 
 import argparse
 from pathlib import Path
@@ -65,7 +65,7 @@ def build_topology_options(arguments: argparse.Namespace) -> TopologyOptions:
         arguments.default_capacity_gbps,
         arguments.default_latency_ms,
         arguments.directed,
-        _build_mapping(arguments.column),
+        build_mapping(arguments.column),
         arguments.active_status,
     )
 
@@ -83,7 +83,7 @@ def read_traffic_file(
     topology: Topology,
     interval_s: float = DEFAULT_INTERVAL_S,
 ) -> TrafficSeries:
-    columns, classes = map(_build_mapping, (arguments.traffic_column, arguments.traffic_class))
+    columns, classes = map(build_mapping, (arguments.traffic_column, arguments.traffic_class))
     unit = arguments.traffic_unit
     return import_traffic(path, topology, unit, interval_s, columns=columns, classes=classes)
 
@@ -95,7 +95,7 @@ def _parse_mapping(text: str) -> tuple[str, str]:
     return name.strip(), value.strip()
 
 
-def _build_mapping(items: list[tuple[str, str]]) -> dict[str, str]:
+def build_mapping(items: list[tuple[str, str]]) -> dict[str, str]:
     mapping = dict(items)
     for name, value in items:
         if mapping[name] != value:

@@ -22,6 +22,7 @@ from geltrun.model.software import SOFTWARE_VERSION
 COMMAND_SUMMARIES = {
     "run": "run a scenario with one process per node",
     "simulate": "run a scenario on a virtual clock",
+    "shadow": "run on live counters from Prometheus, without programming any device",
     "generate": "write a synthetic scenario",
     "import": "convert topology and traffic files to a scenario",
     "plan": "compute splits and link loads for one matrix, with failures or growth",

@@ -7,6 +7,7 @@ from pathlib import Path
 from geltrun.cli import inspection_options
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.report_text import format_cycles, print_promises, print_report
+from geltrun.cli.shadow_text import print_shadow_report
 from geltrun.lab.evaluation.report import (
     DEFAULT_OPTIONS,
     EvaluationOptions,
@@ -57,6 +58,8 @@ def run_command(arguments: argparse.Namespace) -> int:
         worker_count=arguments.workers,
     )
     directory = RunDirectory(arguments.output_directory)
+    if directory.is_shadow:
+        return print_shadow_report(directory, arguments)
     if not inspection_options.has_period(arguments):
         return print_report(evaluate_run(directory, arguments.trace, options))
     if arguments.trace:

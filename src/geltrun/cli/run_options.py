@@ -16,9 +16,11 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
+from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
 from geltrun.storage.deployment import check_replaceable, read_deployment, write_deployment
 from geltrun.storage.files import stage_files
+from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
@@ -66,14 +68,21 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
         default=ShareMode.DYNAMIC,
         help="whether the slices' shares of each link follow traffic (default: %(default)s)",
     )
+    add_deployment_argument(parser)
+    parser.set_defaults(
+        gnmi_reads=False,
+        gnmi_max_updates=ClusterSettings.gnmi_max_updates,
+        gobgp_port=None,
+        identifiers=None,
+    )
+
+
+def add_deployment_argument(parser: argparse.ArgumentParser) -> None:
     parser.add_argument(
         "--deployment",
         type=Path,
         metavar="DIRECTORY",
         help="use this output of `geltrun provision` instead of provisioning",
-    )
-    parser.set_defaults(
-        gnmi_reads=False, gnmi_max_updates=ClusterSettings.gnmi_max_updates, gobgp_port=None
     )
 
 
@@ -88,6 +97,16 @@ def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
         type=parse_count,
         metavar="N",
         help="updates per gNMI notification; 1 disables bundling (default: %(default)s)",
+    )
+    add_announcement_arguments(parser)
+
+
+def add_announcement_arguments(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--identifiers",
+        type=Path,
+        metavar="DIRECTORY",
+        help="CSV files with the network's addresses, SIDs and colors (default: derived ones)",
     )
     parser.add_argument(
         "--gobgp-port",
@@ -120,9 +139,13 @@ def prepare_run(
             f"--cycles is {cycle_count}, but traffic.npz has only {scenario.traffic.row_count} "
             f"rows, which last {scenario.cycle_count} cycles"
         )
+    identifier_path = arguments.identifiers
+    identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
     directory = RunDirectory(arguments.output.resolve())
     input_paths = [
-        path.resolve() for path in (arguments.scenario_directory, arguments.deployment) if path
+        path.resolve()
+        for path in (arguments.scenario_directory, arguments.deployment, identifier_path)
+        if path
     ]
     directory.acquire_lock(input_paths)
     deployment = _load_deployment(scenario, arguments.deployment)
@@ -131,6 +154,7 @@ def prepare_run(
     is_scenario_input = directory.scenario_directory in input_paths
     _replace_run(directory, None if is_scenario_input else scenario, deployment)
     write_slices(deployment.network, directory)
+    write_identifiers(directory, identifiers)
     settings = ClusterSettings(
         Mode(arguments.mode),
         interval_s=interval_s,

@@ -19,6 +19,7 @@ from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
+from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.node.context import NodeContext
@@ -26,6 +27,7 @@ from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.storage.deployment import read_controller_config
+from geltrun.storage.identifiers import read_identifiers
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 from geltrun.te.planner import Planner, PlanningError
@@ -97,7 +99,8 @@ async def _serve_deployment(
         store = stack.enter_context(closing(SqliteStore(context.store_path)))
         log, instance_nonce = context.event_log.append, secrets.randbits(63)
         core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
-        runtime = ControllerRuntime(core, context.settings, routers, feed, log)
+        identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
+        runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
         operations.attach_core(core)
         stack.callback(asyncio.create_task(_sync_event_log(context)).cancel)
         return await runtime.run()
@@ -120,13 +123,14 @@ class ControllerRuntime:
         routers: dict[int, RouterClient],
         feed: TelemetryClient | GnmiReader,
         log: EventSink,
+        identifiers: Identifiers = DERIVED_IDENTIFIERS,
     ) -> None:
         self._log = log
         self._core = core
         self._settings = settings
         self._routers = routers
         self._feed = feed
-        self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()))
+        self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()), identifiers)
         self._has_input = asyncio.Event()
         self._has_advanced = asyncio.Event()
         self._read_schedule = ReadSchedule(settings)

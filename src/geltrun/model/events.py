@@ -123,6 +123,12 @@ class DemandEstimated(Event, frozen=True):
         return cls(time_s, cycle, Demands(demands.source, demands.target, rate_gbps))
 
 
+class TrafficPolled(Event, frozen=True):
+    """Shadow mode only: what a replayer offers to the routers of its slice from now on."""
+
+    demands: Demands
+
+
 class ControllerIdle(Event, frozen=True):
     """By the middle of ``cycle`` a running controller had no reads, or had sent no plan."""
 

@@ -1,16 +1,46 @@
 """The identifiers of sites, arcs and policies in gNMI and BGP (RFC 9256, section 2.1)."""
 
-from functools import cache
+from collections.abc import Mapping
+from dataclasses import dataclass, field
 from ipaddress import IPv4Address
 
+import numpy as np
+
+from geltrun.model.arrays import IntArray
+
 POLICY_COLORS = (200, 100, 50)  # by TrafficClass; a policy without a class has the default's
-# An arc's adjacency SID is this MPLS label plus its index. The range lies above the reserved labels
-# and the customary SRGB, and ends below 2**20 at MAX_LINK_COUNT.
+MAX_COLOR = 2**32 - 1
+MIN_LABEL, MAX_LABEL = 16, 2**20 - 1  # RFC 3032 reserves the lower ones
+NO_LABEL = 0  # of an arc that was added after the operator listed the SIDs
+# A derived adjacency SID is this MPLS label plus the arc's index. The range lies above the
+# customary SRGB, and ends below MAX_LABEL at MAX_LINK_COUNT.
 FIRST_ADJACENCY_LABEL = 100_000
 _FIRST_SITE_ADDRESS = IPv4Address("10.0.0.1")
 
 
-@cache
-def compute_site_address(site: int) -> IPv4Address:
-    """Return the site's address as a policy endpoint, which is also its BGP identifier."""
-    return _FIRST_SITE_ADDRESS + site
+@dataclass(frozen=True, eq=False)
+class Identifiers:
+    """A field that is None is derived from the indexes."""
+
+    colors: tuple[int, ...] = POLICY_COLORS
+    addresses: tuple[IPv4Address, ...] | None = None  # [site]
+    arc_label: IntArray | None = None  # [arc], int64
+    # By (headend, endpoint, class).
+    binding_sids: Mapping[tuple[int, int, int], int] = field(default_factory=dict)
+
+    def get_address(self, site: int) -> IPv4Address:
+        """Return the site's address as a policy endpoint, which is also its BGP identifier.
+
+        A site that ``addresses`` lacks gets one in 0.0.0.0/8, which no router has.
+        """
+        if self.addresses is None:
+            return _FIRST_SITE_ADDRESS + site
+        return self.addresses[site] if site < len(self.addresses) else IPv4Address(site)
+
+    def get_labels(self, arc: IntArray) -> IntArray:
+        if self.arc_label is None:
+            return FIRST_ADJACENCY_LABEL + arc.astype(np.int64)
+        return self.arc_label[arc]
+
+
+DERIVED_IDENTIFIERS = Identifiers()

@@ -40,9 +40,13 @@ class NodeContext:
     def store_path(self) -> Path:
         return self.data_directory / STORE_FILE_NAME
 
+    @property
+    def cluster_directory(self) -> RunDirectory:
+        return RunDirectory(self.deployment_directory.parent)
+
     def reload_inventory(self) -> "NodeContext":
         """Return this context with the nodes that a migration has added to the inventory."""
-        path = RunDirectory(self.deployment_directory.parent).inventory_path
+        path = self.cluster_directory.inventory_path
         if not path.exists():
             return self
         inventory = Inventory(read_inventory(path).entries | self.connector.inventory.entries)

@@ -48,6 +48,12 @@ class Metric(Enum):
     LINK_SENT_BYTES_TOTAL = "Traffic sent to the neighbour.", "neighbour"
     LINK_DROPPED_BYTES_TOTAL = "Traffic dropped by policer, congestion or failure.", "neighbour"
 
+    SHADOW_POLL_TIMESTAMP_SECONDS = (
+        "The Unix time of the last poll of Prometheus that gave traffic."
+    )
+    SHADOW_SERIES = "Series of that poll: used, no_rate, local or unknown_site.", "state"
+    SHADOW_HELD_PAIRS = "Pairs that keep their last rate because their series are missing."
+
     def __init__(self, description: str, *label_names: str) -> None:
         self.description = description
         self.label_names = label_names

@@ -109,6 +109,27 @@ class RunDirectory:
     def resource_usage_path(self) -> Path:
         return self.root / "resources.json"
 
+    @property
+    def identifier_path(self) -> Path:
+        return self.root / "identifiers.msgpack"
+
+    @property
+    def traffic_source_path(self) -> Path:
+        return self.root / "traffic-source.json"
+
+    @property
+    def comparison_path(self) -> Path:
+        return self.root / "comparisons.sqlite"
+
+    @property
+    def shadow_report_path(self) -> Path:
+        return self.root / "shadow-report.json"
+
+    @property
+    def is_shadow(self) -> bool:
+        """A shadow cluster has live traffic instead of a scenario."""
+        return self.traffic_source_path.exists()
+
     def get_event_log_path(self, writer: NodeId | str) -> Path:
         """``writer`` is a node, or a name that starts with ``supervisor``."""
         return self.log_directory / f"{writer}.events"
@@ -176,6 +197,7 @@ class RunDirectory:
             self.manifest_path,
             self.inventory_path,
             self.key_path,
+            self.identifier_path,
             self.metrics_targets_path,
             self.fault_list_path,
             self.process_list_path,

@@ -129,3 +129,16 @@ tests:
         exp_alerts:
           - exp_labels: {job: geltrun, severity: warning}
             exp_annotations: {summary: The certificates of 1 nodes expire within 21 days.}
+
+  - name: polls of live traffic stop after two minutes
+    interval: 1m
+    input_series:
+      - {series: 'geltrun_shadow_poll_timestamp_seconds{slice="1"}', values: 0 60 120+0x6}
+      - {series: 'geltrun_cycle_seconds{slice="1"}', values: 60+0x8}
+    alert_rule_test:
+      - {alertname: GeltrunShadowTrafficStale, eval_time: 4m}
+      - alertname: GeltrunShadowTrafficStale
+        eval_time: 7m
+        exp_alerts:
+          - exp_labels: {slice: "1", severity: warning}
+            exp_annotations: {summary: Slice 1 has had no live traffic for two cycles.}

@@ -64,8 +64,9 @@ def test_prometheus_scrapes_every_node_and_alerts_on_a_silent_controller(tmp_pat
     require_program("prometheus")
     with start_tls_cluster(tmp_path) as directory, start_prometheus(directory, tmp_path) as query:
         wait_until(lambda: len(query("up == 1")) == len(NODES))
-        # This scenario has no traffic classes.
+        # This scenario has no traffic classes, and no live traffic.
         expected_names = {m.exported_name for m in Metric if "traffic_class" not in m.label_names}
+        expected_names -= {m.exported_name for m in Metric if m.name.startswith("SHADOW_")}
         wait_until(
             lambda: expected_names <= {item["__name__"] for item in query('{job="geltrun"}')}
         )

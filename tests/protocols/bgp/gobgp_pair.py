@@ -54,6 +54,17 @@ class Daemon:
 
     def read_policies(self):
         """Return [(weight, labels), ...] by (route target, endpoint)."""
+        return dict(map(decode_policy, self._list_paths()))
+
+    def read_binding_sids(self):
+        return [
+            int.from_bytes(each.bsid.value.sid) >> 12
+            for path in self._list_paths()
+            for attribute in unpack_messages(path.attributes, parsed.TunnelEncapAttribute)
+            for each in unpack_messages(attribute.tunnel.tlvs, parsed.TunnelEncapSubTLVSRBindingSID)
+        ]
+
+    def _list_paths(self):
         with grpc.insecure_channel(f"127.0.0.1:{self.api_port}") as channel:
             list_paths = channel.unary_stream(
                 "/apipb.GobgpApi/ListPath",
@@ -61,7 +72,7 @@ class Daemon:
                 parsed.Response.FromString,
             )
             responses = list_paths(ListPathRequest(family=FAMILY), timeout=60, wait_for_ready=True)
-            return dict(decode_policy(response.destination.paths[0]) for response in responses)
+            return [response.destination.paths[0] for response in responses]
 
 
 def unpack_messages(messages, message_type):

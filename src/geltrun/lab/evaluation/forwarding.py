@@ -6,7 +6,7 @@ same one by exchanging rates hop by hop. Without classes, the class axis has len
 """
 
 from collections.abc import Callable, Sequence
-from typing import NamedTuple
+from typing import NamedTuple, Protocol
 
 import numpy as np
 
@@ -30,6 +30,12 @@ class FlowClasses(NamedTuple):
 
 
 NO_FLOW_CLASSES = FlowClasses(np.zeros(0, np.int8), np.zeros(0))
+
+
+class Flows(Protocol):
+    def forward_traffic(
+        self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
+    ) -> float: ...
 
 
 class PathFlows:
@@ -95,7 +101,7 @@ def _forward_flows(
 
 
 def settle_traffic(
-    flows: Sequence[PathFlows],
+    flows: Sequence[Flows],
     latency_ms: FloatArray,
     pass_fraction: FloatArray,
     apply_links: Callable[[FloatArray], FloatArray],
@@ -125,16 +131,23 @@ def compute_deliveries(
         classes = FlowClasses(traffic_class, np.full(paths.demand_count, np.inf))
         class_count = CLASS_COUNT
     flows = PathFlows(0, paths, flow_gbps, classes)
+    settle_unpoliced_traffic(flows, capacity_gbps, class_count)
+    return np.asarray(flows.output[DELIVERED])
+
+
+def settle_unpoliced_traffic(
+    flows: Flows, capacity_gbps: FloatArray, class_count: int
+) -> FloatArray:
+    """Return ``arriving_gbps[1, class, arc]`` for ``flows`` of slice 0."""
 
     def apply_links(arriving_gbps: FloatArray) -> FloatArray:
         passed_gbps = limit_by_priority(arriving_gbps[0], capacity_gbps)
         return compute_pass_fraction(arriving_gbps, passed_gbps)
 
-    settle_traffic(
+    return settle_traffic(
         [flows],
         np.zeros_like(capacity_gbps),
         np.ones((1, class_count, len(capacity_gbps))),
         apply_links,
         tolerance=1e-8,
     )
-    return np.asarray(flows.output[DELIVERED])

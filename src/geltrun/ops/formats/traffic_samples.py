@@ -23,6 +23,16 @@ MAX_FLOAT64_RATE_COUNT = 2**24  # a larger series is float32
 logger = logging.getLogger(__name__)
 
 
+def index_class_labels(class_mapping: Mapping[str, str]) -> dict[str, int]:
+    """Return the class of each label in lower case. A class's name is also a label."""
+    class_index = index_names(CLASS_NAMES)
+    for label, name in class_mapping.items():
+        if name not in CLASS_NAMES:
+            raise InputError(f"{label!r} maps to {name!r}; expected {', '.join(CLASS_NAMES)}")
+        class_index[label.lower()] = CLASS_NAMES.index(name)
+    return class_index
+
+
 class TrafficSamples:
     def __init__(
         self, path: Path, site_names: Sequence[str], class_mapping: Mapping[str, str]
@@ -32,11 +42,7 @@ class TrafficSamples:
         self._spelling_sites = defaultdict(list)
         for site, name in enumerate(site_names):
             self._spelling_sites[fold_spelling(name)].append(site)
-        self._class_index = index_names(CLASS_NAMES)
-        for label, name in class_mapping.items():
-            if name not in CLASS_NAMES:
-                raise InputError(f"{label!r} maps to {name!r}; expected {', '.join(CLASS_NAMES)}")
-            self._class_index[label.lower()] = CLASS_NAMES.index(name)
+        self._class_index = index_class_labels(class_mapping)
         self._indexes = array("i")  # source, target and class of each sample
         self._values = array("d")  # time and rate of each sample
         self._unknown_sites: set[str] = set()

@@ -15,7 +15,12 @@ from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
 
 # These hold large arrays, so they are read for a few cycles at a time.
-ARRAY_EVENTS = events.DemandEstimated, events.LinkLoadChanged, events.SharesChanged
+ARRAY_EVENTS = (
+    events.DemandEstimated,
+    events.LinkLoadChanged,
+    events.SharesChanged,
+    events.TrafficPolled,
+)
 
 
 def has_stopped(directory: RunDirectory) -> bool:

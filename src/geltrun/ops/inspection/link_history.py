@@ -43,7 +43,8 @@ def read_link_history(recording: Recording, arc: int, until_s: float) -> list[Li
 @lru_cache(maxsize=1)
 def _read_link_snapshots(recording: Recording, until_s: float) -> list[Snapshot]:
     settings = recording.settings
-    step_s = settings.cycle_s / min(recording.scenario.rows_per_cycle, MAX_SAMPLES_PER_CYCLE)
+    row_count = recording.scenario.rows_per_cycle if recording.scenario else MAX_SAMPLES_PER_CYCLE
+    step_s = settings.cycle_s / min(row_count, MAX_SAMPLES_PER_CYCLE)
     times_s = [until_s - step_s * index for index in reversed(range(MAX_SAMPLE_COUNT))]
     times_s = [time_s for time_s in times_s if time_s >= settings.epoch_s]
     return recording.read_snapshots(times_s, has_routers=False)

@@ -7,7 +7,7 @@ scenario's traffic along the logged policies, before drops upstream.
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cache, cached_property, partial
+from functools import cached_property, lru_cache, partial
 
 import numpy as np
 
@@ -31,6 +31,8 @@ from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import read_events
 from geltrun.storage.selection import DeploymentCatalog
 
+CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
+
 
 @dataclass(frozen=True, eq=False)
 class _RouterSample:
@@ -47,8 +49,9 @@ class Recording:
     def __init__(self, cluster: Cluster) -> None:
         directory, self.settings = cluster.directory, cluster.manifest.settings
         self.cluster = cluster
-        self.scenario = read_scenario(directory.scenario_directory)
-        self.calendar = Calendar(self.scenario.traffic.start_time_s * cluster.manifest.is_simulated)
+        self.scenario = None if directory.is_shadow else read_scenario(directory.scenario_directory)
+        start_time_s = self.scenario.traffic.start_time_s if self.scenario else 0.0
+        self.calendar = Calendar(start_time_s * cluster.manifest.is_simulated)
         later_directories = DeploymentCatalog(directory.deployment_directory).list_directories()[1:]
         clusters = [cluster, *map(partial(Cluster.from_directory, directory), later_directories)]
         self._clusters = {each.deployment_id: each for each in clusters}
@@ -57,9 +60,9 @@ class Recording:
             cluster.manifest,
             read_at_s=get_read_time(directory),
             logs=read_control_logs(directory, cluster.network, cluster.manifest.is_simulated),
-            scheduled_faults=self.scenario.faults,
+            scheduled_faults=self.scenario.faults if self.scenario else (),
         )
-        self._read_estimate = cache(self._read_last_estimate)
+        self._read_demands = lru_cache(CACHED_MATRIX_COUNT)(self._read_last_demands)
 
     @cached_property
     def last_time_s(self) -> float:
@@ -151,7 +154,7 @@ class Recording:
                 if new.since_s <= time_s
             },
             calendar=self.calendar,
-            read_estimate=partial(self._read_estimate, time_s),
+            read_estimate=partial(self._read_demands, Role.CONTROLLER, time_s),
         )
 
     def _find_deployment_id(self, site: int, time_s: float) -> str:
@@ -188,8 +191,7 @@ class Recording:
         if sample.policies.paths.arc.max(initial=-1) >= topology.arc_count:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
-        offset_s = self.settings.get_offset(snapshot.cycle, time_s)
-        offered_gbps = self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
+        offered_gbps = self._find_offered_rates(site, snapshot)
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
             snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
@@ -201,13 +203,24 @@ class Recording:
             resize_with_zeros(offered_gbps, topology.site_count),
         )
 
-    def _read_last_estimate(self, time_s: float, slice_index: int) -> Demands | None:
-        path = self.cluster.directory.get_event_log_path(NodeId(Role.CONTROLLER, slice_index))
+    def _find_offered_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
+        if self.scenario:
+            offset_s = self.settings.get_offset(snapshot.cycle, snapshot.time_s)
+            return self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
+        network = snapshot.cluster.network
+        demands = self._read_demands(Role.REPLAYER, snapshot.time_s, int(network.site_slice[site]))
+        if demands is None:
+            return np.zeros(network.topology.site_count)
+        own_demands = demands.select_pairs(demands.source == site)
+        return own_demands.to_offered_rates(network.topology.site_count)
+
+    def _read_last_demands(self, role: Role, time_s: float, slice_index: int) -> Demands | None:
+        path = self.cluster.directory.get_event_log_path(NodeId(role, slice_index))
         demands = None
-        for event in read_events(path, [events.DemandEstimated], time_s):
+        for event in read_events(path, [events.DemandEstimated, events.TrafficPolled], time_s):
             if event.time_s > time_s:
                 break
-            if isinstance(event, events.DemandEstimated):
+            if isinstance(event, events.DemandEstimated | events.TrafficPolled):
                 demands = event.demands
         return demands
 

@@ -13,6 +13,7 @@ from contextlib import suppress
 import grpc
 
 from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable
+from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.protocols.bgp import sr_policy
 from geltrun.protocols.rpc.generated import gobgp_pb2, gobgp_pb2_grpc
 
@@ -27,9 +28,15 @@ logger = logging.getLogger(__name__)
 
 
 class Announcer:
-    def __init__(self, sites: Iterable[int], inherited_until_s: float) -> None:
+    def __init__(
+        self,
+        sites: Iterable[int],
+        inherited_until_s: float,
+        identifiers: Identifiers = DERIVED_IDENTIFIERS,
+    ) -> None:
         """An earlier process's policies stay until replaced, or until ``inherited_until_s``."""
         self._inherited_until_s = inherited_until_s
+        self._identifiers = identifiers
         self._plans: dict[int, Plan] = {}
         # What the daemon holds, by site: the table, and its segment lists by NLRI.
         self._announced_tables: dict[int, PolicyTable] = {}
@@ -63,7 +70,8 @@ class Announcer:
         request = gobgp_pb2.ListPathRequest(family=FAMILY, enable_only_binary=True)
         async for response in stub.ListPath(request, timeout=CALL_TIMEOUT_S):
             for path in response.destination.paths:
-                if (site := sr_policy.decode_headend(path.nlri_binary)) in self._announced:
+                site = sr_policy.decode_headend(path.nlri_binary, self._identifiers)
+                if site in self._announced:
                     self._announced[site][path.nlri_binary] = b""
 
     async def send_changes(self, stub: gobgp_pb2_grpc.GobgpApiStub, now_s: float) -> int:
@@ -73,8 +81,8 @@ class Announcer:
             table = self._get_intended_table(site, now_s)
             if table is None or table is self._announced_tables.get(site):
                 continue
-            intended = sr_policy.encode_policies(site, table)
-            request = _build_changes(site, self._announced[site], intended)
+            intended = sr_policy.encode_policies(site, table, self._identifiers)
+            request = _build_changes(site, self._announced[site], intended, self._identifiers)
             if request.paths:
                 await stub.AddPathStream([request], timeout=CALL_TIMEOUT_S)
             self._announced_tables[site], self._announced[site] = table, intended
@@ -100,12 +108,12 @@ async def _wait_for_exit(stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
 
 
 def _build_changes(
-    site: int, announced: dict[bytes, bytes], intended: dict[bytes, bytes]
+    site: int, announced: dict[bytes, bytes], intended: dict[bytes, bytes], identifiers: Identifiers
 ) -> gobgp_pb2.AddPathStreamRequest:
     request = gobgp_pb2.AddPathStreamRequest()
     for nlri, segment_lists in intended.items():
         if announced.get(nlri) != segment_lists:
-            attributes = sr_policy.build_attributes(site, segment_lists)
+            attributes = sr_policy.build_attributes(site, segment_lists, identifiers)
             request.paths.add(family=FAMILY, nlri_binary=nlri, pattrs_binary=attributes)
     for nlri in announced.keys() - intended.keys():
         request.paths.add(family=FAMILY, nlri_binary=nlri, is_withdraw=True)

@@ -1,20 +1,19 @@
 """A headend's policies in the wire format of BGP SR Policy (RFC 9830), for SR-MPLS over IPv4."""
 
-import itertools
 import logging
 import struct
 
 import numpy as np
 
 from geltrun.model.plan import PolicyTable
-from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLORS, compute_site_address
+from geltrun.model.segments import DERIVED_IDENTIFIERS, NO_LABEL, Identifiers
 
 AFI_IPV4 = 1
 SAFI_SR_POLICY = 73
 # Above the default of 100, so that a safe plan configured on the router is the fallback.
 PREFERENCE = 200
-# An UPDATE has at most 4,096 bytes (RFC 4271, section 4). Its header and other content take 89,
-# which leaves 107 for an IPv6 next hop and the attributes of route reflectors.
+# An UPDATE has at most 4,096 bytes (RFC 4271, section 4). Its header and other content take 97,
+# which leaves 99 for an IPv6 next hop and the attributes of route reflectors.
 MAX_SEGMENT_LIST_BYTES = 3900
 
 _NLRI = struct.Struct("!BII4s")  # length in bits, distinguisher, color, endpoint
@@ -26,6 +25,7 @@ _TUNNEL_ENCAPSULATION_HEADER = bytes([0xD0, 23])
 _SR_POLICY_TUNNEL_TYPE = 15
 # Sub-TLVs are type, length, flags, a reserved byte and a 32-bit value.
 _PREFERENCE_SUB_TLV = struct.pack("!BB2xI", 12, 6, PREFERENCE)
+_BINDING_SID_HEADER = 0x0D_06_00_00
 _WEIGHT_HEADER = 0x09_06_00_00
 _TYPE_A_SEGMENT_HEADER = 0x01_06_00_00
 _SEGMENT_LIST_TYPE = 128
@@ -35,49 +35,63 @@ _RECEIVER_CHOSEN_TTL = 255
 logger = logging.getLogger(__name__)
 
 
-def encode_policies(headend: int, policies: PolicyTable) -> dict[bytes, bytes]:
-    """Return the encoded segment lists of each policy, by NLRI.
+def encode_policies(
+    headend: int, policies: PolicyTable, identifiers: Identifiers = DERIVED_IDENTIFIERS
+) -> dict[bytes, bytes]:
+    """Return the encoded binding SID and segment lists of each policy, by NLRI.
 
     A segment list of weight 0 is invalid (RFC 9256, section 5.1), so standby paths are omitted, as
     is a policy that has no other. A policy too large for an UPDATE is omitted, never truncated.
+    So is a policy with an arc that has no SID.
     """
-    content, byte_offset = _encode_segment_lists(policies)
-    encoded = {}
-    colors = np.take(POLICY_COLORS, policies.policy_class).tolist()
-    for endpoint, color, (start, end) in zip(
-        policies.endpoint.tolist(), colors, itertools.pairwise(byte_offset), strict=True
-    ):
-        if end - start > MAX_SEGMENT_LIST_BYTES:
+    content, byte_offset = _encode_segment_lists(policies, identifiers)
+    paths, encoded = policies.paths, {}
+    unlabelled_paths = paths.hop_path[identifiers.get_labels(paths.arc) == NO_LABEL]
+    unlabelled = set(paths.path_demand[unlabelled_paths[policies.weight[unlabelled_paths] > 0]])
+    keys = zip(policies.endpoint.tolist(), policies.policy_class.tolist(), strict=True)
+    for policy, (endpoint, policy_class) in enumerate(keys):
+        segment_lists = content[byte_offset[policy] : byte_offset[policy + 1]]
+        if len(segment_lists) > MAX_SEGMENT_LIST_BYTES:
             logger.error("the policy of router-%d to site %d exceeds an UPDATE", headend, endpoint)
-        elif end > start:
+        elif policy in unlabelled:
+            logger.error("the policy of router-%d to site %d lacks a SID", headend, endpoint)
+        elif segment_lists:
             # The distinguisher keeps different headends' policies to one endpoint apart.
-            nlri = _NLRI.pack(96, headend, color, compute_site_address(endpoint).packed)
-            encoded[nlri] = content[start:end]
+            color, address = identifiers.colors[policy_class], identifiers.get_address(endpoint)
+            label = identifiers.binding_sids.get((headend, endpoint, policy_class))
+            binding = (
+                struct.pack("!II", _BINDING_SID_HEADER, label << _LABEL_SHIFT) if label else b""
+            )
+            encoded[_NLRI.pack(96, headend, color, address.packed)] = binding + segment_lists
     return encoded
 
 
-def build_attributes(headend: int, segment_lists: bytes) -> list[bytes]:
+def build_attributes(
+    headend: int, segment_lists: bytes, identifiers: Identifiers = DERIVED_IDENTIFIERS
+) -> list[bytes]:
     """Return a policy's path attributes. The route target names the router that installs it."""
-    route_target = _ROUTE_TARGET_HEADER + compute_site_address(headend).packed + bytes(2)
+    route_target = _ROUTE_TARGET_HEADER + identifiers.get_address(headend).packed + bytes(2)
     sub_tlvs = _PREFERENCE_SUB_TLV + segment_lists
     lengths = struct.pack("!HHH", len(sub_tlvs) + 4, _SR_POLICY_TUNNEL_TYPE, len(sub_tlvs))
     tunnel = _TUNNEL_ENCAPSULATION_HEADER + lengths + sub_tlvs
     return [_ORIGIN_IGP, _NEXT_HOP_SELF, route_target, tunnel]
 
 
-def decode_headend(nlri: bytes) -> int | None:
+def decode_headend(nlri: bytes, identifiers: Identifiers = DERIVED_IDENTIFIERS) -> int | None:
     """Return the headend of an NLRI from ``encode_policies``, or None for another color."""
     _, distinguisher, color, _ = _NLRI.unpack_from(nlri)
-    return distinguisher if color in POLICY_COLORS else None
+    return distinguisher if color in identifiers.colors else None
 
 
-def _encode_segment_lists(policies: PolicyTable) -> tuple[bytes, list[int]]:
+def _encode_segment_lists(
+    policies: PolicyTable, identifiers: Identifiers
+) -> tuple[bytes, list[int]]:
     """Return all Segment List sub-TLVs, and the byte offset of each policy's first one."""
     paths = policies.paths.select_paths(policies.weight > 0)
     # A list is 3 words of 32 bits (its header and the Weight sub-TLV), then 2 words per segment.
     list_offset = 3 * np.arange(paths.path_count + 1) + 2 * paths.path_offset
     segment_offset = 3 * (paths.hop_path + 1) + 2 * np.arange(len(paths.arc))
-    label = FIRST_ADJACENCY_LABEL + paths.arc.astype(np.int64)
+    label = identifiers.get_labels(paths.arc)
     words = np.zeros(list_offset[-1], ">u4")
     words[list_offset[:-1]] = _SEGMENT_LIST_TYPE << 24 | (4 * np.diff(list_offset) - 3) << 8
     words[list_offset[:-1] + 1] = _WEIGHT_HEADER

@@ -18,6 +18,7 @@ from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder,
 from geltrun.protocols.gnmi.selection import RequestError, select_paths
 from geltrun.protocols.gnmi.subscription import Subscription
 from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, Column, build_columns
+from geltrun.storage.identifiers import read_identifiers
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -37,7 +38,11 @@ class GnmiService:
         self._context = context
         self._get_state = get_state
         self._get_config = get_config
-        self._build_columns = lru_cache(maxsize=1)(build_columns)
+        self._build_columns = lru_cache(maxsize=1)(
+            lambda topology: build_columns(
+                topology, read_identifiers(context.cluster_directory, topology)
+            )
+        )
         config = get_config()
         controllers = [
             NodeId(Role.CONTROLLER, index) for index in range(config.network.slice_count)

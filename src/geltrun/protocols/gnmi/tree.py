@@ -8,14 +8,14 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass
-from functools import cached_property
+from functools import cached_property, partial
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.messages import RouterState
-from geltrun.model.segments import FIRST_ADJACENCY_LABEL, POLICY_COLORS, compute_site_address
+from geltrun.model.segments import DERIVED_IDENTIFIERS, NO_LABEL, Identifiers
 from geltrun.model.topology import Topology
 
 Scalar = bool | int | str
@@ -69,9 +69,11 @@ class Column:
         return MODULE_BY_ROOT[self.elements[0][0]]
 
 
-def build_columns(topology: Topology) -> list[Column]:
-    openconfig_columns = _build_interface_columns(topology) + _build_policy_columns(topology)
-    return openconfig_columns + _build_native_columns()
+def build_columns(
+    topology: Topology, identifiers: Identifiers = DERIVED_IDENTIFIERS
+) -> list[Column]:
+    policy_columns = _build_policy_columns(topology, identifiers)
+    return _build_interface_columns(topology) + policy_columns + _build_native_columns()
 
 
 def _build_interface_columns(topology: Topology) -> list[Column]:
@@ -97,25 +99,31 @@ def _build_interface_columns(topology: Topology) -> list[Column]:
     ]
 
 
-def _build_policy_columns(topology: Topology) -> list[Column]:
+def _build_policy_columns(topology: Topology, identifiers: Identifiers) -> list[Column]:
     def read_names(state: RouterState) -> Iterable[Row]:
         names = [topology.site_names[site] for site in state.policies.endpoint]
-        return zip(_list_policy_keys(state), names, strict=True)
+        return zip(_list_policy_keys(identifiers, state), names, strict=True)
 
     def read_active_flags(state: RouterState) -> Iterable[Row]:
-        return zip(_list_policy_keys(state), _compute_active_flags(state).tolist(), strict=True)
+        return zip(
+            _list_policy_keys(identifiers, state),
+            _compute_active_flags(state).tolist(),
+            strict=True,
+        )
 
     def read_counters(state: RouterState) -> Iterable[Row]:
         byte_count = state.policies.select_rates(state.offered_byte_count)
-        return zip(_list_policy_keys(state), byte_count.tolist(), strict=True)
+        return zip(_list_policy_keys(identifiers, state), byte_count.tolist(), strict=True)
 
     return [
         Column(f"{_POLICY}/state/name", read_names),
         Column(f"{_POLICY}/state/active", read_active_flags),
         Column(f"{_POLICY}/state/in-octets", read_counters, is_64_bit=True),
-        Column(f"{_SEGMENT_LIST}/state/weight", _read_weights),
-        Column(f"{_SEGMENT_LIST}/state/invalid-reason", _read_invalid_reasons),
-        Column(f"{_SID}/state/value", _read_labels),
+        Column(f"{_SEGMENT_LIST}/state/weight", partial(_read_weights, identifiers)),
+        Column(
+            f"{_SEGMENT_LIST}/state/invalid-reason", partial(_read_invalid_reasons, identifiers)
+        ),
+        Column(f"{_SID}/state/value", partial(_read_labels, identifiers)),
     ]
 
 
@@ -141,18 +149,18 @@ def _build_native_columns() -> list[Column]:
     return [Column(f"geltrun/{path}", reader, is_64_bit=True) for path, reader in readers.items()]
 
 
-def _list_policy_keys(state: RouterState) -> list[Keys]:
+def _list_policy_keys(identifiers: Identifiers, state: RouterState) -> list[Keys]:
     policies = state.policies
     return [
-        (_NETWORK_INSTANCE, POLICY_COLORS[policy_class], str(compute_site_address(site)))
+        (_NETWORK_INSTANCE, identifiers.colors[policy_class], str(identifiers.get_address(site)))
         for site, policy_class in zip(
             policies.endpoint.tolist(), policies.policy_class, strict=True
         )
     ]
 
 
-def _generate_segment_list_keys(state: RouterState) -> Iterator[Keys]:
-    policy_keys = _list_policy_keys(state)
+def _generate_segment_list_keys(identifiers: Identifiers, state: RouterState) -> Iterator[Keys]:
+    policy_keys = _list_policy_keys(identifiers, state)
     for path, policy in enumerate(state.policies.paths.path_demand.tolist()):
         # The keys id and index are of type uint64, which RFC 7951 encodes as a string.
         yield (*policy_keys[policy], *_CANDIDATE_PATH_KEYS, str(path))
@@ -162,24 +170,27 @@ def _compute_active_flags(state: RouterState) -> BoolArray:
     return state.policies.paths.sum_by_demand(state.policies.weight * 1.0) > 0
 
 
-def _read_weights(state: RouterState) -> Iterable[Row]:
-    return zip(_generate_segment_list_keys(state), state.policies.weight.tolist(), strict=True)
+def _read_weights(identifiers: Identifiers, state: RouterState) -> Iterable[Row]:
+    return zip(
+        _generate_segment_list_keys(identifiers, state), state.policies.weight.tolist(), strict=True
+    )
 
 
-def _read_invalid_reasons(state: RouterState) -> Iterable[Row]:
+def _read_invalid_reasons(identifiers: Identifiers, state: RouterState) -> Iterable[Row]:
     """Explain each segment list of an inactive policy (RFC 9256, sections 5.1 and 7)."""
     paths, live_arc = state.policies.paths, state.outgoing_arc[state.capacity_gbps > 0]
     is_resolvable = np.isin(paths.arc[paths.path_offset[:-1]], live_arc)
     reasons = ("ZERO_WEIGHT" if each else "FIRST_SID_UNRESOLVABLE" for each in is_resolvable)
-    rows = zip(_generate_segment_list_keys(state), reasons, strict=True)
+    rows = zip(_generate_segment_list_keys(identifiers, state), reasons, strict=True)
     return itertools.compress(rows, ~_compute_active_flags(state)[paths.path_demand])
 
 
-def _read_labels(state: RouterState) -> Iterator[Row]:
+def _read_labels(identifiers: Identifiers, state: RouterState) -> Iterator[Row]:
     paths = state.policies.paths
     for path, (start, end) in enumerate(itertools.pairwise(paths.path_offset.tolist())):
-        for hop, arc in enumerate(paths.arc[start:end].tolist()):
-            yield (_NETWORK_INSTANCE, str(path), str(hop)), FIRST_ADJACENCY_LABEL + arc
+        for hop, label in enumerate(identifiers.get_labels(paths.arc[start:end]).tolist()):
+            if label != NO_LABEL:
+                yield (_NETWORK_INSTANCE, str(path), str(hop)), label
 
 
 def _build_site_rows(sites: IntArray, site_value: IntArray) -> Iterable[Row]:

@@ -1,0 +1,74 @@
+"""The options that select byte counters in Prometheus, and map their labels to pairs."""
+
+import argparse
+from pathlib import Path
+
+from geltrun.cli.argument_types import parse_positive_number
+from geltrun.cli.import_options import build_mapping
+from geltrun.model.classes import TrafficClass
+from geltrun.model.errors import InputError
+from geltrun.model.topology import Topology
+from geltrun.ops.formats.table import read_table
+from geltrun.ops.formats.topology_csv import index_names
+from geltrun.ops.formats.traffic_samples import index_class_labels
+from geltrun.ops.prometheus.client import CounterQuery
+from geltrun.ops.prometheus.matrix import LabelMapping
+from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.storage.identifiers import IdentifierTables
+
+DEFAULT_POLL_S = 30.0
+# A controller discards a read that follows another within a hundredth of a cycle.
+MAX_POLLS_PER_CYCLE = 60
+
+
+def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument_group("live traffic").add_argument
+    add("--prometheus", required=True, metavar="URL", help="such as http://localhost:9090")
+    add("--query", required=True, metavar="SELECTOR", help="selects cumulative byte counters")
+    add("--source-label", default="source", metavar="LABEL", help="default: %(default)s")
+    add("--target-label", default="target", metavar="LABEL", help="default: %(default)s")
+    add("--class-label", metavar="LABEL", help="default: the traffic has no classes")
+    add("--site-labels", type=Path, metavar="FILE", help="CSV with label,site for other names")
+    add("--authorization-file", type=Path, metavar="FILE", help="holds, e.g., 'Bearer TOKEN'")
+    add(
+        "--poll-seconds",
+        type=parse_positive_number,
+        metavar="S",
+        help=f"at least the scrape interval (default: {DEFAULT_POLL_S:g}, at most a cycle)",
+    )
+
+
+def build_traffic_source(
+    arguments: argparse.Namespace,
+    topology: Topology,
+    identifiers: IdentifierTables | None,
+    cycle_s: float,
+) -> TrafficSource:
+    poll_s = arguments.poll_seconds or min(DEFAULT_POLL_S, cycle_s)
+    if not (min_poll_s := cycle_s / MAX_POLLS_PER_CYCLE) <= poll_s <= cycle_s:
+        raise InputError(f"--poll-seconds is {poll_s:g}; expected {min_poll_s:g} to {cycle_s:g}")
+    labels = arguments.source_label, arguments.target_label, arguments.class_label
+    if len({"", *labels}) <= len(labels):
+        raise InputError(
+            f"the source, target and class labels are {labels}; expected distinct names"
+        )
+    site_index = index_names(identifiers.addresses if identifiers else ())
+    site_index |= index_names(topology.site_names)
+    if arguments.site_labels:
+        site_index |= _read_site_labels(arguments.site_labels, topology)
+    class_index = index_names(map(str, identifiers.colors) if identifiers else ())
+    class_index |= index_class_labels(build_mapping(arguments.traffic_class))
+    class_index.setdefault("", TrafficClass.DEFAULT.value)
+    path = arguments.authorization_file
+    query = CounterQuery(arguments.prometheus, arguments.query, path and str(path.absolute()))
+    mapping = LabelMapping(*labels, topology.site_count, site_index, class_index)
+    return TrafficSource(query, mapping, poll_s)
+
+
+def _read_site_labels(path: Path, topology: Topology) -> dict[str, int]:
+    site_index, label_sites = index_names(topology.site_names), dict[str, int]()
+    for row in read_table(path, ("label", "site")):
+        site = row.parse_site("site", site_index)
+        if label_sites.setdefault(row.get_site_name("label"), site) != site:
+            raise row.build_error("label", "a label that no other site has")
+    return label_sites

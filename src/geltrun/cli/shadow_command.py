@@ -1,0 +1,173 @@
+"""``geltrun shadow``: controllers and emulated routers on live traffic, until it is stopped."""
+
+import argparse
+import asyncio
+import logging
+from dataclasses import replace
+from pathlib import Path
+
+from geltrun.cli.argument_types import build_range_parser, parse_count
+from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.import_options import add_file_options, build_topology_options, read_traffic_file
+from geltrun.cli.prometheus_options import add_prometheus_options, build_traffic_source
+from geltrun.cli.run_options import add_announcement_arguments, add_deployment_argument
+from geltrun.cli.shadow_text import SamplePrinter
+from geltrun.lab.shadow.cluster import create_cluster, run_cluster, write_source
+from geltrun.model.deployment import Deployment, Network
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
+from geltrun.model.topology import Topology
+from geltrun.node.entry import run_until_terminated
+from geltrun.ops.formats.identifiers_csv import import_identifiers
+from geltrun.ops.formats.scenario import get_default_slice_count
+from geltrun.ops.formats.topology_import import import_topology
+from geltrun.ops.prometheus.matrix import Measurement
+from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.storage.deployment import read_deployment, read_manifest, read_network
+from geltrun.storage.files import hold_lock
+from geltrun.storage.identifiers import write_identifiers
+from geltrun.storage.run_directory import RunDirectory, read_json
+from geltrun.storage.selection import DeploymentCatalog
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+
+LOCK_NAME = ".shadow.lock"
+DEFAULT_RETAINED_MIB = 64
+
+logger = logging.getLogger(__name__)
+
+
+def add_arguments(parser: argparse.ArgumentParser) -> None:
+    add = parser.add_argument
+    add("topology", type=Path, metavar="TOPOLOGY", help="any file that `geltrun import` reads")
+    add(
+        "--output",
+        type=Path,
+        default=Path("geltrun-shadow"),
+        metavar="DIRECTORY",
+        help="an earlier shadow cluster in it is resumed (default: %(default)s)",
+    )
+    add("--slices", type=parse_count, metavar="N", help="default: 8, at most one per site")
+    add("--cycle-seconds", type=build_range_parser(1.0, 3600.0), metavar="S", help="default: 300")
+    add(
+        "--history-hours",
+        type=build_range_parser(0.001, 10_000.0),
+        default=24.0,
+        metavar="H",
+        help="of Prometheus, to provision from without --traffic or --deployment (default: 24)",
+    )
+    add(
+        "--retained-log-mib",
+        type=parse_count,
+        default=DEFAULT_RETAINED_MIB,
+        metavar="N",
+        help="the events to keep for each node (default: %(default)s)",
+    )
+    add_deployment_argument(parser)
+    add_announcement_arguments(parser)
+    add_prometheus_options(parser)
+    add_file_options(parser)
+
+
+def run_command(arguments: argparse.Namespace) -> int:
+    directory = RunDirectory(arguments.output.resolve())
+    if not directory.is_shadow and any(directory.root.glob("[!.]*")):
+        raise InputError(f"{directory.root} is neither empty nor a shadow cluster; choose another")
+    if arguments.gobgp_port and not arguments.identifiers:
+        raise InputError("--gobgp-port requires --identifiers, the network's addresses and SIDs")
+    topology = import_topology(arguments.topology, build_topology_options(arguments))
+    identifiers = arguments.identifiers and import_identifiers(arguments.identifiers, topology)
+    with hold_lock(directory.root / LOCK_NAME):
+        is_resumed = directory.manifest_path.exists()
+        settings = directory.read_manifest().settings if is_resumed else _build_settings(arguments)
+        source = build_traffic_source(arguments, topology, identifiers, settings.cycle_s)
+        if is_resumed:
+            _check_resumable(arguments, directory, topology)
+            _check_resumed_source(directory, source)
+            write_source(directory, source)
+        else:
+            deployment = _load_deployment(arguments, topology, source)
+            write_source(directory, source)
+            create_cluster(directory, deployment, settings)
+        write_identifiers(directory, identifiers)
+        print(
+            f"{'Resuming' if is_resumed else 'Starting'} {topology.site_count} emulated routers in"
+            f" {arguments.output}, with cycles of {settings.cycle_s:g} s. Ctrl-C stops them.",
+            flush=True,
+        )
+        options = arguments.gobgp_port, arguments.retained_log_mib, SamplePrinter().print_sample
+        asyncio.run(run_until_terminated(run_cluster(directory, source.poll_s, *options)))
+    return ExitStatus.SUCCESS
+
+
+def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:
+    """A shorter cycle than the default also shortens the timers of reactions inside it."""
+    cycle_s = arguments.cycle_seconds or ClusterSettings.cycle_s
+    interval_s = max(cycle_s, ClusterSettings.interval_s)
+    settings = ClusterSettings(interval_s=interval_s, share_mode=ShareMode.DYNAMIC)
+    return settings.replace_cycle(cycle_s)
+
+
+def _measure_traffic(source: TrafficSource) -> Measurement:
+    measurement = asyncio.run(source.measure_traffic())
+    for warning in measurement.warnings:
+        logger.warning("%s", warning)
+    counts = measurement.series_counts
+    print(f"Using {counts['used']:,} of {sum(counts.values()):,} series.", flush=True)
+    return measurement
+
+
+def _load_deployment(
+    arguments: argparse.Namespace, topology: Topology, source: TrafficSource
+) -> Deployment:
+    latest = _measure_traffic(source)
+    if arguments.deployment:
+        deployment = read_deployment(arguments.deployment)
+        _check_networks(arguments, topology, [deployment.network], arguments.deployment)
+        return deployment
+    if arguments.traffic:
+        history = read_traffic_file(arguments, arguments.traffic, topology)
+        history = replace(history, traffic_class=history.pair_class)
+        history = history if arguments.class_label else history.merge_classes()
+    else:
+        history = asyncio.run(source.fetch_history(latest, 3600 * arguments.history_hours))
+    print(f"Provisioning from {history.row_count:,} traffic matrices.", flush=True)
+    slice_count = arguments.slices or get_default_slice_count(topology)
+    settings = ProvisionSettings(slice_count, show_progress=True)
+    return provision_deployment(topology, history, settings)
+
+
+def _check_networks(
+    arguments: argparse.Namespace, topology: Topology, networks: list[Network], origin: Path
+) -> None:
+    if not any(topology.is_same_network(network.topology) for network in networks):
+        raise InputError(f"{origin} was provisioned for another topology than {arguments.topology}")
+    if arguments.slices not in (None, networks[0].slice_count):
+        raise InputError(f"{origin} has {networks[0].slice_count} slices, not {arguments.slices}")
+    if networks[0].has_classes != bool(arguments.class_label):
+        detail = "has classes, so it requires" if networks[0].has_classes else "has no classes for"
+        raise InputError(f"{origin} {detail} --class-label")
+
+
+def _check_resumable(
+    arguments: argparse.Namespace, directory: RunDirectory, topology: Topology
+) -> None:
+    """Refuse each option that the existing cluster would ignore."""
+    paths = DeploymentCatalog(directory.deployment_directory).list_directories()
+    _check_networks(arguments, topology, list(map(read_network, paths)), directory.root)
+    cycle_s = directory.read_manifest().settings.cycle_s
+    if arguments.cycle_seconds not in (None, cycle_s):
+        raise InputError(f"{directory.root} has cycles of {cycle_s:g} s; choose another --output")
+    known_ids = [read_manifest(path).deployment_id for path in paths]
+    if arguments.deployment and read_manifest(arguments.deployment).deployment_id not in known_ids:
+        raise InputError(f"{directory.root} runs another deployment; use `geltrun migrate`")
+
+
+def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> None:
+    """A source that has worked need not work now, so that a restart survives an outage."""
+    try:
+        _measure_traffic(source)
+    except (InputError, RunError) as error:
+        if source != read_json(directory.traffic_source_path, TrafficSource):
+            raise
+        logger.warning("%s", error)

@@ -1,0 +1,1 @@
+"""Shadow mode: real controllers and routers on live traffic, with the emulated data plane."""

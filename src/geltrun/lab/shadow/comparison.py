@@ -1,0 +1,100 @@
+"""Compare the routers' forwarding with shortest-path routing of the same traffic."""
+
+from dataclasses import dataclass
+from functools import lru_cache
+
+import numpy as np
+
+from geltrun.lab.shadow.shortest_path import ShortestPathRouting
+from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
+from geltrun.model.arrays import FloatArray
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.topology import compute_utilization
+from geltrun.ops.inspection.snapshot import Snapshot
+
+_build_routing = lru_cache(maxsize=1)(ShortestPathRouting)
+
+
+@dataclass(frozen=True, order=True)
+class PeakLoad:
+    utilization: float
+    time_s: float
+    link: tuple[str, str]
+
+
+@dataclass(frozen=True, eq=False)
+class Outcome:
+    """Of one routing."""
+
+    delivered_gigabits: FloatArray  # [class]
+    overloaded_s: float
+    peak: PeakLoad
+
+    def __add__(self, other: "Outcome") -> "Outcome":
+        return Outcome(
+            self.delivered_gigabits + other.delivered_gigabits,
+            self.overloaded_s + other.overloaded_s,
+            max(self.peak, other.peak),
+        )
+
+
+@dataclass(frozen=True, eq=False)
+class Comparison:
+    """The totals of one or more samples. Without classes, the class axis has length 1."""
+
+    duration_s: float
+    offered_gigabits: FloatArray  # [class]
+    # Admitted gigabits times milliseconds: on the routers' paths, and on those of lowest latency.
+    delay: FloatArray
+    geltrun: Outcome
+    shortest_path: Outcome
+
+    def __add__(self, other: "Comparison") -> "Comparison":
+        return Comparison(*(value + vars(other)[name] for name, value in vars(self).items()))
+
+
+def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
+    """Return the totals if the state of ``snapshot`` lasts for ``duration_s``."""
+    network, link_state = snapshot.cluster.network, snapshot.link_state
+    unused_links = link_state.down_links | link_state.drained_links
+    routing = _build_routing(network.topology, unused_links, link_state.drained_sites)
+    shape = CLASS_COUNT if network.has_classes else 1, *routing.lowest_latency_ms.shape
+    offered_gbps, admitted_gbps, delay = np.zeros(shape), np.zeros(shape), np.zeros(2)
+    for site, router in snapshot.routers.items():
+        offered_gbps[:, site], admitted_gbps[:, site] = router.offered_gbps, router.admitted_gbps
+        delay[0] += router.compute_arc_load(network.topology.arc_count) @ routing.latency_ms
+    delay[1] = (admitted_gbps * np.nan_to_num(routing.lowest_latency_ms, posinf=0.0)).sum()
+    # A policer does not count its drops by class.
+    drop_fraction = min(snapshot.policer_drop_gbps.sum() / (admitted_gbps.sum() or 1.0), 1.0)
+    delivered_gbps = admitted_gbps.sum(axis=(1, 2)) * (1 - drop_fraction)
+    return Comparison(
+        duration_s,
+        offered_gbps.sum(axis=(1, 2)) * duration_s,
+        delay * duration_s,
+        _build_outcome(
+            snapshot,
+            duration_s,
+            snapshot.capacity_gbps,
+            delivered_gbps,
+            snapshot.slice_load_gbps.sum(axis=0),
+        ),
+        _build_outcome(
+            snapshot, duration_s, routing.capacity_gbps, *routing.route_traffic(offered_gbps)
+        ),
+    )
+
+
+def _build_outcome(
+    snapshot: Snapshot,
+    duration_s: float,
+    capacity_gbps: FloatArray,
+    delivered_gbps: FloatArray,
+    load_gbps: FloatArray,
+) -> Outcome:
+    topology = snapshot.cluster.network.topology
+    utilization = compute_utilization(load_gbps, capacity_gbps)
+    arc = utilization.argmax()
+    link = topology.site_names[topology.arc_tail[arc]], topology.site_names[topology.arc_head[arc]]
+    peak = PeakLoad(float(utilization[arc]), snapshot.time_s, link)
+    is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
+    return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)

@@ -1,0 +1,71 @@
+"""Successive measurements as the counters of a controller and the conditions of its routers."""
+
+import math
+from collections import deque
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.lab.emulator.readings import MAX_READINGS_PER_CYCLE
+from geltrun.model.arrays import FloatArray
+from geltrun.model.flows import SiteConditions, TrafficReading
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
+from geltrun.ops.prometheus.matrix import build_demands
+
+# A pair whose series are missing keeps its last rate for this long, and is idle afterwards.
+HOLD_CYCLES = 3
+
+
+class LiveTraffic:
+    """Arrays are [source, target] or [source, class, target]."""
+
+    def __init__(self, shape: tuple[int, ...], settings: ClusterSettings, poll_s: float) -> None:
+        self._settings = settings
+        self._poll_s = poll_s
+        self.polled_at_s = -math.inf
+        self.offered_gbps: FloatArray = np.zeros(shape)
+        self._is_held = np.zeros(shape, np.bool_)
+        self._measured_at_s = np.full(shape, -math.inf)
+        self._byte_count = np.zeros(shape, np.uint64)  # over scenario seconds
+        self._reads = deque[CounterReads](maxlen=2)
+
+    @property
+    def held_pair_count(self) -> int:
+        return int(self._is_held.sum())
+
+    def add_poll(self, rate_gbps: FloatArray, now_s: float) -> None:
+        """``rate_gbps`` is NaN for a pair that was not measured."""
+        settings, is_measured = self._settings, ~np.isnan(rate_gbps)
+        if not self._reads or now_s <= self.polled_at_s:
+            self._append_read(rate_gbps, now_s - self._poll_s)
+        self._measured_at_s[is_measured] = now_s
+        is_recent = now_s - self._measured_at_s <= HOLD_CYCLES * settings.cycle_s
+        self._is_held = is_recent & ~is_measured
+        self.offered_gbps = np.where(is_measured, rate_gbps, self.offered_gbps * self._is_held)
+        elapsed_s = (now_s - self.polled_at_s) * settings.interval_s / settings.cycle_s
+        increment = np.minimum(self.offered_gbps * elapsed_s * BYTES_PER_GIGABIT, 2.0**63)
+        self._byte_count += increment.astype(np.uint64)
+        # A held pair is a lost read. An idle pair's counter is read, and has not changed.
+        is_read = np.isfinite(self._measured_at_s) & ~self._is_held
+        self._append_read(np.where(is_read, self.offered_gbps, np.nan), now_s)
+
+    def list_reads(self, cycle: int) -> list[CounterReads]:
+        """Return the counters at the last two polls, as reads of ``cycle``."""
+        return [replace(read, cycle=cycle) for read in self._reads]
+
+    def build_conditions(self, site: int) -> SiteConditions:
+        """A router reads its traffic once per share epoch, so it gets one poll several times."""
+        reading_gbps = np.where(self._is_held[site], np.nan, self.offered_gbps[site])
+        count = min(math.ceil(self._poll_s / self._settings.share_epoch_s), MAX_READINGS_PER_CYCLE)
+        readings = tuple(
+            TrafficReading(self.polled_at_s + self._poll_s * index / count, reading_gbps)
+            for index in range(count)
+        )
+        return SiteConditions(self.polled_at_s, self.offered_gbps[site], (), readings)
+
+    def _append_read(self, rate_gbps: FloatArray, time_s: float) -> None:
+        pairs, self.polled_at_s = build_demands(rate_gbps), time_s
+        read_time_s = np.full(len(pairs.source), self._settings.to_scenario_seconds(time_s))
+        values = self._byte_count[pairs.dense_index], read_time_s, pairs.traffic_class
+        self._reads.append(CounterReads(0, pairs.source, pairs.target, *values))

@@ -1,0 +1,128 @@
+"""The replayer of a shadow cluster. It polls Prometheus for one controller and its routers.
+
+While polls fail, the routers keep their last traffic and the controller's read stays open. Its
+plans then expire, as they would in a deployment without telemetry.
+"""
+
+import asyncio
+import logging
+import math
+import time
+from collections.abc import AsyncGenerator, Iterator
+
+import numpy as np
+
+from geltrun.lab.shadow.live_traffic import LiveTraffic
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.events import TrafficPolled
+from geltrun.model.flows import SiteConditions
+from geltrun.model.node import NodeId, Role
+from geltrun.model.traffic import CounterReads
+from geltrun.node.context import NodeContext
+from geltrun.node.metrics import Metric, Sample, label_samples
+from geltrun.ops.prometheus.matrix import Measurement, build_demands
+from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.protocols.rpc.live_feed import LiveFeedService
+from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.storage.deployment import read_network
+
+# Traffic is stale after this many poll intervals, even if no query has timed out yet.
+STALE_POLL_COUNT = 3
+
+logger = logging.getLogger(__name__)
+
+
+async def serve_live_replayer(context: NodeContext, source: TrafficSource) -> None:
+    """Run the replayer until the task is cancelled."""
+    sites = read_network(context.deployment_directory).find_slice_sites(context.node.index)
+    replayer = _LiveReplayer(context, source, sites)
+    context.sample_sources.append(replayer.collect_samples)
+    service = LiveFeedService(context, replayer.read_counters, replayer.get_error)
+    async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
+        tasks.create_task(replayer.poll_forever())
+        for site in sites:
+            tasks.create_task(replayer.stream_conditions(site))
+
+
+class _LiveReplayer:
+    def __init__(self, context: NodeContext, source: TrafficSource, sites: list[int]) -> None:
+        self._context = context
+        self._source = source
+        self._sites = sites
+        self._traffic = LiveTraffic(source.mapping.shape, context.settings, source.poll_s)
+        self._has_polled = asyncio.Condition()
+        self._series_counts: dict[str, int] = {}
+        self._warnings: tuple[str, ...] = ()
+        self._error: str | None = "the first poll of Prometheus is in progress"
+        self._has_served_read = False
+
+    async def poll_forever(self) -> None:
+        while True:
+            started_at_s = time.time()
+            try:
+                self._record_poll(await self._source.measure_traffic())
+                self._error = None
+            except (InputError, RunError) as error:
+                logger.warning("%s", error)
+                self._error = str(error)
+            async with self._has_polled:
+                self._has_polled.notify_all()
+            poll_s = self._source.poll_s
+            await asyncio.sleep(
+                min(self._get_due_time(started_at_s) + poll_s - time.time(), poll_s)
+            )
+
+    def get_error(self) -> str | None:
+        age_s = time.time() - self._traffic.polled_at_s
+        if self._error is None and age_s > STALE_POLL_COUNT * self._source.poll_s:
+            return f"Prometheus has not answered for {age_s:.0f} s"
+        return self._error
+
+    async def read_counters(
+        self, first_cycle: int, last_cycle: int, offset_s: float
+    ) -> list[CounterReads]:
+        """A controller that may lack an earlier read of these counters gets two."""
+        settings = self._context.settings
+        read_at_s = settings.get_time(last_cycle, offset_s)
+        await asyncio.sleep(read_at_s - time.time())
+        await self._wait_for_poll(self._get_due_time(time.time()))
+        has_earlier_read = self._has_served_read and first_cycle == last_cycle
+        self._has_served_read = True
+        reads = self._traffic.list_reads(max(last_cycle, settings.get_cycle(time.time())))
+        return reads[-1:] if has_earlier_read else reads
+
+    async def stream_conditions(self, site: int) -> None:
+        async def generate_conditions() -> AsyncGenerator[SiteConditions]:
+            sent_at_s = -math.inf
+            while True:
+                await self._wait_for_poll(sent_at_s)
+                sent_at_s = self._traffic.polled_at_s
+                yield self._traffic.build_conditions(site)
+
+        context = self._context
+        async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
+            await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)
+
+    def collect_samples(self) -> Iterator[Sample]:
+        yield Sample(Metric.SHADOW_POLL_TIMESTAMP_SECONDS, max(self._traffic.polled_at_s, 0.0))
+        yield Sample(Metric.SHADOW_HELD_PAIRS, self._traffic.held_pair_count)
+        yield from label_samples(Metric.SHADOW_SERIES, self._series_counts.items())
+
+    def _get_due_time(self, now_s: float) -> float:
+        """Return the time at which the latest poll was due."""
+        return now_s - (now_s - self._context.settings.epoch_s) % self._source.poll_s
+
+    async def _wait_for_poll(self, after_s: float) -> None:
+        async with self._has_polled:
+            await self._has_polled.wait_for(lambda: self._traffic.polled_at_s > after_s)
+
+    def _record_poll(self, measurement: Measurement) -> None:
+        for warning in measurement.warnings:
+            if warning not in self._warnings:
+                logger.warning("%s", warning)
+        self._series_counts, self._warnings = measurement.series_counts, measurement.warnings
+        self._traffic.add_poll(measurement.rate_gbps, time.time())
+        own_gbps = np.zeros(measurement.rate_gbps.shape, np.float32)
+        own_gbps[self._sites] = self._traffic.offered_gbps[self._sites]
+        demands = build_demands(np.where(own_gbps > 0, own_gbps, np.nan))
+        self._context.event_log.append(TrafficPolled(self._traffic.polled_at_s, demands))

@@ -1,0 +1,76 @@
+"""Shortest-path routing as an IGP does it, with latency as the metric.
+
+Each router divides the traffic to a target equally over its next hops of least cost (ECMP). There
+is no rate limit: a link drops its excess, lowest class first. A *state* is ``site * site_count +
+target``, and a *hop* is an arc that is a next hop of one state.
+"""
+
+from collections.abc import Collection
+
+import numpy as np
+
+from geltrun.lab.evaluation.forwarding import settle_unpoliced_traffic
+from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.topology import Topology
+from geltrun.solver.paths import compute_distances
+
+METRIC_UNITS_PER_MS = 1000  # Whole numbers make equal costs compare equal.
+# Above the cost of any other path, so a drained site carries transit traffic only as a last resort.
+DRAINED_SITE_METRIC = 2.0**36
+
+
+class ShortestPathRouting:
+    def __init__(
+        self, topology: Topology, unused_links: Collection[int], drained_sites: Collection[int]
+    ) -> None:
+        site_count, tail, head = topology.site_count, topology.arc_tail, topology.arc_head
+        self.capacity_gbps = topology.compute_arc_capacity(unused_links)
+        self.latency_ms = topology.compute_arc_latency(unused_links)
+        latency_ms = np.where(self.capacity_gbps > 0, self.latency_ms, np.inf)
+        metric = np.maximum(np.round(latency_ms * METRIC_UNITS_PER_MS), 1.0)
+        metric += DRAINED_SITE_METRIC * np.isin(tail, list(drained_sites))
+        source, target = np.indices((site_count, site_count)).reshape(2, -1)
+        self.lowest_latency_ms, cost = (  # [source, target]
+            compute_distances(topology, weight, source, target).reshape(site_count, -1)
+            for weight in (latency_ms, metric)
+        )
+        is_hop = (metric[:, None] + cost[head] == cost[tail]) & np.isfinite(cost[tail])
+        self._hop_arc, hop_target = np.nonzero(is_hop)
+        self._hop_state = tail[self._hop_arc] * site_count + hop_target
+        self._next_state = head[self._hop_arc] * site_count + hop_target
+        self._hop_split = 1 / np.bincount(self._hop_state)[self._hop_state]
+
+    def route_traffic(self, offered_gbps: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the delivered Gbps by class, and the Gbps that arrive at each arc.
+
+        ``offered_gbps`` is [class, source, target].
+        """
+        flows = _MatrixFlows(self, offered_gbps)
+        arriving_gbps = settle_unpoliced_traffic(flows, self.capacity_gbps, len(offered_gbps))
+        return flows.delivered_gbps, arriving_gbps.sum(axis=(0, 1))
+
+    def forward_matrix(
+        self, offered_gbps: FloatArray, pass_fraction: FloatArray, arriving_gbps: FloatArray
+    ) -> float:
+        """Add one class to ``arriving_gbps[arc]``, and return its delivered Gbps."""
+        state_gbps, delivered_gbps = offered_gbps.ravel(), 0.0
+        while (hop_gbps := state_gbps[self._hop_state] * self._hop_split).any():
+            arriving_gbps += sum_by_index(self._hop_arc, hop_gbps, len(arriving_gbps))
+            passed_gbps = hop_gbps * pass_fraction[self._hop_arc]
+            state_gbps = sum_by_index(self._next_state, passed_gbps, len(state_gbps))
+            delivered_gbps += float(state_gbps.reshape(offered_gbps.shape).trace())
+        return delivered_gbps
+
+
+class _MatrixFlows:
+    def __init__(self, routing: ShortestPathRouting, offered_gbps: FloatArray) -> None:
+        self._routing = routing
+        self._offered_gbps = offered_gbps
+        self.delivered_gbps = np.zeros(len(offered_gbps))  # [class]
+
+    def forward_traffic(
+        self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
+    ) -> float:
+        arrays = self._offered_gbps, pass_fraction[0], arriving_gbps[0]
+        self.delivered_gbps[:] = list(map(self._routing.forward_matrix, *arrays))
+        return float(self.delivered_gbps.sum())

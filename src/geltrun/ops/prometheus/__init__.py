@@ -1,0 +1,1 @@
+"""Traffic matrices from the byte counters in a Prometheus server."""

@@ -1,0 +1,96 @@
+"""Raw samples from the HTTP API of Prometheus.
+
+A range selector returns each sample with the time of its scrape. An instant query would return the
+time of the query instead, and ``rate()`` takes the recovery from a stray zero for traffic.
+"""
+
+from dataclasses import dataclass
+from http import HTTPStatus
+from pathlib import Path
+from typing import Literal
+from urllib.parse import urlencode, urlsplit
+
+import msgspec
+from tornado.httpclient import AsyncHTTPClient, HTTPClientError
+
+from geltrun.model.errors import InputError, RunError, shorten_message
+from geltrun.model.limits import MAX_FILE_BYTES
+from geltrun.storage.files import read_file
+
+QUERY_TIMEOUT_S = 30.0
+MAX_AUTHORIZATION_BYTES = 16 * 2**10
+
+
+class Series(msgspec.Struct, gc=False):
+    metric: dict[str, str]  # the labels
+    values: list[tuple[float, float]]  # (Unix time, value), oldest first
+
+
+class _Matrix(msgspec.Struct, rename="camel"):
+    result_type: Literal["matrix"]
+    result: list[Series]
+
+
+class _Response(msgspec.Struct):
+    data: _Matrix
+
+
+@dataclass(frozen=True)
+class CounterQuery:
+    url: str
+    selector: str
+    authorization_path: str | None = None  # holds the value of the Authorization header
+
+    def __post_init__(self) -> None:
+        try:
+            parts = urlsplit(self.url)
+            is_valid = parts.scheme in ("http", "https") and parts.hostname and parts.port != 0
+        except ValueError:
+            is_valid = False
+        if not is_valid or "@" in parts.netloc or parts.query or parts.fragment:
+            raise InputError(
+                "--prometheus must be http[s]://HOST[:PORT][/PATH];"
+                " credentials belong in --authorization-file"
+            )
+
+    async def fetch_series(self, window_s: float, time_s: float | None = None) -> list[Series]:
+        """Return the samples of ``window_s`` up to ``time_s``, by default the server's time.
+
+        Raise ``InputError`` if the server refuses the selector, and ``RunError`` if it fails.
+        """
+        parameters = {"query": f"{self.selector}[{round(window_s * 1000)}ms]"}
+        if time_s is not None:
+            parameters["time"] = f"{time_s:.3f}"
+        client = AsyncHTTPClient(max_buffer_size=MAX_FILE_BYTES)
+        try:
+            response = await client.fetch(
+                f"{self.url.rstrip('/')}/api/v1/query",
+                method="POST",
+                body=urlencode(parameters),
+                headers=self._read_headers(),
+                request_timeout=QUERY_TIMEOUT_S,
+                follow_redirects=False,
+                raise_error=False,
+            )
+            if response.code == HTTPStatus.OK:
+                # Prometheus encodes a value as a string, which the lax mode converts.
+                return msgspec.json.decode(response.body, type=_Response, strict=False).data.result
+        except (OSError, HTTPClientError, msgspec.DecodeError) as error:
+            raise RunError(f"cannot query Prometheus at {self.url}: {error}") from error
+        detail = ascii(shorten_message(response.body.decode(errors="replace").strip()))
+        if response.code == HTTPStatus.BAD_REQUEST:
+            raise InputError(
+                f"Prometheus refused {parameters['query']!r}: {detail};"
+                ' expected --query to be a series selector, such as name{job="routers"}'
+            )
+        raise RunError(f"Prometheus at {self.url} returned status {response.code}: {detail}")
+
+    def _read_headers(self) -> dict[str, str]:
+        """The file is read for each query, so that a token can be rotated."""
+        if self.authorization_path is None:
+            return {}
+        content = read_file(Path(self.authorization_path), MAX_AUTHORIZATION_BYTES)
+        value = content.decode("latin-1").strip()
+        if not value.isprintable() or " " not in value:
+            raise InputError(f"{self.authorization_path} must be one line, such as 'Bearer TOKEN'")
+        return {"Authorization": value}

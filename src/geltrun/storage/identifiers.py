@@ -1,0 +1,56 @@
+"""The operator's addresses, SIDs and colors in a cluster directory."""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+from ipaddress import IPv4Address
+from typing import Literal
+
+import msgspec
+import numpy as np
+
+from geltrun.model.arrays import IntArray
+from geltrun.model.codec import decode_value, encode_value
+from geltrun.model.errors import InputError
+from geltrun.model.segments import DERIVED_IDENTIFIERS, NO_LABEL, Identifiers
+from geltrun.model.topology import Topology
+from geltrun.storage.files import read_file, stage_files
+from geltrun.storage.run_directory import RunDirectory
+
+
+@dataclass(frozen=True, eq=False)
+class IdentifierTables:
+    addresses: tuple[str, ...]  # [site]
+    colors: tuple[int, ...]  # [class]
+    adjacency_sids: IntArray  # rows of (tail, head, label); the bundle may not exist yet
+    binding_sids: IntArray  # rows of (headend, endpoint, class, label)
+    format_version: Literal[1] = 1
+
+
+def write_identifiers(directory: RunDirectory, tables: IdentifierTables | None) -> None:
+    """With None, the nodes derive their identifiers."""
+    if tables is None:
+        directory.identifier_path.unlink(missing_ok=True)
+        return
+    with stage_files(directory.root) as staging_directory:
+        RunDirectory(staging_directory).identifier_path.write_bytes(encode_value(tables))
+
+
+def read_identifiers(
+    directory: RunDirectory, topology: Topology, headends: Iterable[int] = ()
+) -> Identifiers:
+    """Return the identifiers for ``topology``, with the binding SIDs of ``headends``."""
+    if not directory.identifier_path.exists():
+        return DERIVED_IDENTIFIERS
+    try:
+        tables = decode_value(read_file(directory.identifier_path), IdentifierTables)
+    except (msgspec.DecodeError, ValueError, TypeError) as error:
+        raise InputError(f"{directory.identifier_path} is damaged: {error}") from error
+    labels = {(tail, head): label for tail, head, label in tables.adjacency_sids.tolist()}
+    arcs = zip(topology.arc_tail.tolist(), topology.arc_head.tolist(), strict=True)
+    rows = tables.binding_sids[np.isin(tables.binding_sids[:, 0], list(headends))].tolist()
+    return Identifiers(
+        tables.colors,
+        tuple(map(IPv4Address, tables.addresses)),
+        np.array([labels.get(arc, NO_LABEL) for arc in arcs], np.int64),
+        {(headend, endpoint, each): label for headend, endpoint, each, label in rows},
+    )

@@ -1,0 +1,66 @@
+import numpy as np
+import pytest
+
+from geltrun.lab.evaluation.forwarding import compute_deliveries
+from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.shadow import archive
+from geltrun.lab.shadow.comparison import Comparison, Outcome, PeakLoad
+from geltrun.lab.shadow.report import summarize_rows
+from geltrun.lab.shadow.shortest_path import ShortestPathRouting
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
+from geltrun.solver.paths import find_shortest_paths
+
+# A reaches D through B, with 100 Gbps, and through C, with 40 Gbps. E has no link.
+DIAMOND = Topology(
+    tuple("ABCDE"),
+    *np.zeros((2, 5)),
+    *np.int32([[0, 1, 0, 2], [1, 3, 2, 3]]),
+    np.array([100.0, 100, 100, 40]),
+    np.array([0.1, 0.2, 0.15, 0.15]),
+)
+
+
+@pytest.mark.parametrize(
+    ("unused_links", "drained_sites", "expected_gbps", "expected_load_gbps"),
+    [
+        ((), (), 100, [60, 60, 60, 60]),
+        ([3], (), 100, [120, 100, 0, 0]),
+        ((), [1], 40, [0, 0, 120, 100]),
+    ],
+)
+def test_equal_cost_paths_share_traffic(
+    unused_links, drained_sites, expected_gbps, expected_load_gbps
+):
+    offered_gbps = np.zeros((1, 5, 5))
+    offered_gbps[0, 0, 3:] = 120
+    routing = ShortestPathRouting(DIAMOND, unused_links, drained_sites)
+    delivered_gbps, load_gbps = routing.route_traffic(offered_gbps)
+    assert delivered_gbps == pytest.approx([expected_gbps])
+    assert load_gbps[::2] == pytest.approx(expected_load_gbps)
+
+
+def test_without_ties_the_baseline_equals_forwarding_along_single_paths():
+    scenario = generate_scenario("demo")
+    topology, demands = scenario.topology, scenario.traffic.merge_classes().get_demands(0)
+    demands = demands.build_demands(3 * demands.rate_gbps)
+    paths = find_shortest_paths(topology, topology.arc_latency_ms, demands.source, demands.target)
+    flow_gbps = demands.rate_gbps[paths.path_demand]
+    expected_gbps = compute_deliveries(paths, flow_gbps, topology.compute_arc_capacity()).sum()
+    offered_gbps = demands.to_dense(topology.site_count)[None]
+    delivered_gbps, _ = ShortestPathRouting(topology, (), ()).route_traffic(offered_gbps)
+    assert expected_gbps < 0.9 * offered_gbps.sum()
+    assert delivered_gbps == pytest.approx([expected_gbps], rel=1e-4)
+
+
+def test_the_archive_is_bounded_and_keeps_its_totals(tmp_path, monkeypatch):
+    monkeypatch.setattr(archive, "MAX_ROW_COUNT", 3)
+    for index in range(12):
+        outcome = Outcome(np.array([index * 1.0]), 0.0, PeakLoad(1 - index / 12, 0.0, ("A", "B")))
+        comparison = Comparison(1.0, np.array([11.0]), np.ones(2), outcome, outcome)
+        archive.add_comparison(tmp_path / "archive", index // 2, comparison)
+    rows = archive.read_comparisons(tmp_path / "archive")
+    assert [row[:2] for row in rows] == [(0, 3), (4, 4), (5, 5)]
+    total = summarize_rows(rows, ClusterSettings())
+    assert (total.sampled_s, total.geltrun.throughput_vs_offered) == (12, 0.5)
+    assert total.geltrun.max_utilization == 1

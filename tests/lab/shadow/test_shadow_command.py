@@ -1,0 +1,213 @@
+"""``geltrun shadow`` against a real Prometheus."""
+
+import json
+import re
+import time
+from http.client import HTTPConnection
+
+import pytest
+
+from benchmarks.inspection import scrape_metrics
+from benchmarks.prometheus import Exporter, start_prometheus
+from geltrun.lab.shadow.archive import read_comparisons
+from geltrun.model.events import RouterStarted, SharesChanged, TrafficPolled
+from geltrun.storage.run_directory import RunDirectory
+from tests.commands import list_events, read_view, run_command, start_command, wait_until
+from tests.programs import require_program
+from tests.protocols.bgp.gobgp_pair import start_gobgp_pair
+from tests.triangle_network import write_triangle
+
+# The link from A to B has 100 Gbps, so shortest-path routing drops 50 of the 170 Gbps.
+RATES_GBPS = {
+    ("A", "B", "voice"): 30.0,
+    ("A", "192.0.2.2", "bulk"): 70.0,
+    ("a-pe2", "B", "bulk"): 50.0,
+    ("C", "A", "scavenger"): 20.0,
+    ("A", "a-pe2", "bulk"): 5.0,
+    ("retired", "B", "bulk"): 9.0,
+}
+
+
+@pytest.fixture
+def exporter():
+    return Exporter(RATES_GBPS)
+
+
+@pytest.fixture
+def prometheus(tmp_path, exporter):
+    require_program("prometheus")
+    with start_prometheus(tmp_path, exporter, scrape_interval_ms=250) as server:
+        yield server
+
+
+@pytest.fixture
+def directory(tmp_path):
+    return RunDirectory(tmp_path / "output")
+
+
+@pytest.fixture
+def command(tmp_path, prometheus, directory):
+    write_triangle(tmp_path)
+    (tmp_path / "labels.csv").write_text("label,site\na-pe2,A\n")
+    return [
+        *("shadow", tmp_path / "links.csv", "--output", directory.root, "--slices", 2),
+        *("--cycle-seconds", 2, "--poll-seconds", 0.5, *prometheus.list_shadow_options()),
+        *("--site-labels", tmp_path / "labels.csv", "--identifiers", tmp_path),
+    ]
+
+
+def replace_option(command, option, value):
+    index = command.index(option) if option in command else len(command)
+    return [*command[:index], option, value, *command[index + 2 :]]
+
+
+def read_until(process, pattern):
+    """Return the output up to the first line that matches ``pattern``."""
+    output, deadline_s = "", time.monotonic() + 180
+    for line in process.stdout:
+        output += line
+        if re.search(pattern, line):
+            return output
+        assert time.monotonic() < deadline_s, output
+    return pytest.fail(output)
+
+
+def wait_for_full_delivery(process, offered_gbps):
+    return read_until(process, rf" {offered_gbps}\.00 Gbps offered; geltrun delivers 100\.0%")
+
+
+def test_every_view_shows_the_mapped_live_traffic(command, directory, capsys):
+    command += ["--class-label", "queue", "--traffic-class", "voice=interactive"]
+    with start_command(*command) as process:
+        output = wait_for_full_delivery(process, 170)
+        assert "'ingress' has the unknown values 'retired', whose series are ignored" in output
+        assert "'scavenger', whose series count as class default" in output
+        status = read_view(capsys, "status", directory.root)
+        assert status["offered_gbps"] == pytest.approx(170, rel=0.01)
+        demand = read_view(capsys, "show", directory.root, "demand", "A", "B")
+        assert demand["offered_gbps"] == pytest.approx(150, rel=0.01)
+        metrics = scrape_metrics(directory, "replayer-0")
+        for state, count in {"used": 4, "local": 1, "unknown_site": 1}.items():
+            assert f'geltrun_shadow_series{{state="{state}"}} {count}' in metrics
+        assert "geltrun_link_utilization_ratio" in scrape_metrics(directory, "router-0")
+        wait_until(lambda: list_events(directory.root, "router-0", SharesChanged))
+        with start_command("web", directory.root, "--port", 0) as web:
+            address = re.search(r"http://(.*)/", web.stdout.readline())[1]
+            assert wait_until(lambda: read_page_traffic(address)) == pytest.approx(170, rel=0.01)
+        assert run_command(*command) == 3
+        assert run_command("simulate", "--output", directory.root) == 2
+        process.terminate()
+        assert process.wait() == 0
+
+    status = read_view(capsys, "status", directory.root, "--cycle", status["cycle"])
+    assert status["offered_gbps"] == pytest.approx(170, rel=0.01)
+    assert run_command("events", directory.root) == 0
+    assert run_command("report", directory.root, "--since", "1h") == 0
+    assert run_command("report", directory.root) == 0
+    report = json.loads(directory.shadow_report_path.read_text())
+    baseline = report["shortest_path"]
+    assert baseline["class_throughput_vs_offered"] == pytest.approx(
+        {"interactive": 1, "default": 1, "bulk": 70 / 120}, rel=0.01
+    )
+    assert baseline["max_utilization"] == pytest.approx(1.5, rel=0.01)
+    assert baseline["busiest_link"] == ["A", "B"]
+    assert report["geltrun"]["max_utilization"] <= 1 + 1e-6
+    assert report["geltrun"]["delivered_gbps"] > baseline["delivered_gbps"]
+    assert report["geltrun"]["latency_stretch"] > 1.1
+
+
+def read_page_traffic(address):
+    connection = HTTPConnection(address)
+    connection.request("GET", "/state.json")
+    with connection.getresponse() as response:
+        match = re.search(r'"offered_gbps":([\d.]+)', response.read().decode())
+    return match and float(match[1])
+
+
+def test_resets_missing_series_and_an_outage(command, directory, exporter, prometheus, capsys):
+    def list_polled_rates(site):
+        logs = (list_events(directory.root, f"replayer-{index}", TrafficPolled) for index in (0, 1))
+        all_demands = (event.demands for log in logs for event in log)
+        return [rate for each in all_demands for rate in each.rate_gbps[each.source == site]]
+
+    def get_estimate_gbps():
+        text = scrape_metrics(directory, "controller-0")
+        return float(re.search(r"\ngeltrun_controller_estimated\S+ (\S+)", text)[1]) * 8e-9
+
+    with start_command(*command) as process:
+        wait_for_full_delivery(process, 170)
+        exporter.reset_counters()
+        poll_count = len(list_polled_rates(0))
+        wait_until(lambda: len(list_polled_rates(0)) > poll_count + 6)
+        assert all(rate == pytest.approx(150, rel=0.01) for rate in list_polled_rates(0))
+
+        del exporter.rate_gbps["C", "A", "scavenger"]
+        wait_until(lambda: "geltrun_shadow_held_pairs 1" in scrape_metrics(directory, "replayer-0"))
+        wait_for_full_delivery(process, 150)
+
+        prometheus.kill_process()
+        read_until(process, "no sample: replayer-.: cannot query Prometheus")
+        row_count = len(read_comparisons(directory.comparison_path))
+        wait_until(lambda: 'lease_state{state="safe"} 1' in scrape_metrics(directory, "router-0"))
+        assert "cannot query Prometheus" in str(read_view(capsys, "status", directory.root))
+        assert len(read_comparisons(directory.comparison_path)) == row_count
+
+        exporter.rate_gbps["B", "A", "bulk"] = 40.0
+        prometheus.start_process()
+        wait_for_full_delivery(process, 190)
+        wait_until(lambda: get_estimate_gbps() == pytest.approx(190, rel=0.03))
+
+
+def test_a_killed_cluster_resumes_during_an_outage(command, directory, prometheus, capsys):
+    with start_command(*command) as process:
+        read_until(process, "cycle [1-9].* geltrun delivers")
+    prometheus.kill_process()
+    manifest, rows = directory.read_manifest(), read_comparisons(directory.comparison_path)
+    for options, message in [
+        (["--slices", 3], "has 2 slices"),
+        (["--cycle-seconds", 3], "has cycles of 2 s"),
+        (["--class-label", "queue"], "has no classes"),
+        (["--query", "other_total"], "cannot query Prometheus"),
+    ]:
+        assert run_command(*replace_option(command, *options)) in (2, 3)
+        assert message in capsys.readouterr().err
+    with start_command(*command) as process:
+        assert "Resuming" in read_until(process, "no sample")
+        prometheus.start_process()
+        wait_for_full_delivery(process, 170)
+    assert directory.read_manifest() == manifest
+    assert list_events(directory.root, "router-0", RouterStarted)[-1].version > 0
+    later_rows = read_comparisons(directory.comparison_path)
+    durations = [[(r.first_cycle, r.comparison.duration_s) for r in x] for x in (rows, later_rows)]
+    assert durations[0] == durations[1][: len(rows)] != durations[1]
+
+
+def test_announced_policies_have_the_operators_identifiers(command, tmp_path):
+    def read_label_stacks():
+        segment_lists = receiver.read_policies().get(("192.0.2.1", "192.0.2.2"), [])
+        return sorted(labels for _, labels in segment_lists)
+
+    with (
+        start_gobgp_pair(tmp_path) as (speaker, receiver),
+        start_command(*command, "--gobgp-port", speaker.api_port),
+    ):
+        wait_until(lambda: read_label_stacks() == [[24012], [24013, 24032]])
+        assert receiver.read_binding_sids() == [15002]
+
+
+def test_bad_input_is_refused_before_a_cluster_exists(command, directory, prometheus, capsys):
+    for options, exit_status, message in [
+        (["--query", "absent_total"], 2, "matches no sample"),
+        (["--query", "sum(policy_bytes_total)"], 2, "series selector"),
+        (["--source-label", "src"], 2, "its series have the labels"),
+        (["--source-label", "egress"], 2, "distinct names"),
+        (["--poll-seconds", 3], 2, "--poll-seconds is 3"),
+        (["--prometheus", prometheus.url.replace("//", "//user:secret@")], 2, "--authorization"),
+        (["--prometheus", prometheus.url.removeprefix("http://")], 2, "must be http"),
+        (["--prometheus", f"{prometheus.url}/other"], 3, "status 404"),
+        (["--output", directory.root.parent], 2, "neither empty nor a shadow cluster"),
+    ]:
+        assert run_command(*replace_option(command, *options)) == exit_status
+        error = capsys.readouterr().err
+        assert message in error and "secret" not in error
+    assert not directory.is_shadow

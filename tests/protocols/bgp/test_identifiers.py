@@ -1,0 +1,59 @@
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from geltrun.model.errors import InputError
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import PolicyTable
+from geltrun.ops.formats.identifiers_csv import import_identifiers
+from geltrun.protocols.bgp.sr_policy import decode_headend, encode_policies
+from geltrun.protocols.gnmi.tree import build_columns
+from geltrun.storage.identifiers import read_identifiers, write_identifiers
+from geltrun.storage.run_directory import RunDirectory
+from tests.triangle_network import write_triangle
+
+# From A, directly to B and to C.
+TABLE = PolicyTable.from_flows(np.int32([1, 2]), PathSet.from_lists([[[0]], [[2]]]), np.ones(2))
+
+
+def test_both_protocols_use_the_files_and_invent_no_label(tmp_path):
+    topology = write_triangle(tmp_path)
+    (tmp_path / "colors.csv").write_text("Class,Color\nDefault,4000000000\n")
+    tables = import_identifiers(tmp_path, topology)
+    # As if the circuit from A to C had been added later.
+    tables = replace(tables, adjacency_sids=np.delete(tables.adjacency_sids, 1, axis=0))
+    write_identifiers(RunDirectory(tmp_path), tables)
+    identifiers = read_identifiers(RunDirectory(tmp_path), topology, [0])
+
+    [(nlri, sub_tlvs)] = encode_policies(0, TABLE, identifiers).items()
+    assert nlri == bytes.fromhex("60 00000000 ee6b2800 c0000202")
+    assert sub_tlvs.startswith(bytes.fromhex("0d 06 00 00 03a9a000"))  # binding SID 15002
+    assert (decode_headend(nlri, identifiers), decode_headend(nlri)) == (0, None)
+
+    columns = {each.path.rpartition("/")[2]: each for each in build_columns(topology, identifiers)}
+    state = SimpleNamespace(policies=TABLE)
+    assert (("DEFAULT", 4_000_000_000, "192.0.2.2"), "B") in columns["name"].read_rows(state)
+    assert [label for _, label in columns["value"].read_rows(state)] == [24012]
+
+
+@pytest.mark.parametrize(
+    ("name", "text", "message"),
+    [
+        ("addresses", "site,address A,192.0.2.1", "no address for 'B', 'C'"),
+        ("addresses", "site,address A,192.0.2.1 B,192.0.2.1", "row 3.*no other site"),
+        ("addresses", "site,address A,2001:db8::1", "row 2.*IPv4"),
+        ("adjacency_sids", "source,target,sid A,B,24012", "no SID for 'B > A'"),
+        ("adjacency_sids", "source,target,sid A,B,3", "row 2.*from 16"),
+        ("adjacency_sids", "source,target,sid A,B,16 A,B,17", "row 3.*one SID"),
+        ("binding_sids", "source,target,sid A,C,24012", "row 2.*only once"),
+        ("binding_sids", "source,target,sid,class A,C,99,gold", "row 2.*interactive"),
+        ("colors", "class,color bulk,100", "distinct"),
+    ],
+)
+def test_an_inconsistent_file_is_refused(tmp_path, name, text, message):
+    topology = write_triangle(tmp_path)
+    (tmp_path / f"{name}.csv").write_text(text.replace(" ", "\n"))
+    with pytest.raises(InputError, match=message):
+        import_identifiers(tmp_path, topology)
