@@ -88,7 +88,7 @@ class FaultBenchmark:
                 "fallback": report.promises["fallback"].detail,
             } | summarize_safety(report)
 
-    def measure_lost_ledgers(self) -> Iterator[Row]:
+    def measure_controller_restarts(self) -> Iterator[Row]:
         """Every controller returns from an outage, and cannot reach one of its routers."""
         slices = range(self._network.slice_count)
         sites = [self._network.find_slice_sites(index)[-1] for index in slices]
@@ -189,7 +189,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     tables = {
         "isolation": FaultBenchmark.measure_isolation,
         "fallback": FaultBenchmark.measure_fallback,
-        "lost-ledgers": FaultBenchmark.measure_lost_ledgers,
+        "lost-ledgers": FaultBenchmark.measure_controller_restarts,
         "safe-plans": FaultBenchmark.measure_safe_plans,
         "link-failures": FaultBenchmark.measure_link_failures,
     }

@@ -10,6 +10,8 @@ controller, so it cannot ask the controller.
 
 ## Routers
 
+[Failing closed](fail-closed-recovery.md) later replaced the stored sequences and the unconfirmed acknowledgment.
+
 | Option | Result |
 | --- | --- |
 | Check the inode | Misses `cp` and snapshots. |

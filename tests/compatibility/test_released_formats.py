@@ -96,5 +96,5 @@ def test_released_controller_store_opens_whole_and_stays_frozen(released_run):
         reservations = decode_value(store.load(), dict)["reservations"]
         controller = Controller(config, settings, store, logged.append, settings.epoch_s + 20, 1)
     assert reservations.keys() == config.safe_allowances.keys()
-    assert logged[0].has_ledger
+    assert logged[0].has_store
     assert controller.is_frozen

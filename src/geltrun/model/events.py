@@ -108,7 +108,7 @@ class SharesChanged(Event, frozen=True):
 
 
 class ControllerStarted(Event, frozen=True):
-    has_ledger: bool  # False after a lost or corrupt store
+    has_store: bool = msgspec.field(name="has_ledger")  # False after a lost or corrupt store
 
 
 class DemandEstimated(Event, frozen=True):

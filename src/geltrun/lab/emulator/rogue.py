@@ -1,6 +1,6 @@
 """A controller with a bug, for testing isolation.
 
-It bypasses the ledger, gives each router up to the whole of its slice's share, and detours traffic
+It reserves nothing, gives each router up to the whole of its slice's share, and detours traffic
 over the busiest arcs. Every plan is well-formed, so only the links' slice policers can stop it.
 """
 

@@ -100,7 +100,7 @@ def find_faults(
         restarts = [f for f in _infer_restarts(log, index, known) if f.end_s not in migrations_s]
         faults += restarts
         if not manifest.is_simulated:
-            faults += _infer_silences(log, index, known + restarts, settings, end_s)
+            faults += _infer_inactivity(log, index, known + restarts, settings, end_s)
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
@@ -220,7 +220,7 @@ def _list_migration_starts(
 def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
     """Return the start and end of each time that a router had no signal, by link.
 
-    A link to a silent neighbour failed when the neighbour was last heard, not when it timed out.
+    A link to a lost neighbour failed when the neighbour was last heard, not when it timed out.
     """
     losses = defaultdict(list)
     lost_at_s: dict[int, float] = {}
@@ -325,7 +325,7 @@ def _infer_restarts(
             yield FaultInterval(kind, target, start_s, event.time_s, "inferred")
 
 
-def _infer_silences(
+def _infer_inactivity(
     log: NodeLog,
     slice_index: int,
     known_faults: list[FaultInterval],
