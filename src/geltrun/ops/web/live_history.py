@@ -81,9 +81,9 @@ class LiveHistory:
         }
         if not snapshot.routers:
             return dict.fromkeys(checks, PromiseRow("unknown", "no router answers"))
-        silent_count = overview.site_states.count("unreachable")
-        passing_status = "unknown" if silent_count else "ok"
-        suffix = f"; {silent_count} routers do not answer" if silent_count else ""
+        missing_count = overview.site_states.count("unreachable")
+        passing_status = "unknown" if missing_count else "ok"
+        suffix = f"; unreachable routers: {missing_count}" if missing_count else ""
         return {
             name: PromiseRow(passing_status if is_ok else "attention", detail + suffix)
             for name, (is_ok, detail) in checks.items()
@@ -94,7 +94,7 @@ class LiveHistory:
         for site, router in snapshot.routers.items():
             self._max_versions[site] = max(self._max_versions.get(site, 0), router.version)
             regressed_count += router.version < self._max_versions[site]
-        return not regressed_count, f"{regressed_count} routers are behind a version they reported"
+        return not regressed_count, f"routers behind a version they reported: {regressed_count}"
 
     def _check_overload(self) -> tuple[bool, str]:
         peak = max(point.figures.max_utilization or 0.0 for point in self._points)
@@ -105,13 +105,13 @@ class LiveHistory:
 def _check_isolation(overview: Overview) -> tuple[bool, str]:
     kinds = [problem.kind for problem in overview.problems]
     down_count, policed_count = kinds.count("controller_unreachable"), kinds.count("policer_drops")
-    detail = f"{down_count} controllers unreachable; {policed_count} slices above their shares"
+    detail = f"unreachable controllers: {down_count}; slices above their shares: {policed_count}"
     return down_count + policed_count == 0, detail
 
 
 def _check_fallback(snapshot: Snapshot) -> tuple[bool, str]:
     unleased_count = sum(not router.has_lease for router in snapshot.routers.values())
-    return not unleased_count, f"{unleased_count} routers forward without a lease"
+    return not unleased_count, f"routers without a lease: {unleased_count}"
 
 
 def _check_throughput(status: ClusterStatus) -> tuple[bool, str]:

@@ -19,12 +19,14 @@ function drawCycleMarker(plot, cycle) {
   plot.ctx.restore();
 }
 
+const getCycleRange = (_, first, last) => [first, last > first ? last : first + 1];
+
 function buildChartOptions({ series, formatValue, range }, getMarkedCycle) {
   const formatLegendValue = (_, value, __, index) => (index == null ? "" : formatValue(value));
   return {
     width: 0,
     height: CHART_HEIGHT_PX,
-    scales: { x: { time: false }, y: range ? { range } : {} },
+    scales: { x: { time: false, range: getCycleRange }, y: range ? { range } : {} },
     cursor: { y: false, drag: { x: false, setScale: false } },
     axes: [
       { ...AXIS_STYLE, size: 24, incrs: CYCLE_STEPS, grid: { show: false } },

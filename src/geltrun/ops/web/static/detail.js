@@ -7,7 +7,7 @@ function LinkHistory({ route, status }) {
   const samples = answer.key === key ? answer.value : { error: "reading the history" };
   if (!samples.length) return html`<p class="empty">${samples.error ?? "no history"}</p>`;
   const cycles = samples.map((sample) => sample.cycle);
-  const markedCycle = samples.findLast((sample) => sample.time <= status.time)?.cycle;
+  const markedCycle = cycles.findLast((cycle) => Math.floor(cycle) === status.cycle);
   const renderChart = (title, field, formatValue) => {
     const series = status.slices.map(({ slice }) => ({
       label: `slice ${slice}`,

@@ -128,8 +128,8 @@ function chooseFigures({ phase, route, overview, context: { report } }) {
     const period = `cycle ${route.cycle}, until ${formatTime(status.time)}`;
     return [period, [...listCycleFigures(cycleFigures), ...equipmentFigures]];
   }
-  const silentCount = overview.site_states.filter((state) => state === "unreachable").length;
-  const period = instant + (silentCount ? `; totals omit ${silentCount} unreachable routers` : "");
+  const missingCount = overview.site_states.filter((state) => state === "unreachable").length;
+  const period = instant + (missingCount ? `; routers not in the totals: ${missingCount}` : "");
   return [period, [...listInstantFigures(status), ...equipmentFigures]];
 }
 

@@ -184,6 +184,7 @@ class NetworkMap {
           ...paths.flatMap(({ sites }) => sites),
         ]
       : [...this.sitesByDegree.filter((site) => siteStyles[site].isAlert), ...this.sitesByDegree];
+    const gapsPx = (paths.length ? [1, 2, 3] : [1]).map((factor) => factor * LABEL_GAP_PX);
     const context = new OffscreenCanvas(1, 1).getContext("2d");
     context.font = LABEL_FONT;
     this.labels.clearLayers();
@@ -191,7 +192,8 @@ class NetworkMap {
       if (usedBoxes.length - pixels.length > (view.max.x * view.max.y) / AREA_PER_LABEL_PX) break;
       const name = this.layout.site_names[site];
       const iconSize = L.point(Math.ceil(context.measureText(name).width), LABEL_HEIGHT_PX);
-      const box = listLabelBoxes(pixels[site], iconSize).find(
+      const boxes = gapsPx.flatMap((gapPx) => listLabelBoxes(pixels[site], iconSize, gapPx));
+      const box = boxes.find(
         (box) => view.contains(box) && !usedBoxes.some((other) => other.overlaps(box)),
       );
       if (!box) continue;
@@ -204,12 +206,12 @@ class NetworkMap {
 }
 
 /** Return the boxes of that size to the right of pixel, to its left, above it and below it. */
-function listLabelBoxes(pixel, size) {
+function listLabelBoxes(pixel, size, gapPx) {
   const offsets = [
-    [LABEL_GAP_PX, -size.y / 2],
-    [-LABEL_GAP_PX - size.x, -size.y / 2],
-    [-size.x / 2, -LABEL_GAP_PX - size.y],
-    [-size.x / 2, LABEL_GAP_PX],
+    [gapPx, -size.y / 2],
+    [-gapPx - size.x, -size.y / 2],
+    [-size.x / 2, -gapPx - size.y],
+    [-size.x / 2, gapPx],
   ];
   return offsets.map((offset) => L.bounds(pixel.add(offset), pixel.add(offset).add(size)));
 }

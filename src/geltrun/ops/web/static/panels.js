@@ -56,13 +56,14 @@ function PromisePanel({
     <${Panel} id="promises" title="Promises" note=${note}><div class="columns">${rows}</div><//>`;
 }
 
-function HistoryPanels({ state: { history, overview, route } }) {
+function HistoryPanels({ state: { history, overview, route, context } }) {
   const points = history.map((point) => point.figures);
   const markedCycle = isLatest(route) ? null : overview.status.cycle;
   return (
     points.length > 0 &&
     html`
-    <${Panel} id="throughput" title="Throughput" note="by cycle">
+    <${Panel} id="throughput" title="Throughput"
+      note=${context.report ? "by cycle" : "by cycle, of the routers that answered"}>
       <${ThroughputChart} points=${points} markedCycle=${markedCycle} />
     <//>
     <${Panel} id="worst-link" title="Worst link" note="by cycle">
