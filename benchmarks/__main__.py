@@ -23,6 +23,7 @@ class Arguments(NamedTuple):
 
 
 BENCHMARKS = {
+    "class_planning": Arguments("", "--workload demo --repeats 1"),
     "classes": Arguments("", "demo --faults links"),
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),

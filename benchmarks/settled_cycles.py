@@ -64,7 +64,7 @@ def plan_cycles(
         if cycle < FIRST_MEASURED_CYCLE:
             continue
         offered_gbps = scenario.traffic.get_demands(cycle).to_dense(topology.site_count)
-        np.fill_diagonal(offered_gbps, 0.0)
+        offered_gbps[range(topology.site_count), ..., range(topology.site_count)] = 0.0
         budget_gbps = np.full((topology.site_count, topology.arc_count), np.inf)
         if mode is Mode.BUDGETED:
             for site, routing in routings.items():
