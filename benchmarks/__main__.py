@@ -39,6 +39,7 @@ BENCHMARKS = {
     ),
     "offline_commands": Arguments("", "demo --repeats 1"),
     "operations": Arguments("", "--cycle-seconds 2"),
+    "circuit_changes": Arguments("", "--seeds 101"),
     "overload": Arguments("", "--workload demo --seeds 101 --cycles 4 --workers 1"),
     "prediction": Arguments(
         "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"

@@ -170,7 +170,9 @@ class ShareAgent:
             self._update_target(now_s)
 
     def _follow_topology(self, now_s: float) -> None:
-        grants, self._relay = self._held.build_grants(), None
+        grants = self._held.build_grants()
+        if self._relay:
+            self._relay = self._relay.build_successor(self._view, now_s)
         topology = self._view.network.topology
         self._held = GrantTable(topology, 1, self._timing, self._held.required_at_s)
         self._held.merge_grants(grants, math.inf)

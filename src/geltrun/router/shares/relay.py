@@ -58,6 +58,18 @@ class Relay:
         self._forget_peers(now_s)
         self._schedule_report(is_urgent=True, now_s=now_s)
 
+    def build_successor(self, view: NetworkView, now_s: float) -> "Relay":
+        """Return the relay for another topology. It keeps what determines the claims."""
+        successor = Relay(self._site, view, self._timing, now_s)
+        successor._rounds.resume_rounds(self._rounds)
+        for site in self._members.keys() & successor._slice_sites:
+            successor._members[site] = self._members[site]
+            if site in self._rates:
+                successor._rates[site] = self._rates[site]
+        if successor._rates:
+            successor._collect_rates(now_s)
+        return successor
+
     def remove_member(self, site: int) -> None:
         self._members.pop(site, None)
 

@@ -56,6 +56,11 @@ class PricingRounds:
         self.timeout_at_s = math.inf  # finite while this round's claims are sent and others awaited
         self.published_claim: FloatArray | None = None  # [class, slice, arc], of usable capacity
 
+    def resume_rounds(self, previous: "PricingRounds") -> None:
+        """Continue from the prices of another topology, so that a migration moves few shares."""
+        self._prices.price = resize_with_zeros(previous._prices.price, len(self._prices.price))
+        self._round_index, self._claimant_count = previous._round_index, previous._claimant_count
+
     def set_view(self, view: NetworkView) -> None:
         self._view = view
         self._schedule_publications(LINK_STATE_ROUNDS)
