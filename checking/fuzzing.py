@@ -280,6 +280,8 @@ class FaultSchedule:
             self.world.crash_process(self.world.routers[node.index])
         size_s = MIN_DETECTED_CLOCK_FAULT_S + generator.uniform(0, generator.choice([5, 100, 1e4]))
         step_s = generator.choice([-size_s, size_s])
+        if any(abs(step_s - each) < MIN_DETECTED_CLOCK_FAULT_S for each in faults_s.values()):
+            return None  # Clocks with the same error confirm each other.
         step_clock(step_s)
         return partial(step_clock, -step_s)
 

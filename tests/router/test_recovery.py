@@ -138,3 +138,15 @@ def test_a_slice_keeps_its_quorum_when_its_first_router_loses_all_links():
     world.link_layer.set_link_failure(2, False)
     run_for(world, 5)
     assert world.routers[2].status.kind == "plan"
+
+
+def test_a_controller_forgets_failures_that_healed_while_all_routers_were_down(world):
+    world.start_controller(world.controller.machine)
+    for link in 2, 3:
+        world.log_external_fault(FaultKind.LINK_DOWN, link, is_active=True)
+        world.link_layer.set_link_failure(link, True)
+    run_for(world, 3)
+    world.link_layer.failed_links.clear()
+    restart_routers(world, range(5))
+    assert world.run_until_recovered(1) == 1
+    assert is_admitting(world)

@@ -87,6 +87,7 @@ class Controller:
         self._rollout: Rollout | None = None
         self._is_rollout_logged = False
         self._awaited_sites: set[int] = set()
+        self._restarted_sites: set[int] = set()  # since their last reply
         self._last_routings: dict[int, Routing] = {}  # by site; what a freeze keeps
         self._routings_election_id = 0
         self._migrated_sites: dict[int, str] = {}  # the ID of each one's other deployment
@@ -141,6 +142,8 @@ class Controller:
             logger.error("ignored a reply of router-%d: an allowance is out of range", status.site)
             return
         self._merge_status(status, now_s)
+        if status.site in self._restarted_sites:
+            self._rebuild_database(status, now_s)
         self._awaited_sites.discard(status.site)
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
@@ -219,6 +222,9 @@ class Controller:
         return start_s + (round((self._read_at_s - start_s) / interval_s) + 1) * interval_s
 
     def _merge_status(self, status: RouterStatus, now_s: float) -> None:
+        previous = self._sessions[status.site].status
+        if previous is None or previous.boot_nonce != status.boot_nonce:
+            self._restarted_sites.add(status.site)
         self._migrated_sites.pop(status.site, None)
         if status.deployment_id != self._config.deployment_id:
             self._migrated_sites[status.site] = status.deployment_id
@@ -284,6 +290,19 @@ class Controller:
             self._sessions[plan.headend].open_request(plan, self._election.take_stamp(now_s))
             digest = compute_digest(plan)
             self._log(events.PlanSent(now_s, plan.headend, plan.election_id, plan.version, digest))
+
+    def _rebuild_database(self, status: RouterStatus, now_s: float) -> None:
+        """Forget advertisements that only stopped routers held: no origin would supersede them."""
+        self._restarted_sites.remove(status.site)
+        entries = {*self._database.intent_records, *status.advertisements}
+        for site, session in self._sessions.items():
+            if session.status and site != status.site:
+                entries.update(session.status.advertisements)
+        if not entries.issuperset(self._database.advertisements.values()):
+            self._database = LinkStateDatabase(self._config.network.topology)
+            self._database.merge_advertisements(entries)
+            self._scheduler.set_link_state(self._database.link_state, now_s)
+            self._update_isolated_sites(now_s)
 
     def _update_isolated_sites(self, now_s: float) -> None:
         topology = self._config.network.topology

@@ -146,8 +146,13 @@ class Election:
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
+        cycle_start_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s))
         for site, session in self.sessions.items():
             needs_vote = needs_votes and is_outdated(session.confirmed)
+            # Without a plan to acknowledge, it could report its links only by a push.
+            needs_vote |= session.is_isolated and session.confirmed.time_s < min(
+                cycle_start_s, now_s
+            )
             if session.is_idle(now_s) and (session.fenced_sequence is None or needs_vote):
                 stamp = self.take_stamp(now_s)
                 session.open_request(self._build_fence(site, stamp.sequence), stamp)
