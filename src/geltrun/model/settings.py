@@ -24,7 +24,7 @@ TIMER_LATENESS = 0.25
 SHARE_EPOCH_SCENARIO_S = 10.0
 SHARE_LEASE_EPOCHS = 4
 # Also in a run whose cycles are compressed, the lease outlasts a stall of a busy machine.
-MIN_SHARE_LEASE_S = 8.0
+MIN_SHARE_LEASE_S = 30.0
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
 # However much a run compresses its cycles, messages and solves take real time.
 MIN_REACTION_SCALE = 0.05
