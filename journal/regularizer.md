@@ -44,3 +44,12 @@ We later removed it from mode `budgeted`, and spent its time on [sampled allowan
 | p99 link | 56.5% | 56.1% | 94.8% | 94.2% |
 | stretch | 1.075 | 1.065 | 1.101 | 1.096 |
 | churn | 1.0% | 1.0% | 3.5% | 3.4% |
+
+## The penalty in the default mode
+
+After that removal, `link_penalty` and the mask had no effect on default plans. Estimating the other
+slices' loads needs the whole-network solve. The sum of `load^2 / budget` over the slices bounds a link's
+squared utilization and needs no such estimate, so the default mode now applies `link_penalty` in that form on
+regularized arcs. A smaller penalty stays on all arcs: with neither, the 99th percentile link at half load
+rises from 63% to 80%. The link penalty changes throughput by under 0.01 points on seed 102, and gains stale
+plans 0.05 on seed 1. [The table](../docs/benchmarks/regularization.md) has its effect on disagreement and churn.

@@ -133,3 +133,8 @@ noise, and the new plan is in force 30 s later. This is one slice of seed 201, w
 | `heavy-drift-1.3` | 91.36 | 91.96 | 9.0 |
 
 It is not in the product, because a scenario gives a controller one counter read per cycle.
+
+## Later
+
+With replans inside a cycle this gains 0.02 points for half of the planning time, so only safe plans still use
+it. See [planner-speed.md](planner-speed.md).

@@ -49,7 +49,7 @@ class PlannerSettings:
     standby_exponent: float = 0.35  # below 1, so that small pairs survive a failure too
     interactive_standby_fraction: float = 0.0  # of its standbys' traffic, reserved before bulk
     # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
-    # and nothing at peak load, but triple the planning time, so only safe plans use them. Enable
+    # and nothing at peak load, but double the planning time, so only safe plans use them. Enable
     # them where plans are rarely replaced. See journal/sampled-allowances.md.
     refinement_steps: int = 0
 
