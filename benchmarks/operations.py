@@ -124,7 +124,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--preset", default="demo")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--load", type=float, default=1.0)
-    parser.add_argument("--cycle-seconds", type=float, default=4.0)
+    parser.add_argument("--cycle-seconds", type=float, default=8.0)
     arguments = parser.parse_args(argv)
     with tempfile.TemporaryDirectory() as name:
         scenario = prepare_inputs(arguments.preset, arguments.seed, arguments.load, Path(name))

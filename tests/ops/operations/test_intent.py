@@ -188,6 +188,26 @@ def test_race_overloads_a_link_without_ballots(world, monkeypatch):
         race_commit_with_finish(world)
 
 
+@pytest.mark.parametrize(
+    ("earlier_steps", "steps", "expected_text"),
+    [
+        ([], [Step.PREPARE, Step.COMMIT], "slice 0 is not prepared"),
+        ([Step.PREPARE], [Step.COMMIT, Step.FINISH], "slice 0 is not committed"),
+    ],
+)
+def test_slice_cannot_get_two_steps_ahead(world, earlier_steps, steps, expected_text):
+    assert not run_steps(world, earlier_steps)
+    command = migrate_slices(world.deployment, steps, "reversed", [1], create_version(world))
+    assert expected_text in run_command(world, command)
+
+
+def test_early_commit_overloads_a_link_without_the_check(world, monkeypatch):
+    monkeypatch.setattr("geltrun.ops.operations.ballot.check_step", lambda *_: None)
+    steps = [Step.PREPARE, Step.COMMIT]
+    with pytest.raises(InvariantError, match=r"capacity|policer"):
+        run_command(world, migrate_slices(world.deployment, steps, "reversed", [1], Version()))
+
+
 def test_site_stays_drained_while_it_is_stopped_and_all_other_nodes_restart():
     world = start_world(Controller)
     assert any(0 in state.transit_sites for state in list_states(world))

@@ -1,0 +1,52 @@
+# One mechanism for drains, freezes and deployments
+
+An audit of 0.2.0 lost confirmed commands in five ways. A drain lived on one or two routers, a freeze in the controller's store, and the
+deployment in a file on each machine. A restored machine put a link at 105.9%, and two racing `migrate` commands put one at 179.5%.
+
+## Where the records live
+
+- **A consensus group** would order everything, but a region without a quorum could not be drained. Not built.
+- **A flooding channel of its own** needs a second copy of the streams, the throttle and the synchronization. Not built.
+- **Entries of the link-state database**, like OSPF's opaque advertisements, were chosen. Controllers and `status` already read that
+  database. A neighbour accepts a router's traffic only after they have exchanged it, so a returning router hears of a migration first.
+  That is also why a barrier can skip a drained router whose neighbours all have its links down.
+
+A router replies to a write at once, with the records that are on its disk, and the command repeats the call until its own is among
+them. That costs about 0.1 s per barrier and needs no held replies. Commands are generators of rounds of calls, so the fault simulation
+runs the shipped logic.
+
+## The ballot
+
+A promise on every router is not enough once a barrier may skip one: the skipped router can hold a step of an earlier ballot, and flood
+it when it returns. A command therefore writes the current value again under its own version before its step, as Paxos does.
+
+I expected the audit's race to overload a link with only the routers' check of the ballot removed. It did not, because the second
+write already supersedes the racing step. The test removes both.
+
+## What the checks got wrong
+
+- The barrier polled only the missing router, and so never saw its neighbours find it down. A test on processes found that. The
+  simulation did not, because it detects a failure in 30 ms.
+- The invariant on share modes ran only when an allowance changed, so it passed with the transition removed. A planted bug showed it.
+- 22 of the first 99 schedules failed liveness. All passed once the checker ended the freezes first: a frozen router without a plan stays on its safe plan.
+
+The simulation does not destroy the last of three or more copies of a record, which no design could survive.
+
+## Circuits
+
+A record that overrides a link's capacity would have been less work, but a new bundle needs shares, policers and adjacencies, and a retired
+one needs new safe plans. So a circuit change derives a deployment and migrates. Routers used to restart their services for a new
+topology (a sample read 22.7 of 29.8 Tbps); they now resize their tables in place. A plan keeps the capacities that it was computed for.
+
+With dynamic shares, each step at first discarded the relays' prices. Least admitted traffic on `demo`, in percent of offered:
+
+| | before | relays start again | relays keep prices and rates |
+| --- | --- | --- | --- |
+| add, seed 101 | 89.28 | 88.78 | 89.02 |
+| retire, seed 101 | 89.2 | 88.63 | 88.97 |
+| retire, seed 102 | 100.0 | 99.69 | 99.78 |
+| add, seed 101, on processes | 89.2 | 84.66 | 88.53 |
+
+The first three rows are from `python -m benchmarks.circuit_changes`. The two runs on processes also differ in the machine's load and in the
+relays' pacing, so that gain is not this change's alone. Static shares dip as much (0.4 points on seed 101), which points to the first rollout of
+the new controller. Handing it the old planner's warm start gained 0.1 points on a retirement, and was dropped.
