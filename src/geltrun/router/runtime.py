@@ -178,7 +178,8 @@ class RouterRuntime:
     def get_state(self) -> RouterState:
         now_s = self._read_clock()
         status = replace(self._core.get_status(), clock_s=now_s)
-        return self.data_plane.read_state(status, self._core.allowance, now_s)
+        state = self.data_plane.read_state(status, self._core.allowance, now_s)
+        return replace(state, policer_share=self._policer_share)
 
     async def _save_records(self) -> None:
         while True:

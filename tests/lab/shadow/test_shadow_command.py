@@ -10,7 +10,7 @@ import pytest
 from benchmarks.inspection import scrape_metrics
 from benchmarks.prometheus import Exporter, start_prometheus
 from geltrun.lab.shadow.archive import read_comparisons
-from geltrun.model.events import RouterStarted, SharesChanged, TrafficPolled
+from geltrun.model.events import RouterStarted, TrafficPolled
 from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
 from tests.programs import require_program
@@ -90,7 +90,7 @@ def test_every_view_shows_the_mapped_live_traffic(command, directory, capsys):
         for state, count in {"used": 4, "local": 1, "unknown_site": 1}.items():
             assert f'geltrun_shadow_series{{state="{state}"}} {count}' in metrics
         assert "geltrun_link_utilization_ratio" in scrape_metrics(directory, "router-0")
-        wait_until(lambda: list_events(directory.root, "router-0", SharesChanged))
+        wait_until(lambda: has_dynamic_shares(capsys, directory))
         with start_command("web", directory.root, "--port", 0) as web:
             address = re.search(r"http://(.*)/", web.stdout.readline())[1]
             assert wait_until(lambda: read_page_traffic(address)) == pytest.approx(170, rel=0.01)
@@ -114,6 +114,11 @@ def test_every_view_shows_the_mapped_live_traffic(command, directory, capsys):
     assert report["geltrun"]["max_utilization"] <= 1 + 1e-6
     assert report["geltrun"]["delivered_gbps"] > baseline["delivered_gbps"]
     assert report["geltrun"]["latency_stretch"] > 1.1
+
+
+def has_dynamic_shares(capsys, directory):
+    rows = read_view(capsys, "show", directory.root, "link", "A", "B")["slices"]
+    return any(row["share"] != row["provisioned_share"] for row in rows)
 
 
 def read_page_traffic(address):
