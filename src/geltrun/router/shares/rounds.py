@@ -82,19 +82,20 @@ class PricingRounds:
     def receive_claims(self, claims: SliceClaims) -> None:
         self._claims[claims.sender] = [*self._claims.get(claims.sender, [])[-1:], claims]
         self._late_relays.discard(claims.sender)
-        is_sent = self.timeout_at_s < math.inf
-        if claims.round_index > self._round_index + is_sent:
+        is_ahead = claims.round_index > self._round_index + (self.timeout_at_s < math.inf)
+        if claims.round_index + 1 < self._round_index or (is_ahead and not len(claims.price)):
+            # One of the two is new or late. Repeated claims carry the prices that it needs.
+            self.timeout_at_s = math.inf
+            if not self._publication_rounds:
+                self._schedule_publications(TRAFFIC_ROUNDS)
+            return
+        if is_ahead:
             self._round_index, self.timeout_at_s = claims.round_index, math.inf
             self._publication_rounds = {
                 max(each, self._round_index) for each in self._publication_rounds
             }
-            if len(claims.price) and claims.claimant_count > self._claimant_count:
+            if claims.claimant_count > self._claimant_count:
                 self._prices.price = resize_with_zeros(claims.price, len(self._prices.price))
-        elif claims.round_index + 1 < self._round_index:
-            # The sender is new or late. It learns the round and the prices from a repetition.
-            self.timeout_at_s = math.inf
-            if not self._publication_rounds:
-                self._schedule_publications(TRAFFIC_ROUNDS)
         self._publication_rounds |= {
             each for each in claims.publication_rounds if each >= self._round_index
         }
