@@ -26,10 +26,12 @@ def compute_sample_latency(topology: Topology) -> FloatArray:
     """Return the lowest ``latency_ms[sample site, site]``; inf where there is no path."""
     sites = np.arange(topology.site_count)
     sample = sites[:: max(len(sites) // _SAMPLE_SITE_COUNT, 1)]
-    latency_ms = np.where(sample[:, None] == sites, 0.0, np.inf)
-    for row in latency_ms:
-        while np.any(
-            (via_ms := row[topology.arc_tail] + topology.arc_latency_ms) < row[topology.arc_head]
-        ):
-            np.minimum.at(row, topology.arc_head, via_ms)
-    return latency_ms
+    return np.array([compute_distances_from(topology, topology.arc_latency_ms, s) for s in sample])
+
+
+def compute_distances_from(topology: Topology, arc_cost: FloatArray, source: int) -> FloatArray:
+    """Return the least cost to each site, by Bellman-Ford."""
+    distance = np.where(np.arange(topology.site_count) == source, 0.0, np.inf)
+    while np.any((via := distance[topology.arc_tail] + arc_cost) < distance[topology.arc_head]):
+        np.minimum.at(distance, topology.arc_head, via)
+    return distance

@@ -17,11 +17,12 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.topology import Topology
-from geltrun.te.latency import compute_relative_latency
+from geltrun.te.latency import compute_distances_from, compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
+_DETOUR_SAMPLE_COUNT = 16
 _MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
 
 
@@ -44,6 +45,8 @@ class ClaimModel:
         self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
         self._latency = compute_relative_latency(topology)
         self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
+        detour_price = _sample_detour_cost(topology, self._arc_cost + 1) + settings.detour_margin
+        self._drop_price = min(max(detour_price, settings.drop_price), settings.max_drop_price)
         self.set_capacity(topology.compute_arc_capacity())
 
     def set_capacity(
@@ -58,7 +61,7 @@ class ClaimModel:
         self._idle_weight = width * np.exp(-self._arc_cost)
         self._drained_rows = self._site_row[sorted(drained_sites)]
         idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
-        self._drop_weight = idle_total * np.exp(-self._settings.drop_price) + _MIN_WEIGHT
+        self._drop_weight = idle_total * np.exp(-self._drop_price) + _MIN_WEIGHT
         self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
         self._interactive_weights: tuple[FloatArray, FloatArray] | None = None
 
@@ -81,7 +84,7 @@ class ClaimModel:
         added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
         weight = self._idle_weight * np.exp(-added_cost * self._latency)
         total = self._sum_walks(_reverse_arcs(weight), self._is_source)
-        return weight, total * np.exp(-settings.drop_price) + _MIN_WEIGHT
+        return weight, total * np.exp(-self._drop_price) + _MIN_WEIGHT
 
     def _assign_traffic(
         self, rate_gbps: FloatArray, weight: FloatArray, drop_weight: FloatArray
@@ -113,6 +116,17 @@ class ClaimModel:
                 break
             term[self._drained_rows] = 0.0
         return total
+
+
+def _sample_detour_cost(topology: Topology, arc_cost: FloatArray) -> float:
+    """Return the highest added cost of avoiding one bundle, among a sample of them."""
+    bundle, highest_cost = np.arange(topology.arc_count) // 2, 0.0
+    for arc in range(0, topology.arc_count, max(topology.arc_count // _DETOUR_SAMPLE_COUNT, 2)):
+        other_cost = np.where(bundle == bundle[arc], np.inf, arc_cost)
+        distance = compute_distances_from(topology, other_cost, topology.arc_tail[arc])
+        if (added_cost := distance[topology.arc_head[arc]] - arc_cost[arc]) < np.inf:
+            highest_cost = max(highest_cost, added_cost)
+    return highest_cost
 
 
 def _reverse_arcs(arc_value: FloatArray) -> FloatArray:

@@ -9,10 +9,14 @@ FLOOR_FRACTION = 0.1
 @dataclass(frozen=True)
 class ShareRuleSettings:
     hop_cost: float = 3.0
-    latency_cost: float = 8.0  # of a path with the mean latency between sites
+    latency_cost: float = 5.0  # of a path with the mean latency between sites
     # Interactive traffic must claim the arcs within its latency bound.
     interactive_latency_cost: float = 48.0
-    drop_price: float = 30.0  # a pair's claim falls once its routes cost this much more than idle
+    # A pair's claim falls once its routes cost this much more than when idle. On a sparse network
+    # it is raised to a margin above the costliest detour, which would otherwise stay unclaimed.
+    drop_price: float = 30.0
+    max_drop_price: float = 120.0
+    detour_margin: float = 10.0
     target_utilization: float = 0.99
     momentum: float = 0.8
     max_momentum_step: float = 1.0
