@@ -258,6 +258,9 @@ class ShareAgent:
             self._issue_at_s = now_s
         if update.required_at_s >= self._owner.grant.issued_at_s:
             self._renew_at_s = min(self._renew_at_s, math.nextafter(update.required_at_s, math.inf))
+        if update.sender == self._relay_site and np.isfinite(self._owner.grant.share).all():
+            own_issued_at_s = update.grants.issued_at_s[update.grants.owner == self._site]
+            self._is_report_due |= bool(np.isinf(own_issued_at_s).any())
         claim = update.claim if update.sender == self._relay_site else None
         if claim is not None and (self._claim is None or not np.array_equal(claim, self._claim)):
             self._claim = claim

@@ -13,7 +13,7 @@ from geltrun.model.shares import MemberReport, RelayReport, RelayUpdate, ShareMe
 from geltrun.router.shares.congestion import CongestionEstimator
 from geltrun.router.shares.grants import GrantTable
 from geltrun.router.shares.rounds import PricingRounds
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.timing import ROUND_TIMEOUT_S, ShareTiming
 from geltrun.router.shares.view import NetworkView
 
 Envelope = tuple[int, ShareMessage]  # with the receiver's site
@@ -42,6 +42,7 @@ class Relay:
         self._members: dict[int, float] = {}  # when each was last heard from
         self._relays: dict[int, float] = {site: math.inf}  # likewise
         self._epoch_at_s = now_s + timing.epoch_s / 2
+        self._complete_at_s = now_s + ROUND_TIMEOUT_S  # until then it claims only for all members
         self._rates_at_s = self._report_at_s = self._update_at_s = math.inf
         self._rounds_started_at_s = self._resume_at_s = self._updated_at_s = -math.inf
         self._view_changed_at_s = now_s
@@ -131,6 +132,8 @@ class Relay:
         candidates = [view.find_relay_candidates(self._site, index) for index in slices]
         self._candidates = {site for sites in candidates for site in sites}
         self._first_candidates = {sites[0] for sites in candidates if sites}
+        is_member = view.find_reachable_sites(self._site) & (self._site in self._first_candidates)
+        self._expected_members = {site for site in self._slice_sites if is_member[site]}
 
     def _forget_peers(self, now_s: float) -> None:
         is_reachable = self._view.find_reachable_sites(self._site)
@@ -179,6 +182,9 @@ class Relay:
 
     def _collect_rates(self, now_s: float) -> None:
         self._rates_at_s = math.inf
+        if now_s < self._complete_at_s and not self._expected_members <= self._rates.keys():
+            self._rates_at_s = self._complete_at_s
+            return
         site_count = self._view.network.topology.site_count
         class_count = max(map(len, self._rates.values()), default=1)
         rate_gbps = np.zeros((class_count, len(self._slice_sites), site_count))
@@ -208,7 +214,8 @@ class Relay:
     def _build_updates(self, now_s: float) -> list[Envelope]:
         grants, claim = self._slice_grants.build_grants(), self._rounds.published_claim
         envelopes: list[Envelope] = []
-        for site in self._members:
+        # After a restart, the members do not know that this relay has forgotten them.
+        for site in sorted(self._expected_members.union(self._members)):
             update = RelayUpdate(
                 self._site,
                 now_s,

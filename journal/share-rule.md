@@ -1,0 +1,48 @@
+# The share rule: logit claims over all walks
+
+## The problem
+
+[Static shares](static-share-limits.md) lose 4 to 11% under shifts. The proposed design let each headend claim load on
+reference paths and priced shortest paths. That needs a path list in every router, which stored deployments lack, and a
+path search without scipy or numba.
+
+A logit assignment over all walks needs neither. We feared that its entropy would spread claims over arcs that no plan
+can use. It does not matter: a slice has 4,000 pairs, and its planner generates paths to fit any budget.
+
+## Options
+
+Seed 1, one matrix, readings and estimates with 5% noise, a cold plan and the real refit, without the protocol. Percent of the
+optimum. `demo` has one pair at six times its rate. Each row changes one thing in the first logit row unless it says otherwise.
+
+| Rule | peak | heavy drift 1.3 | slice shift 1.3 | longhaul cuts | conduit cut | demo |
+| --- | --- | --- | --- | --- | --- | --- |
+| static | 99.57 | 94.36 | 92.25 | 95.20 | 97.35 | 94.11 |
+| logit: drop price 12, 40 rounds, floor 0.25 | 100 | 97.79 | 97.65 | 99.90 | 100 | 98.71 |
+| floor 0.05 | 100 | 97.87 | 98.15 | 99.95 | 100 | 99.01 |
+| drop price 30, sharper costs, 100 rounds | 100 | 98.10 | 98.11 | 99.89 | 100 | 98.67 |
+| headroom by the square root of the claim | 100 | 97.83 | 97.69 | 99.89 | 100 | 99.18 |
+| claims biased toward the provisioned shares | 99.99 | 97.77 | 97.56 | 99.83 | 100 | 98.49 |
+| shipped at first (floor 0.1, drop price 30, headroom), 60 rounds | 100 | 98.52 | 98.88 | 99.82 | 100 | 99.62 |
+| the same, 18 rounds from zero prices | 100 | 98.02 | 98.25 | 99.59 | 100 | 98.12 |
+| the same, no momentum | 100 | 97.99 | 98.35 | 99.68 | 100 | 97.60 |
+| the same, no penalty | 100 | 98.54 | 98.92 | 99.91 | 100 | 99.66 |
+| the same, penalty without pruning | 100 | 98.52 | 98.88 | 99.90 | 100 | 99.56 |
+
+- The bias toward provisioned shares was meant to protect safe plans. It made them worse (94.6 against 95.1% at peak).
+- Adaptive steps (Rprop) and restarting the momentum on a change of sign gained at most 0.3 points at equal rounds, and lost on `demo`.
+- The penalty costs up to 0.1 points of throughput and gives safe plans 0.1.
+- One sparse product on `backbone` takes 94 us with `reduceat`, 66 us as a dense matrix, and 44 us as batched products over
+  sites of similar degree, which also scales to 1,000 sites. A round of one slice takes under 1 ms.
+
+## Two defects that the table hid
+
+- **The penalty oscillated.** As an undamped lower bound of the price it left a residual of 6% on `longhaul` for ever, because
+  five arcs in series multiply its gain. Shares were republished every epoch. With a gain of 0.2 per round the residual is 0.07%.
+- **A ring's detour was never claimed.** Four more hops cost 36, above the drop price of 30, and a test got 110 of 150 Gbps. The drop
+  price now exceeds the costliest sampled detour. Shrinking the costs instead would let walks loop: 9% of false load at a hop cost of 1.2.
+
+Lowering the latency cost from 8 to 5 then gained up to 0.1 points under overload, for 0.5 to 0.8% more latency.
+
+## In the full simulation
+
+    uv run python -m experiments.shares.rules DEPLOYMENT WORKLOAD...
