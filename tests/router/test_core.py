@@ -5,13 +5,15 @@ import pytest
 
 from checking.contended_network import build_contended_network
 from geltrun.model.codec import compute_digest
-from geltrun.model.intent import IntentKind
+from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.router.core import PendingWrite, Router, build_initial_record
+from geltrun.router.intent import FLOODING_TIME_S
 from tests.intent_writes import build_write
 
 CONFIG = build_contended_network(2, False)[1].build_router_config(2)
@@ -262,3 +264,12 @@ def test_healed_bundle_is_used_only_with_the_link_state_behind_it():
     assert compute_hub_limit(router) == 0
     router.receive_response(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 20.1)
     assert 0 < compute_hub_limit(router) <= 0.9 * 30
+
+
+@pytest.mark.parametrize("mode", [ShareMode.TRANSITION, ShareMode.DYNAMIC])
+def test_router_that_skips_a_step_waits_until_the_others_have_heard_of_it(mode):
+    router = start_planned_router()
+    router.receive_advertisements([IntentRecord(SHARE_MODE_KEY, Version(1), share_mode=mode)], 1.0)
+    assert router.policies.rate_limit_gbps.any() == (mode is ShareMode.TRANSITION)
+    router.advance(1.0 + FLOODING_TIME_S)
+    assert router.policies.rate_limit_gbps.any()

@@ -102,7 +102,9 @@ class Router:
         self._recovery = Recovery(config.site, settings, stored, has_marker, now_s)
         self.synchronizer.merge_advertisements(self._record.list_intent())
         self._database = self.synchronizer.database
-        self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
+        self._intent = IntentReplica(
+            config, self._database, self._record.intent, load_config, log, settings.share_mode
+        )
         self._follow_intent()
         self.synchronizer.record_sequence = self._recovery.announced_sequence
         self.synchronizer.advance(now_s)
@@ -121,7 +123,8 @@ class Router:
 
     @property
     def _is_caught_up(self) -> bool:
-        return self.synchronizer.is_synchronized and not self._intent.is_behind
+        is_settled = not self._intent.is_behind and self._intent.settle_at_s == math.inf
+        return self.synchronizer.is_synchronized and is_settled
 
     @property
     def _record(self) -> RouterRecord:
@@ -235,6 +238,7 @@ class Router:
     def record_clock_step(self, step_s: float) -> None:
         """Call this before passing a reading of the stepped clock."""
         self._step_s += step_s
+        self._intent.settle_at_s += step_s
         self.forwarding.record_clock_step(step_s)
         self._recovery.record_clock_step(step_s)
         self.synchronizer.doubt_clock()
@@ -251,7 +255,7 @@ class Router:
         if self.is_first_start:
             self._check_first_start()
         synchronize_at_s = min(self.synchronizer.get_next_deadline(), self._intent.load_at_s)
-        if now_s >= min(synchronize_at_s, self._get_recovery_deadline()):
+        if now_s >= min(synchronize_at_s, self._intent.settle_at_s, self._get_recovery_deadline()):
             self._merge_link_state()
 
     def get_next_deadline(self) -> float:
@@ -321,6 +325,7 @@ class Router:
             if not self.shares.granted_units:
                 self.shares = RouterShares(b"", self.forwarding_config.policer_share)
             self.synchronizer.set_topology(self.forwarding_config.network.topology)
+        self._intent.detect_skipped_step(self._now_s)
         self._intent.log_changes(self._now_s)
         return self.config is not previous
 

@@ -7,6 +7,8 @@ ones, so a restart can undo no step that a barrier has passed.
 import logging
 import math
 from collections.abc import Callable
+from contextlib import suppress
+from itertools import product
 
 from geltrun.model import events
 from geltrun.model.deployment import RouterConfig
@@ -19,9 +21,12 @@ from geltrun.model.intent import (
     IntentWrite,
 )
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.migration import Selection
+from geltrun.model.migration import Selection, Step
+from geltrun.model.shares import ShareMode
 
 RETRY_DELAY_S = 1.0  # after a failed write or a failed load
+# For a record to reach every router, or for the links of one that is paused to go down.
+FLOODING_TIME_S = 5.0
 
 # Raises ``InputError`` or ``OSError`` if this machine lacks a deployment's files.
 LoadConfig = Callable[[Selection], RouterConfig]
@@ -41,6 +46,7 @@ class IntentReplica:
         saved_records: tuple[IntentRecord, ...],
         load_config: LoadConfig,
         log: events.EventSink,
+        share_mode: ShareMode,
     ) -> None:
         self._database = database
         self._load_config = load_config
@@ -49,7 +55,9 @@ class IntentReplica:
         other_id = config.other.deployment_id if config.other else ""
         self.selection = Selection(config.deployment_id, other_id, config.is_prepared)  # loaded
         self.is_behind = False  # it knows of a selection that it has not loaded
-        self.load_at_s = math.inf
+        self.load_at_s = self.settle_at_s = math.inf
+        self._default_share_mode = share_mode
+        self._followed: tuple[Selection, ShareMode] | None = None
         self._save_at_s = math.inf
         self._logged_flags: tuple[frozenset[int], ...] = (frozenset(),) * 3
 
@@ -82,6 +90,20 @@ class IntentReplica:
         self.is_behind, self.load_at_s = False, math.inf
         return config
 
+    def detect_skipped_step(self, now_s: float) -> None:
+        """After missing a step, admit nothing until ``settle_at_s``.
+
+        Only routers that are one step apart can coexist, and others may have missed the same one.
+        """
+        mode = self._database.intent.share_mode or self._default_share_mode
+        previous_selection, previous_mode = self._followed or (self.selection, mode)
+        self._followed = self.selection, mode
+        has_skipped_mode = {previous_mode, mode} == {ShareMode.STATIC, ShareMode.DYNAMIC}
+        if has_skipped_mode or not _is_within_one_step(previous_selection, self.selection):
+            self.settle_at_s = now_s + FLOODING_TIME_S
+        elif now_s >= self.settle_at_s:
+            self.settle_at_s = math.inf
+
     def log_changes(self, now_s: float) -> None:
         link_state, intent = self._database.link_state, self._database.intent
         flags = link_state.drained_links, link_state.drained_sites, intent.frozen_slices
@@ -109,4 +131,18 @@ class IntentReplica:
             self._save_at_s = now_s + RETRY_DELAY_S
 
     def get_next_deadline(self, now_s: float) -> float:
-        return min(self.load_at_s, self._save_at_s if self._save_at_s > now_s else math.inf)
+        return min(
+            self.load_at_s,
+            self.settle_at_s,
+            self._save_at_s if self._save_at_s > now_s else math.inf,
+        )
+
+
+def _is_within_one_step(previous: Selection, selection: Selection) -> bool:
+    if previous == selection:
+        return True
+    for step, target_id in product(Step, (selection.active_id, selection.other_id)):
+        with suppress(InputError):
+            if previous.apply_step(step, target_id) == selection:
+                return True
+    return False
