@@ -45,6 +45,7 @@ BENCHMARKS = {
         "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"
     ),
     "provisioning": Arguments("", "--tables deployments --workloads demo --workers 1"),
+    "region_heal": Arguments("", "demo"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --flows 1000"),

@@ -9,20 +9,23 @@ from collections.abc import Sequence
 from dataclasses import replace
 from functools import partial
 
+from joblib import Parallel, delayed
 from tabulate import tabulate
 
 from benchmarks.faults import summarize_safety
 from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import WORKLOADS, build_workload
+from benchmarks.workloads import WORKLOADS, build_workload, select_cycles
 from geltrun.lab.evaluation.report import EvaluationOptions
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
+from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario, TelemetryModel, TelemetrySettings
 
 SLOW_ROUTER_STRIDE = 10  # every tenth site
 SLOW_WRITE_RANGE_S = (0.1, 30.0)  # log-uniform
 MESSAGE_LOSS = 0.01
+WINDOW_CYCLES = 20  # of each simulation
 
 
 class UnsynchronizedEnvironment(Environment):
@@ -46,6 +49,19 @@ class UnsynchronizedEnvironment(Environment):
         return WriteOutcome()
 
 
+def run_window(
+    scenario: Scenario, start: int, deployment: Deployment, worker_count: int | None
+) -> Report:
+    scenario = select_cycles(scenario, start, start + WINDOW_CYCLES)
+    options = EvaluationOptions(
+        has_baselines=False, breakdown_cycle_count=0, worker_count=worker_count
+    )
+    environment = partial(UnsynchronizedEnvironment, scenario)
+    report = simulate_and_evaluate(scenario, deployment, options, create_environment=environment)
+    print(summarize_reports(scenario.telemetry, [report]), file=sys.stderr)
+    return report
+
+
 def summarize_reports(telemetry: TelemetrySettings, reports: Sequence[Report]) -> dict[str, object]:
     delivered_gbps = sum(report.delivered_gbps for report in reports)
     return {
@@ -64,11 +80,9 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--cycles", type=int, default=200, help="per seed, model and divergence")
     parser.add_argument("--models", type=TelemetryModel, nargs="+", default=list(TelemetryModel))
     parser.add_argument("--divergences", type=float, nargs="+", default=[0.15])
-    parser.add_argument("--workers", type=int)
+    parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations")
+    parser.add_argument("--workers", type=int, help="processes per simulation")
     arguments = parser.parse_args(argv)
-    options = EvaluationOptions(
-        has_baselines=False, breakdown_cycle_count=0, worker_count=arguments.workers
-    )
     variants = [TelemetrySettings(m, d) for d in arguments.divergences for m in arguments.models]
     reports = defaultdict(list)
     for seed in arguments.seeds:
@@ -76,12 +90,10 @@ def main(argv: Sequence[str] | None = None) -> None:
         deployment = provision_scenario(peak_scenario, arguments.workers)
         for telemetry in variants:
             scenario = replace(peak_scenario, telemetry=telemetry)
-            environment = partial(UnsynchronizedEnvironment, scenario)
-            report = simulate_and_evaluate(
-                scenario, deployment, options, create_environment=environment
+            reports[telemetry] += Parallel(arguments.jobs)(
+                delayed(run_window)(scenario, start, deployment, arguments.workers)
+                for start in range(0, arguments.cycles, WINDOW_CYCLES)
             )
-            reports[telemetry].append(report)
-            print(f"seed {seed}: {summarize_reports(telemetry, [report])}", file=sys.stderr)
     print(tabulate([summarize_reports(*item) for item in reports.items()], "keys", "github"))
 
 

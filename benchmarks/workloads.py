@@ -275,6 +275,15 @@ def build_workload(
     return workload.build_scenario(seed, site_slice)
 
 
+def select_cycles(scenario: Scenario, start: int, stop: int | None) -> Scenario:
+    """Return these cycles, with their own noise. Faults keep their times from the run's start."""
+    traffic, row_count = scenario.traffic, scenario.rows_per_cycle
+    rate_gbps = traffic.rate_gbps[start * row_count : stop and stop * row_count]
+    start_time_s = traffic.start_time_s + start * scenario.cycle_s
+    traffic = replace(traffic, rate_gbps=rate_gbps, start_time_s=start_time_s)
+    return replace(scenario, traffic=traffic, seed=scenario.seed + start)
+
+
 def get_provisioning_workload(name: str) -> str:
     """Return the workload that represents all with the same topology and history."""
     workload = WORKLOADS[name]
