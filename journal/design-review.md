@@ -3,7 +3,7 @@
 ## Problem
 
 The packages were written side by side, and nothing enforced their boundaries. I read the source and
-followed one counter read to one acknowledged plan ([architecture](../docs/architecture.md)). That
+followed one counter read to one acknowledged plan ([architecture](../docs/design/architecture.md)). That
 path already ran in one direction, and `run` and `simulate` already shared both cores. The defects
 were at the edges.
 

@@ -42,7 +42,7 @@ A cell is the mean, then the worst cycle of any seed, in percent of central.
 | training also on pair bursts of sigma 1.2 | 99.93 / 98.2 | 99.38 / 94.3 | 99.87 / 96.4 | 99.08 / 94.2 |
 
 No variant removes the miss at load 1: share reserved for one slice's surge is taken from another slice's.
-The limit is stated in [promises.md](../docs/promises.md). Removing it needs
+The limit is stated in [promises.md](../docs/reference/verification.md). Removing it needs
 [shares that change at run time](dynamic-shares.md).
 
 ## The cost on Abilene

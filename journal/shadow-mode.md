@@ -2,7 +2,7 @@
 
 **Problem.** Every command needed a scenario, so an operator could not try geltrun on live counters.
 
-The options below were compared by reasoning, not by measurement. The cost of the chosen design is in docs/shadow.md.
+The options below were compared by reasoning, not by measurement. The cost of the chosen design is in docs/guides/shadow.md.
 
 | Decision | Chosen | Rejected |
 | --- | --- | --- |

@@ -2,7 +2,7 @@
 
 Until this audit the BGP encoder was checked only by GoBGP's parser, gNMI only against revision 0.6.0, and RFC 9256
 only from quotations. A lenient peer hides mistakes, so each source below was read beside the code. Deliberate
-deviations are in [docs/integration.md](../docs/integration.md).
+deviations are in [docs/guides/integration.md](../docs/guides/integration.md).
 
 ## Sources
 

@@ -1,4 +1,4 @@
-# Scrapes the cluster whose directory is /var/lib/geltrun/node. See docs/monitoring.md.
+# Scrapes the cluster whose directory is /var/lib/geltrun/node. See docs/guides/monitoring.md.
 global:
   scrape_interval: 15s
   evaluation_interval: 15s

@@ -1,4 +1,4 @@
-"""The public Python API: plans and what-if questions for one matrix. See docs/planning.md."""
+"""The public Python API: plans and what-if questions for one matrix. See docs/reference/api.md."""
 
 from collections.abc import Collection, Mapping
 from dataclasses import replace

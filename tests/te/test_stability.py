@@ -1,4 +1,4 @@
-"""The two bounds of docs/mathematics.md on how far a change of view moves a solution."""
+"""The two bounds of docs/design/mathematics.md on how far a change of view moves a solution."""
 
 from dataclasses import replace
 

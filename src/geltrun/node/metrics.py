@@ -1,6 +1,6 @@
 """Every metric that a node exports. The labels that identify the node come from the targets file.
 
-``python -m geltrun.node.metrics`` prints the table of docs/monitoring.md.
+``python -m geltrun.node.metrics`` prints the table of docs/reference/metrics.md.
 """
 
 from collections.abc import Callable, Iterable

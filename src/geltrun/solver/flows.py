@@ -13,7 +13,7 @@ A warm-up with momentum brings the prices near their optimum. Epochs without mom
 the bounds meet.
 
 Scaling the flows to fit the limits gives a lower bound, and weak duality an upper bound.
-``docs/solver.md`` has the derivations, and ``journal/solver-*.md`` the constants' effects.
+``docs/design/solver.md`` has the derivations, and ``journal/solver-*.md`` the constants' effects.
 """
 
 from typing import NamedTuple

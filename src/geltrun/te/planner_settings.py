@@ -1,6 +1,6 @@
 """The planner's parameters. Values and costs are relative to one Gbps of delivered traffic.
 
-``docs/mathematics.md`` has the formulas, and ``journal/planner-speed.md`` the measured effects.
+``docs/design/mathematics.md`` has the formulas, and ``journal/planner-speed.md`` the effects.
 """
 
 from dataclasses import dataclass

@@ -133,7 +133,7 @@ def test_a_metrics_port_must_be_unused(tmp_path, ports):
 
 
 def test_the_manual_has_the_generated_metric_table():
-    assert format_metric_table() in (REPOSITORY / "docs/monitoring.md").read_text()
+    assert format_metric_table() in (REPOSITORY / "docs/reference/metrics.md").read_text()
 
 
 def test_a_router_process_loads_no_numerical_library_but_numpy():

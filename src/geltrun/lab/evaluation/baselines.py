@@ -1,4 +1,4 @@
-"""The central baseline and the optimum. docs/report.md defines both."""
+"""The central baseline and the optimum. docs/reference/report.md defines both."""
 
 from bisect import bisect_right
 from collections import defaultdict

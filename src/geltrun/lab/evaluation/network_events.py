@@ -1,4 +1,4 @@
-"""What each failure, heal and drain costs, measured from the event. See docs/report.md.
+"""What each failure, heal and drain costs, measured from the event. See docs/reference/report.md.
 
 The *loss* is the optimum of the network as it is, less the delivered traffic. The *avoidable loss*
 of an event is the loss above its level before the event. Both count until the next event, and for

@@ -1,4 +1,4 @@
-"""The content of ``report.json``. docs/report.md explains each key."""
+"""The content of ``report.json``. docs/reference/report.md explains each key."""
 
 from dataclasses import dataclass, field
 

@@ -1,4 +1,4 @@
-"""The report of a shadow cluster. See docs/shadow.md."""
+"""The report of a shadow cluster. See docs/guides/shadow.md."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass

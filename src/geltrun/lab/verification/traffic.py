@@ -23,7 +23,7 @@ class ClassCycle:
 
 @dataclass(frozen=True)
 class CycleSummary:
-    """One cycle of the report. Rates are means over the cycle; see docs/report.md."""
+    """One cycle of the report. Rates are means over the cycle; see docs/reference/report.md."""
 
     cycle: int
     offered_gbps: float

@@ -1,4 +1,4 @@
-"""Read a network's addresses, SIDs and colors from CSV files. See docs/integration.md."""
+"""Read a network's addresses, SIDs and colors from CSV files. See docs/guides/integration.md."""
 
 from collections.abc import Hashable, Iterable
 from contextlib import suppress

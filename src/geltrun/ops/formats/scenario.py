@@ -1,4 +1,4 @@
-"""Read, validate and write a scenario directory. See docs/scenarios.md."""
+"""Read, validate and write a scenario directory. See docs/reference/scenarios.md."""
 
 import logging
 import math

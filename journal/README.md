@@ -1,0 +1,89 @@
+# Journal
+
+Each entry records a decision, the options that were rejected, and the measurements behind it. An entry describes the code of its
+time, so its names and conclusions may be superseded. The [manual](../docs/README.md) describes the current version.
+
+## Shares and provisioning
+
+- [The share rule: logit claims over all walks](share-rule.md)
+- [Moving shares: relays, revisions and leases](share-transfer.md)
+- [Shares that change at run time](dynamic-shares.md)
+- [How much better can static shares be?](static-share-limits.md)
+- [Training the shares](share-training.md)
+- [The minimum share, and surges on a small network](minimum-share.md)
+- [Drawing the slices](slicing.md)
+- [The cost of provisioning](provisioning-cost.md)
+
+## Planner and headend
+
+- [Allowances and hedging](allowances-and-hedging.md)
+- [Dividing allowances on sampled demands](sampled-allowances.md)
+- [How a headend fits its policies](headend-fitting.md)
+- [Standbys, their allowances, and detours](standbys.md)
+- [A floor that evicts nobody](starvation-floor.md)
+- [The speed of a planning step and of a refit](planner-speed.md)
+- [The weights of the regularizer](regularizer.md)
+- [Estimating demand from counters](counter-estimator.md)
+- [Traffic classes](traffic-classes.md)
+- [The scavenger class was a switch, and is now an experiment](scavenger-class.md)
+
+## Solver
+
+- [The flow solver's algorithm](solver-algorithm.md)
+- [Bringing the solver toward its roofline](solver-roofline.md)
+- [Vectorizing the solver, and its warm-up](solver-vectorization.md)
+- [The throughput bound, and which optimum it returns](throughput-bound.md)
+
+## Rollout and recovery
+
+- [The rollout protocol](rollout-protocol.md)
+- [Checking the protocol by simulation](fault-simulation.md)
+- [Stores that are rolled back or cloned](rolled-back-stores.md)
+- [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md)
+- [A first start after cycle 0 has begun](late-first-start.md)
+- [Detecting a silent neighbour, and surviving the flood](failure-detection.md)
+
+## Operations
+
+- [One mechanism for drains, freezes and deployments](operator-intent.md)
+- [Moving a running cluster to a new deployment](migration.md)
+- [Authentication by default](authentication.md)
+- [Inspection and monitoring](inspection.md)
+- [One reading of the logs](reading-the-logs.md)
+- [A page that cannot mix two runs](web-page.md)
+- [The HTTP server](http-server.md)
+- [gNMI and BGP](gnmi-and-bgp.md)
+- [Wrong rates from gNMI](gnmi-reader.md)
+- [Shadow mode](shadow-mode.md)
+
+## Importing and offline planning
+
+- [Files as people export them](exported-files.md)
+- [Site names in CSV files](site-names.md)
+- [Scaling imported traffic to a load](scaling-to-a-load.md)
+- [Offline planning](offline-planning.md)
+- [Predicting a deployment](predicting-a-deployment.md)
+
+## Emulation and evaluation
+
+- [Scenario generator](scenario-generator.md)
+- [Traffic, faults and reads inside a cycle](emulation-inside-a-cycle.md)
+- [A data plane that never double counts, and that stays out of the way](data-plane.md)
+- [Starting and ending a thousand processes](supervisor.md)
+- [Why a router reached 176 MiB](router-memory.md)
+- [Event log format](event-log.md)
+- [Evaluating a run from its logs](evaluation-from-logs.md)
+- [How the central baseline is replayed](central-baseline.md)
+- [Measuring a failure from the event](failure-loss.md)
+- [The baseline](baseline.md)
+
+## Audits
+
+- [An independent audit of the promises](promise-audit.md)
+- [Where traffic goes while routers fail](losses-under-faults.md)
+- [Auditing a run on 196 machines](real-machines.md)
+- [Repeating the run on 1,000 machines](thousand-machines.md)
+- [An independent review of recovery](recovery-review.md)
+- [Auditing inputs, outputs and specifications](input-audit.md)
+- [Reading the code against its specifications](specification-audit.md)
+- [Design review](design-review.md)
