@@ -46,3 +46,13 @@ a machine's routers until its controller had loaded, and the planner's construct
 
 We tested this in simulation and on loopback, not on 1,000 machines. A late slice still carries nothing
 until its controller and its last router are up, or for a whole lease if one of them never starts.
+
+## A process that loads in time but serves late
+
+On a busy machine, 20 of 180 routers loaded before the epoch and began to serve too late for a first start. Each counted
+as restarted, so its links were policed at the floor of their shares, and cycle 0 carried 82% of central.
+
+Here a router can decide alone: it has held the node's lock since before cycle 0, so no other process of it has granted
+or acknowledged anything. It is now judged by the time at which it loaded, measured back on the monotonic clock. If cycle
+0 has begun, it synchronizes with a neighbour first, as after any pause. A later epoch would cost every run, and still
+fail on a busier machine.

@@ -105,12 +105,12 @@ class LoopbackCluster:
         for name in list(self._tasks):
             await self.stop_node(name)
 
-    def start_node(self, name):
+    def start_node(self, name, **router_options):
         context = self._build_context(name)
         context.data_directory.mkdir(exist_ok=True)
         is_router = context.node.role is Role.ROUTER
         service = (
-            serve_router(context, EmulatedDataPlane)
+            serve_router(context, EmulatedDataPlane, **router_options)
             if is_router
             else serve_replayer(context, self._scenario)
         )

@@ -1,4 +1,5 @@
 import asyncio
+import dataclasses
 import threading
 import time
 
@@ -12,6 +13,7 @@ from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
@@ -88,6 +90,23 @@ async def test_a_router_without_a_neighbour_shows_its_state_but_does_not_vote(tm
         installation = asyncio.create_task(cluster.install_plan())
         state = await cluster.wait_for_state("router-0", lambda state: True)
         assert (state.status.election_id, installation.done()) == (0, False)
+        cluster.start_node("router-1")
+        assert (await installation).refusal is None
+
+
+@pytest.mark.parametrize(("uptime_s", "expected_share"), [(60, 0.5), (0, 0.0)])
+@run_in_event_loop
+async def test_only_a_process_that_ran_before_cycle_0_holds_the_provisioned_shares(
+    tmp_path, uptime_s, expected_share
+):
+    async with LoopbackCluster(tmp_path, []) as cluster:
+        cluster.settings = dataclasses.replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
+        cluster.start_node("router-0", locked_at_monotonic_s=time.monotonic() - uptime_s)
+        installation = asyncio.create_task(cluster.install_plan())
+        state = await cluster.wait_for_state("router-0", lambda state: True)
+        share = decode_granted_share(state.status.granted_units, 8)
+        assert share == pytest.approx(expected_share, abs=1e-4)
+        assert state.status.election_id == 0, "it must synchronize with a neighbour first"
         cluster.start_node("router-1")
         assert (await installation).refusal is None
 

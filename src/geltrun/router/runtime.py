@@ -51,13 +51,19 @@ class RouterRuntime:
         data_plane: DataPlane,
         load_config: LoadConfig = refuse_migration,
         send_share_message: Callable[[int, ShareMessage, bytes], None] = lambda *_: None,
+        locked_at_monotonic_s: float = math.inf,
     ) -> None:
+        """No other process of this router has run since ``locked_at_monotonic_s``.
+
+        If that was before cycle 0, a slow start is a first start and then a pause, not a restart.
+        """
         reading = _read_clocks()
         now_s = reading.now_s
         self._clock_error_s = settings.clock_error_s
         self._store = store
         self._log = log
-        is_first_start = settings.is_before_epoch(now_s)
+        uptime_s = max(reading.monotonic_s - locked_at_monotonic_s, 0.0)
+        is_first_start = settings.is_before_epoch(now_s - uptime_s)
         self._core = Router(
             config,
             settings,
@@ -69,6 +75,8 @@ class RouterRuntime:
             load_config,
             store.is_current,
         )
+        if is_first_start and now_s > settings.epoch_s:
+            self._core.record_pause(now_s)
         self._sequencer = Sequencer(self._core, settings, log.append, reading)
         self._share_messages: deque[ShareMessage] = deque()
         self._send_share_message = send_share_message

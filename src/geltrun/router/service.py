@@ -1,6 +1,7 @@
 """The router process: its gRPC services, and who may call each."""
 
 import asyncio
+import math
 import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, suppress
@@ -58,7 +59,9 @@ from geltrun.storage.write_marker import MarkedStore
 STATE_HOLD_S = 1.5
 
 
-async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -> None:
+async def serve_router(
+    context: NodeContext, build_data_plane: BuildDataPlane, locked_at_monotonic_s: float = math.inf
+) -> None:
     """Run the router until the task is cancelled."""
     catalog = DeploymentCatalog(context.deployment_directory)
     config = catalog.read_router_config(context.node.index, catalog.read_selection(context.node))
@@ -80,6 +83,7 @@ async def serve_router(context: NodeContext, build_data_plane: BuildDataPlane) -
         data_plane,
         load_config,
         share_sender.send_message,
+        locked_at_monotonic_s,
     )
     context.sample_sources.append(
         lambda: collect_router_samples(data_plane.config, runtime.get_state())
