@@ -48,7 +48,7 @@ BENCHMARKS = {
     "region_heal": Arguments("", "demo"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
-    "router_memory": Arguments("{deployment}", "{deployment} --flows 1000"),
+    "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),
     "shadow": Arguments(
         "--scenario {scenario} --deployment {deployment}",

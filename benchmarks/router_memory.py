@@ -3,6 +3,9 @@
 This process is the router's controller and all of its neighbours, over mutual TLS. The first row
 has the flows of the safe plans. In the others two bundles carry every flow, as they do when they
 are a region's only connection.
+
+With ``--relay`` the router is the relay of the largest slice, and this process is also its members
+and the other relays. Their traffic and grants change without pause.
 """
 
 import argparse
@@ -14,18 +17,20 @@ import tempfile
 import time
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AsyncExitStack
-from functools import partial
 from pathlib import Path
 
+import grpc
 import numpy as np
 import psutil
 from tabulate import tabulate
 
 from benchmarks.durability import TIMEOUT_S, PlanSender
+from benchmarks.relay_peers import RelayPeer, list_relays
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.arrays import select_rows
-from geltrun.model.deployment import Deployment
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.messages import Fence, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
@@ -39,11 +44,13 @@ from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.protocols.rpc.forwarding_messages import encode_flow_update, encode_link_state
 from geltrun.protocols.rpc.generated import forwarding_pb2, forwarding_pb2_grpc
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
+from geltrun.router.shares.timing import ROUND_TIMEOUT_S
 from geltrun.storage.deployment import read_deployment
 from geltrun.storage.run_directory import RunDirectory, RunManifest, write_json
 
 START_DELAY_S = 10.0
 UPDATES_PER_ROW = 8
+RELAY_ROUND_COUNT = 50  # of the price iteration, before the first row
 
 
 class Neighbour(forwarding_pb2_grpc.ForwardingServicer):
@@ -83,19 +90,37 @@ def sample_flows(flows: Flows, flow_count: int, generator: np.random.Generator) 
     return Flows(flows.header[rows], generator.uniform(0, 1e-6, flow_count), segment)
 
 
-async def start_neighbour(
-    stack: AsyncExitStack, options: NodeOptions, site: int, service: Neighbour
-) -> object:
-    """Return the neighbour's open ``StreamFlows`` call."""
+def build_context(options: NodeOptions, site: int) -> NodeContext:
     node, root = NodeId(Role.ROUTER, site), options.directory.root
     connector = Connector.from_directory(options.directory, str(node))
     address = options.inventory.get_entry(node).address
-    context = NodeContext(node, ClusterSettings(), root, root, None, connector, address)
-    add_service = partial(forwarding_pb2_grpc.add_ForwardingServicer_to_server, service)
-    await stack.enter_async_context(context.serve(add_service))
-    channel = await stack.enter_async_context(connector.open_channel(options.node))
+    return NodeContext(node, ClusterSettings(), root, root, None, connector, address)
+
+
+def list_peer_sites(network: Network, relay_site: int) -> set[int]:
+    members = network.find_slice_sites(network.site_slice[relay_site])
+    return {*members, *list_relays(network)} - {relay_site}
+
+
+async def start_neighbour(
+    stack: AsyncExitStack,
+    options: NodeOptions,
+    site: int,
+    service: Neighbour,
+    peer: RelayPeer | None,
+) -> object:
+    """Return the neighbour's open ``StreamFlows`` call."""
+
+    def add_services(server: grpc.aio.Server) -> None:
+        forwarding_pb2_grpc.add_ForwardingServicer_to_server(service, server)
+        if peer:
+            peer.service.add_to_server(server)
+
+    context = build_context(options, site)
+    await stack.enter_async_context(context.serve(add_services))
+    channel = await stack.enter_async_context(context.open_channel(options.node))
     stub = forwarding_pb2_grpc.ForwardingStub(channel)
-    arguments = {"metadata": [(SENDER_METADATA_KEY, str(node))], "wait_for_ready": True}
+    arguments = {"metadata": [(SENDER_METADATA_KEY, str(context.node))], "wait_for_ready": True}
 
     async def generate_confirmations() -> AsyncIterator[forwarding_pb2.LinkStateUpdate]:
         while True:
@@ -106,7 +131,11 @@ async def start_neighbour(
 
 
 async def measure_router(
-    deployment: Deployment, options: NodeOptions, process_id: int, flow_counts: list[int]
+    deployment: Deployment,
+    options: NodeOptions,
+    process_id: int,
+    flow_counts: list[int],
+    peers: dict[int, RelayPeer],
 ) -> list[tuple[int, float, float]]:
     config = deployment.build_router_config(options.node.index)
     topology, generator = config.network.topology, np.random.default_rng(101)
@@ -118,11 +147,23 @@ async def measure_router(
     min_generation, has_update, rows = np.zeros(topology.site_count, int), asyncio.Event(), []
     async with AsyncExitStack() as stack:
         sites = topology.arc_tail[arcs].tolist()
-        calls = [await start_neighbour(stack, options, s, Neighbour(has_update)) for s in sites]
+        for site, peer in peers.items():
+            stack.callback(asyncio.create_task(peer.run_forever()).cancel)
+            if site not in sites:
+                context = build_context(options, site)
+                await stack.enter_async_context(context.serve(peer.service.add_to_server))
+        calls = [
+            await start_neighbour(stack, options, site, Neighbour(has_update), peers.get(site))
+            for site in sites
+        ]
         connector = Connector.from_directory(options.directory, f"controller-{config.slice_index}")
         client = RouterClient(await stack.enter_async_context(connector.open_channel(options.node)))
         fence = Fence(config.deployment_id, config.slice_index, config.site, election_id=1)
         boot_nonce = (await client.send_request(fence, TIMEOUT_S)).status.boot_nonce
+        async with asyncio.timeout(RELAY_ROUND_COUNT * ROUND_TIMEOUT_S):
+            while peers and max(each.round_index for each in peers.values()) < RELAY_ROUND_COUNT:
+                await sender.install_plan(client, boot_nonce)
+                await asyncio.sleep(1.0)
         for counts in [safe_counts, *(is_busiest * count // 2 for count in flow_counts)]:
             cpu_s = -sum(psutil.Process(process_id).cpu_times())
             for _ in range(UPDATES_PER_ROW):
@@ -150,12 +191,17 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("deployment_directory", type=Path)
     parser.add_argument("--flows", type=int, nargs="*", default=[50_000, 100_000, 150_000])
+    parser.add_argument("--relay", action="store_true")
+    parser.add_argument("--classes", action="store_true", help="the relay's claims have classes")
     arguments = parser.parse_args(argv)
     deployment = read_deployment(arguments.deployment_directory)
-    topology = deployment.network.topology
-    site = int(np.bincount(topology.arc_tail).argmax())
+    network, topology = deployment.network, deployment.network.topology
+    site, peer_sites = int(np.bincount(topology.arc_tail).argmax()), set()
+    if arguments.relay:
+        site = list_relays(network)[np.bincount(network.site_slice).argmax()]
+        peer_sites = list_peer_sites(network, site)
     neighbours = topology.arc_head[topology.find_outgoing_arcs(site)].tolist()
-    nodes = [NodeId(Role.ROUTER, each) for each in (site, *neighbours)]
+    nodes = [NodeId(Role.ROUTER, each) for each in (site, *peer_sites.union(neighbours))]
     nodes.append(NodeId(Role.CONTROLLER, int(deployment.network.site_slice[site])))
     raise_descriptor_limit()
     all_nodes = list_nodes(deployment.network)  # The router also calls its relays.
@@ -168,10 +214,17 @@ def main(argv: Sequence[str] | None = None) -> None:
         settings = ClusterSettings(epoch_s=time.time() + START_DELAY_S).replace_cycle(10.0)
         directory.write_manifest(RunManifest(settings, 1, is_simulated=False))
         options = NodeOptions(directory, inventory, nodes[0])
+        class_count = CLASS_COUNT if arguments.classes else 1
+        peers = {
+            each: RelayPeer(build_context(options, each), network, site, class_count)
+            for each in peer_sites
+        }
         command = [sys.executable, "-m", "geltrun", "node", name, str(nodes[0])]
         process = subprocess.Popen(command)
         try:
-            rows = asyncio.run(measure_router(deployment, options, process.pid, arguments.flows))
+            rows = asyncio.run(
+                measure_router(deployment, options, process.pid, arguments.flows, peers)
+            )
         finally:
             process.kill()
             process.wait()

@@ -27,7 +27,7 @@ _CONNECTION_OPTIONS = {
     "grpc.http2.bdp_probe": 0,
     "grpc.http2.lookahead_bytes": 8 * 2**20,
     # A connection otherwise retains a read buffer as large as its largest message.
-    "grpc.experimental.tcp_max_read_buffer_size": 2**15,
+    "grpc.experimental.tcp_max_read_buffer_size": 2**13,
 }
 SERVER_OPTIONS = _CONNECTION_OPTIONS | {
     "grpc.http2.min_ping_interval_without_data_ms": 5_000,

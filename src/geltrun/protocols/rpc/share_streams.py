@@ -5,6 +5,8 @@ import itertools
 import logging
 from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
+from dataclasses import dataclass
+from functools import cached_property
 
 import grpc
 
@@ -25,8 +27,22 @@ from geltrun.protocols.rpc.streams import (
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
 ENVELOPES_PER_CREDIT = 3
+_METHOD_PATH = "/geltrun.v1.Shares/StreamShares"
 
 logger = logging.getLogger(__name__)
+
+
+@dataclass
+class _Envelope:
+    message: ShareMessage
+    causal_context: bytes
+
+    @cached_property
+    def content(self) -> bytes:
+        """Serialized once, however many receivers it has."""
+        return shares_pb2.ShareEnvelope(
+            message=encode_value(self.message), causal_context=self.causal_context
+        ).SerializeToString()
 
 
 class ShareSender:
@@ -36,12 +52,18 @@ class ShareSender:
         self._context = context
         self.tasks = asyncio.TaskGroup()  # the caller enters it
         self._mailboxes: dict[int, _Mailbox] = {}
+        self._last_envelope: _Envelope | None = None
 
     def send_message(self, receiver: int, message: ShareMessage, causal_context: bytes) -> None:
         if receiver not in self._mailboxes:
             self._mailboxes[receiver] = _Mailbox()
             self.tasks.create_task(self._serve_mailbox(receiver))
-        self._mailboxes[receiver].messages[type(message)] = message, causal_context
+        envelope = self._last_envelope
+        if not (
+            envelope and envelope.message is message and envelope.causal_context == causal_context
+        ):
+            envelope = self._last_envelope = _Envelope(message, causal_context)
+        self._mailboxes[receiver].envelopes[type(message)] = envelope
         self._mailboxes[receiver].has_messages.set()
 
     async def _serve_mailbox(self, receiver: int) -> None:
@@ -49,16 +71,17 @@ class ShareSender:
         if str(node) not in self._context.connector.inventory.entries:
             self._context = self._context.reload_inventory()
         async with self._context.open_channel(node) as channel:
-            stub = shares_pb2_grpc.SharesStub(channel)
             with suppress(TimeoutError):
                 while True:
-                    await self._run_stream(stub, self._mailboxes[receiver])
+                    await self._run_stream(channel, self._mailboxes[receiver])
                     await asyncio.sleep(REOPEN_DELAY_S)
             del self._mailboxes[receiver]
 
-    async def _run_stream(self, stub: shares_pb2_grpc.SharesStub, mailbox: "_Mailbox") -> None:
+    async def _run_stream(self, channel: grpc.aio.Channel, mailbox: "_Mailbox") -> None:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
-        call = stub.StreamShares(metadata=metadata, wait_for_ready=True)
+        start_call: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
+        start_call = channel.stream_stream(_METHOD_PATH)
+        call = start_call(metadata=metadata, wait_for_ready=True)
         try:
             for sent_count in itertools.count():
                 async with asyncio.timeout(IDLE_TIMEOUT_S):
@@ -77,16 +100,14 @@ class ShareSender:
 
 class _Mailbox:
     def __init__(self) -> None:
-        self.messages: dict[type, tuple[ShareMessage, bytes]] = {}
+        self.envelopes: dict[type, _Envelope] = {}
         self.has_messages = asyncio.Event()
 
-    def take_envelope(self) -> shares_pb2.ShareEnvelope:
-        message, causal_context = self.messages.pop(next(iter(self.messages)))
-        if not self.messages:
+    def take_envelope(self) -> bytes:
+        envelope = self.envelopes.pop(next(iter(self.envelopes)))
+        if not self.envelopes:
             self.has_messages.clear()
-        return shares_pb2.ShareEnvelope(
-            message=encode_value(message), causal_context=causal_context
-        )
+        return envelope.content
 
 
 class ShareService:
@@ -116,6 +137,7 @@ class ShareService:
             counts = itertools.count(1)
             async for envelope in envelopes:
                 yield envelope
+                del envelope  # It would otherwise stay in memory until the next one arrives.
                 if next(counts) % ENVELOPES_PER_CREDIT == 0:
                     await call.write(shares_pb2.ShareCredit())
 

@@ -12,9 +12,8 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.arrays import FloatArray, list_blocks, resize_with_zeros
 from geltrun.model.shares import SliceClaims
-from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ROUND_TIMEOUT_S
 from geltrun.router.shares.view import NetworkView
 from geltrun.te.shares.claims import ClaimModel
@@ -51,7 +50,7 @@ class PricingRounds:
         self._residual = 0.0
         self._is_continuing = False  # whether the next claims directly follow a finished round
         self._publication_rounds: set[int] = set()
-        self._claims: dict[int, list[SliceClaims]] = {}  # each relay's last two, oldest first
+        self._claims: dict[int, list[SliceClaims]] = {}  # by relay: at most two, oldest first
         self._late_relays: set[int] = set()
         self.timeout_at_s = math.inf  # finite while this round's claims are sent and others awaited
         self.published_claim: FloatArray | None = None  # [class, slice, arc], of usable capacity
@@ -80,7 +79,9 @@ class PricingRounds:
             self._schedule_publications(TRAFFIC_ROUNDS)
 
     def receive_claims(self, claims: SliceClaims) -> None:
-        self._claims[claims.sender] = [*self._claims.get(claims.sender, [])[-1:], claims]
+        previous = self._claims.get(claims.sender, [])[-1:]
+        unused = [each for each in previous if each.round_index >= self._round_index]
+        self._claims[claims.sender] = [*unused, claims]
         self._late_relays.discard(claims.sender)
         is_ahead = claims.round_index > self._round_index + (self.timeout_at_s < math.inf)
         if claims.round_index + 1 < self._round_index or (is_ahead and not len(claims.price)):
@@ -171,7 +172,8 @@ class PricingRounds:
             # Without a reachable slice's claims the shares stay, and the next epoch tries again.
             self._residual = math.inf
         elif self._round_index in self._publication_rounds or self._residual <= MAX_RESIDUAL:
-            claim = compute_utilization(claim_gbps, view.capacity_gbps.astype(np.float32))
+            divisor_gbps = np.where(view.capacity_gbps > 0, view.capacity_gbps, np.inf)
+            claim = np.divide(claim_gbps, divisor_gbps.astype(np.float32), out=claim_gbps)
             if _exceeds_deadband(self.published_claim, claim, view.capacity_gbps):
                 self.published_claim = claim
         self._publication_rounds.discard(self._round_index)
@@ -187,11 +189,17 @@ def _exceeds_deadband(
     """Compare the parts of the shares that follow from claims alone."""
     if published_claim is None or published_claim.shape != claim.shape:
         return True
-    no_share = np.zeros_like(claim[0])
-    present, proposed = (divide_arcs(each, no_share, no_share) for each in (published_claim, claim))
-    cumulative_claim = claim.cumsum(axis=0)
-    unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)
-    return bool(
-        unmet.max(initial=0.0) > MIN_UNMET_ARC_CLAIM
-        or np.any((unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1) @ capacity_gbps > 0)
-    )
+    class_count, slice_count, arc_count = claim.shape
+    excess_gbps = np.zeros(class_count)
+    for arcs in list_blocks(arc_count, class_count * slice_count):
+        no_share = np.zeros_like(claim[0, :, arcs])
+        present, proposed = (
+            divide_arcs(each[:, :, arcs], no_share, no_share) for each in (published_claim, claim)
+        )
+        cumulative_claim = claim[:, :, arcs].cumsum(axis=0)
+        unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)
+        if unmet.max() > MIN_UNMET_ARC_CLAIM:
+            return True
+        excess = (unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1)
+        excess_gbps += excess @ capacity_gbps[arcs]
+    return bool((excess_gbps > 0).any())

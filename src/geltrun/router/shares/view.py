@@ -8,12 +8,14 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
-from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_sample_latency
 
 # The routers of each slice that may be its relay: the most central reachable ones, since a round
 # takes the longest delay between two relays.
 RELAY_CANDIDATE_COUNT = 2
+# A relay's memory grows with its members, the other relays and its neighbours, which count twice
+# for their flows. A router that would exceed this count is a candidate only after all others.
+MAX_RELAY_PEER_COUNT = 96
 
 
 @dataclass(frozen=True, eq=False)
@@ -30,14 +32,18 @@ class NetworkView:
 
     def find_relay_candidates(self, site: int, slice_index: int) -> list[int]:
         is_candidate = self.find_reachable_sites(site) & (self.network.site_slice == slice_index)
-        sites = _sort_by_centrality(self.network.topology)
+        sites = _sort_candidates(self.network)
         return [int(each) for each in sites[is_candidate[sites]][:RELAY_CANDIDATE_COUNT]]
 
 
 @lru_cache(maxsize=1)
-def _sort_by_centrality(topology: Topology) -> IntArray:
-    latency_ms = compute_sample_latency(topology)
-    return np.argsort(np.nan_to_num(latency_ms**2, posinf=0.0).sum(axis=0), kind="stable")
+def _sort_candidates(network: Network) -> IntArray:
+    topology, site_slice = network.topology, network.site_slice
+    squared_latency = np.nan_to_num(compute_sample_latency(topology) ** 2, posinf=0.0).sum(axis=0)
+    degree = np.bincount(topology.arc_tail, minlength=topology.site_count)
+    peer_count = np.bincount(site_slice)[site_slice] + network.slice_count + 2 * degree
+    sites: IntArray = np.lexsort((squared_latency, peer_count > MAX_RELAY_PEER_COUNT))
+    return sites
 
 
 @lru_cache(maxsize=4)

@@ -15,7 +15,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, list_blocks, sum_by_index
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_distances_from, compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -94,11 +94,15 @@ class ClaimModel:
         unit_gbps /= np.maximum(upstream, drop_weight)
         downstream = self._sum_walks(weight, unit_gbps)
         upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
-        load_gbps: FloatArray = weight * np.einsum(
-            "as,as->a",
-            (upstream + self._is_source).take(self._tail_row, axis=0),
-            (downstream + unit_gbps).take(self._head_row, axis=0),
-        )
+        upstream += self._is_source
+        downstream += unit_gbps
+        load_gbps = weight.copy()
+        for arcs in list_blocks(len(weight), len(rate_gbps)):
+            load_gbps[arcs] *= np.einsum(
+                "as,as->a",
+                upstream.take(self._tail_row[arcs], axis=0),
+                downstream.take(self._head_row[arcs], axis=0),
+            )
         return load_gbps
 
     def _sum_walks(self, weight: FloatArray, end_value: FloatArray) -> FloatArray:

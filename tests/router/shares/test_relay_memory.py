@@ -1,0 +1,46 @@
+"""What bounds a relay's memory: the choice of the relay, and processing arcs in blocks."""
+
+from functools import partial
+
+import numpy as np
+import pytest
+
+from geltrun.model.arrays import list_blocks
+from geltrun.model.deployment import Network
+from geltrun.model.link_state import LinkState
+from geltrun.router.shares import rounds
+from geltrun.router.shares.view import build_view
+from geltrun.te.shares import claims
+from tests.topologies import build_topology
+
+list_small_blocks = partial(list_blocks, block_size=9)
+
+
+def build_star(site_count):
+    return build_topology([(0, site, 100, site) for site in range(1, site_count)])
+
+
+@pytest.mark.parametrize(("site_count", "expected"), [(20, [0, 1]), (40, [1, 2])])
+def test_a_hub_with_too_many_peers_is_not_the_relay(site_count, expected):
+    network = Network(build_star(site_count), 1, np.zeros(site_count, np.int32), 8, 100)
+    assert build_view(network, LinkState()).find_relay_candidates(0, 0) == expected
+
+
+def test_claims_do_not_depend_on_the_block_size(monkeypatch):
+    generator, model = np.random.default_rng(0), claims.ClaimModel(build_star(6), [0, 3])
+    rate_gbps, price = generator.random((3, 2, 6)), generator.random(10)
+    expected = model.compute_claims(rate_gbps, price)
+    monkeypatch.setattr(claims, "list_blocks", list_small_blocks)
+    assert model.compute_claims(rate_gbps, price) == pytest.approx(expected)
+
+
+@pytest.mark.parametrize(
+    ("arcs", "change", "expected"),
+    [([99], 0.05, True), ([99], 0.03, False), (range(0, 90, 9), 0.03, True)],
+    ids=["one large change", "one small change", "small changes in many blocks"],
+)
+def test_the_deadband_covers_all_blocks(monkeypatch, arcs, change, expected):
+    monkeypatch.setattr(rounds, "list_blocks", list_small_blocks)
+    published_claim = np.full((1, 2, 100), 0.5)
+    claim = published_claim + np.outer([change, -change], np.isin(range(100), arcs))
+    assert rounds._exceeds_deadband(published_claim, claim, np.ones(100)) is expected
