@@ -13,9 +13,12 @@ Forecasting. A level tends to return to its long-run mean. The fraction of that 
 reverts in one cycle is fitted by least squares over all pairs, so it is 0 where steps persist.
 """
 
+import math
+from typing import Any
+
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import NO_CLASSES
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.traffic import (
@@ -27,6 +30,7 @@ from geltrun.model.traffic import (
     Telemetry,
     split_pair_keys,
 )
+from geltrun.solver.compilation import compile_in_place, compile_inline
 
 # The number of past cycles that a starting controller reads.
 WARM_UP_CYCLES = 12
@@ -57,12 +61,14 @@ _FILTER = np.dtype(
         ("level_gbps", np.float64),
         ("variance", np.float64),  # S
         ("log_mean", np.float64),  # the long-run mean of the log rate
+        ("excursion", np.float64),  # log(level / long-run mean), clipped
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
     ]
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 0.0, 0, 0), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 0.0, 0.0, 0, 0), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
+_Record = Any  # one element of a _RecordArray
 
 
 class Estimator:
@@ -100,18 +106,12 @@ class Estimator:
         source, target, pair_class = split_pair_keys(self._key)
         product_sum, square_sum = self._reversion_sums
         reversion = np.clip(product_sum / (square_sum or 1.0), 0.0, _MAX_REVERSION)
-        rate_gbps = self._filter["level_gbps"] * np.exp(-reversion * self._compute_excursions())
-        rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps[source])
+        rate_gbps = self._filter["level_gbps"] * np.exp(-reversion * self._filter["excursion"])
+        rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
         rate_gbps[self._filter["omission_count"] >= _MAX_OMISSION_COUNT] = 0.0
-        # Each cycle without a measurement adds one step of the random walk, of variance gain^2 S.
-        missed_cycles = np.maximum(cycle - self._trusted_read["time_s"] / self._interval_s, 0.0)
-        variance = np.maximum(self._filter["variance"], _NOISE_VARIANCE)
-        variance *= 1 + missed_cycles * _compute_gain(variance) ** 2
-        log_deviation = np.where(
-            self._filter["measurement_count"] > 0,
-            np.minimum(np.sqrt(variance), _MAX_LOG_DEVIATION),
-            _UNMEASURED_LOG_DEVIATION,
-        )
+        log_deviation = np.empty(len(self._key))
+        missed_cycles = cycle - self._trusted_read["time_s"] / self._interval_s
+        _compute_deviations(self._filter, missed_cycles, log_deviation)
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
         )
@@ -127,28 +127,24 @@ class Estimator:
             & np.isfinite(reads.read_time_s)
             & (reads.read_time_s <= (reads.cycle + 1) * self._interval_s)
         )
-        pairs = self._register_pairs(reads.pair_keys[is_valid])
-        has_reported = np.bincount(reads.source[is_valid], minlength=site_count) > 0
-        self._filter["omission_count"] += has_reported[self._key >> 32]
-        self._filter["omission_count"][pairs] = 0
-
-        read = np.full(len(self._key), _NO_READ)
-        read["byte_count"][pairs] = reads.byte_count[is_valid]
-        read["time_s"][pairs] = reads.read_time_s[is_valid]
-        last_time_s = np.fmax(self._trusted_read["time_s"], self._suspect_read["time_s"])
-        read[read["time_s"] < last_time_s + _MIN_ELAPSED_CYCLES * self._interval_s] = _NO_READ
-
-        measured_gbps = self._measure_rates(read)
-        is_measured = ~np.isnan(measured_gbps)
-        np.copyto(self._trusted_read, read, where=is_measured)
-        np.copyto(self._suspect_read, read, where=~np.isnan(read["time_s"]))
-        np.copyto(self._suspect_read, _NO_READ, where=is_measured)
-        self._update_filter(np.flatnonzero(is_measured), measured_gbps[is_measured])
+        key = reads.pair_keys[is_valid]
+        pairs = self._register_pairs(key)
+        read_index = np.full(len(self._key), -1)
+        read_index[pairs] = np.flatnonzero(is_valid)
+        has_reported = np.zeros(site_count, bool)
+        has_reported[key >> 32] = True
+        self._reversion_sums *= _REVERSION_MEMORY
+        self._reversion_sums += _apply_reads(
+            self._key, self._filter, self._trusted_read, self._suspect_read,
+            read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
+            has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
+        )  # fmt: skip
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""
-        pairs = np.searchsorted(self._key, key)
-        new_key = np.unique(key[np.append(self._key, -1)[pairs] != key])
+        pairs = np.empty(len(key), np.int64)
+        _find_keys(self._key, key, pairs)
+        new_key = np.unique(key[pairs < 0])
         if len(new_key) == 0:
             return pairs
         position = np.searchsorted(self._key, new_key)
@@ -158,65 +154,134 @@ class Estimator:
         self._filter = np.insert(self._filter, position, _NEW_FILTER)
         return np.searchsorted(self._key, key)
 
-    def _measure_rates(self, read: _RecordArray) -> FloatArray:
-        """Return ``measured_gbps[pair]``; NaN where ``read`` is absent or suspect."""
-        trusted_gbps = self._compute_plausible_rates(self._trusted_read, read)
-        suspect_gbps = self._compute_plausible_rates(self._suspect_read, read)
-        level_gbps = self._filter["level_gbps"]
-        # An active pair's unchanged counter may be a cached value. If the next read is unchanged
-        # too, the difference from the suspect read gives the zero.
-        trusted_gbps[(trusted_gbps == 0) & (level_gbps > 0)] = np.nan
-        trusted_error = np.abs(_compute_log_ratio(trusted_gbps, level_gbps))
-        suspect_error = np.abs(_compute_log_ratio(suspect_gbps, level_gbps))
-        is_suspect_nearer = np.isnan(trusted_gbps) | (suspect_error < trusted_error)
-        return np.where(is_suspect_nearer, suspect_gbps, trusted_gbps)
 
-    def _compute_plausible_rates(self, earlier: _RecordArray, later: _RecordArray) -> FloatArray:
-        byte_count = later["byte_count"] - earlier["byte_count"]  # modulo 2**64
-        rate_gbps = byte_count / ((later["time_s"] - earlier["time_s"]) * BYTES_PER_GIGABIT)
-        is_plausible = np.where(
-            later["byte_count"] < earlier["byte_count"],
-            (later["byte_count"] > 0) & (rate_gbps < _MAX_WRAP_GROWTH * self._filter["level_gbps"]),
-            rate_gbps <= _MAX_OVERSUBSCRIPTION * self._site_capacity_gbps[self._key >> 32],
-        )
-        return np.where(is_plausible, rate_gbps, np.nan)
+@compile_in_place
+def _find_keys(sorted_key: IntArray, key: IntArray, match: IntArray) -> None:
+    """Set each key's index in ``sorted_key``, or -1. Only a key out of sequence needs a search."""
+    low = 0
+    for index in range(len(key)):
+        if low == len(sorted_key) or sorted_key[low] != key[index]:
+            low, high = 0, len(sorted_key)
+            while low < high:
+                middle = (low + high) // 2
+                low, high = (middle + 1, high) if sorted_key[middle] < key[index] else (low, middle)
+        is_found = low < len(sorted_key) and sorted_key[low] == key[index]
+        match[index] = low if is_found else -1
+        low += is_found
 
-    def _update_filter(self, pairs: IntArray, measured_gbps: FloatArray) -> None:
-        level_gbps, variance = self._filter["level_gbps"][pairs], self._filter["variance"][pairs]
-        measurement_count = self._filter["measurement_count"][pairs]
-        excursion = self._compute_excursions()[pairs]
-        is_first = measurement_count == 0
-        signed_innovation = _compute_log_ratio(measured_gbps, level_gbps)
-        innovation = np.abs(signed_innovation)
-        weight = np.maximum(1 / (measurement_count + 1), _MIN_VARIANCE_WEIGHT) * ~is_first
-        variance += weight * (np.minimum(innovation, _STEP_INNOVATION) ** 2 - variance)
-        # An innovation far outside S is a change of rate and not noise, so it raises its own gain.
-        gain = _compute_gain(np.maximum(variance, innovation**2 / 2))
-        gain[is_first | (innovation > _STEP_INNOVATION)] = 1.0
-        self._filter["level_gbps"][pairs] = (1 - gain) * level_gbps + gain * measured_gbps
-        self._filter["variance"][pairs] = variance
-        self._filter["measurement_count"][pairs] = measurement_count + 1
 
-        change = np.clip(signed_innovation, -_STEP_INNOVATION, _STEP_INNOVATION)
-        self._reversion_sums *= _REVERSION_MEMORY
-        self._reversion_sums += np.sum(level_gbps * excursion * [-change, excursion], axis=1)
+@compile_inline
+def _compute_gain(variance: float) -> float:
+    return 1 - _NOISE_VARIANCE / max(variance, _NOISE_VARIANCE / (1 - _MIN_GAIN))
+
+
+@compile_inline
+def _compute_log_ratio(rate_gbps: float, reference_gbps: float) -> float:
+    return math.log((rate_gbps + _IDLE_GBPS) / (reference_gbps + _IDLE_GBPS))
+
+
+@compile_inline
+def _compute_plausible_rate(
+    earlier: _Record, byte_count: int, time_s: float, level_gbps: float, capacity_gbps: float
+) -> float:
+    """Return the rate since the read ``earlier``; NaN if that is absent or the rate implausible."""
+    increase = byte_count - earlier["byte_count"]  # modulo 2**64
+    rate_gbps: float = increase / ((time_s - earlier["time_s"]) * BYTES_PER_GIGABIT)
+    if byte_count < earlier["byte_count"]:
+        is_plausible = byte_count > 0 and rate_gbps < _MAX_WRAP_GROWTH * level_gbps
+    else:
+        is_plausible = rate_gbps <= _MAX_OVERSUBSCRIPTION * capacity_gbps
+    return rate_gbps if is_plausible else math.nan
+
+
+@compile_inline
+def _select_rate(trusted_gbps: float, suspect_gbps: float, level_gbps: float) -> float:
+    """Return the rate that is nearer to ``level_gbps``; NaN if neither is a measurement."""
+    # An active pair's unchanged counter may be a cached value. If the next read is unchanged
+    # too, the difference from the suspect read gives the zero.
+    if math.isnan(trusted_gbps) or (trusted_gbps == 0 and level_gbps > 0):
+        return suspect_gbps
+    if math.isnan(suspect_gbps):
+        return trusted_gbps
+    trusted_error = abs(_compute_log_ratio(trusted_gbps, level_gbps))
+    suspect_error = abs(_compute_log_ratio(suspect_gbps, level_gbps))
+    return suspect_gbps if suspect_error < trusted_error else trusted_gbps
+
+
+@compile_inline
+def _update_filter(state: _Record, measured_gbps: float) -> float:
+    """Return the clipped innovation."""
+    level_gbps, is_first = state["level_gbps"], state["measurement_count"] == 0
+    state["measurement_count"] += 1
+    innovation = _compute_log_ratio(measured_gbps, level_gbps)
+    change = min(max(innovation, -_STEP_INNOVATION), _STEP_INNOVATION)
+    gain = mean_weight = 1.0
+    if not is_first:
+        weight = max(1 / state["measurement_count"], _MIN_VARIANCE_WEIGHT)
+        state["variance"] += weight * (change * change - state["variance"])
+        if change == innovation:
+            # An innovation far outside S is a change of rate, not noise, so it raises its own gain.
+            gain = _compute_gain(max(state["variance"], innovation * innovation / 2))
         # A step enters the mean only once the next measurement confirms it.
-        mean_weight = np.where(is_first, 1.0, _MEAN_WEIGHT * (innovation <= _STEP_INNOVATION))
-        log_error = np.log(measured_gbps + _IDLE_GBPS) - self._filter["log_mean"][pairs]
-        self._filter["log_mean"][pairs] += mean_weight * log_error
-
-    def _compute_excursions(self) -> FloatArray:
-        """Return ``log(level / long-run mean)`` of each pair; 0 before its first measurement."""
-        excursion = np.log(self._filter["level_gbps"] + _IDLE_GBPS) - self._filter["log_mean"]
-        excursion = np.clip(excursion, -_MAX_EXCURSION, _MAX_EXCURSION)
-        return np.where(self._filter["measurement_count"] > 0, excursion, 0.0)
+        mean_weight = _MEAN_WEIGHT * (change == innovation)
+    state["level_gbps"] = (1 - gain) * level_gbps + gain * measured_gbps
+    state["log_mean"] += mean_weight * (math.log(measured_gbps + _IDLE_GBPS) - state["log_mean"])
+    excursion = math.log(state["level_gbps"] + _IDLE_GBPS) - state["log_mean"]
+    state["excursion"] = min(max(excursion, -_MAX_EXCURSION), _MAX_EXCURSION)
+    return change
 
 
-def _compute_gain(variance: FloatArray) -> FloatArray:
-    gain: FloatArray = 1 - _NOISE_VARIANCE / np.maximum(variance, _NOISE_VARIANCE / (1 - _MIN_GAIN))
-    return gain
+@compile_in_place
+def _apply_reads(
+    key: IntArray,
+    filters: _RecordArray,
+    trusted_reads: _RecordArray,
+    suspect_reads: _RecordArray,
+    read_index: IntArray,
+    byte_count: IntArray,
+    read_time_s: FloatArray,
+    has_reported: BoolArray,
+    site_capacity_gbps: FloatArray,
+    min_elapsed_s: float,
+) -> tuple[float, float]:
+    """Give each pair its read ``read_index[pair]``, or none if -1. Return the reversion's sums."""
+    product_sum = square_sum = 0.0
+    for pair in range(len(key)):
+        state, trusted, suspect = filters[pair], trusted_reads[pair], suspect_reads[pair]
+        source, index = key[pair] >> 32, read_index[pair]
+        if index < 0:
+            state["omission_count"] += has_reported[source]
+            continue
+        state["omission_count"] = 0
+        count, time_s = byte_count[index], read_time_s[index]
+        if time_s < trusted["time_s"] + min_elapsed_s or time_s < suspect["time_s"] + min_elapsed_s:
+            continue
+        level_gbps, capacity_gbps = state["level_gbps"], site_capacity_gbps[source]
+        measured_gbps = _select_rate(
+            _compute_plausible_rate(trusted, count, time_s, level_gbps, capacity_gbps),
+            _compute_plausible_rate(suspect, count, time_s, level_gbps, capacity_gbps),
+            level_gbps,
+        )
+        if math.isnan(measured_gbps):
+            suspect["byte_count"], suspect["time_s"] = count, time_s
+            continue
+        trusted["byte_count"], trusted["time_s"] = count, time_s
+        suspect["byte_count"], suspect["time_s"] = 0, math.nan
+        excursion = state["excursion"]
+        product_sum -= level_gbps * excursion * _update_filter(state, measured_gbps)
+        square_sum += level_gbps * excursion * excursion
+    return product_sum, square_sum
 
 
-def _compute_log_ratio(rate_gbps: FloatArray, reference_gbps: FloatArray) -> FloatArray:
-    log_ratio: FloatArray = np.log((rate_gbps + _IDLE_GBPS) / (reference_gbps + _IDLE_GBPS))
-    return log_ratio
+@compile_in_place
+def _compute_deviations(
+    filters: _RecordArray, missed_cycles: FloatArray, log_deviation: FloatArray
+) -> None:
+    """Each cycle without a measurement adds one step of the random walk, of variance gain^2 S."""
+    for pair in range(len(filters)):
+        variance = max(filters[pair]["variance"], _NOISE_VARIANCE)
+        gain = _compute_gain(variance)
+        variance *= 1 + max(missed_cycles[pair], 0.0) * (gain * gain)
+        log_deviation[pair] = min(math.sqrt(variance), _MAX_LOG_DEVIATION)
+        if filters[pair]["measurement_count"] == 0:
+            log_deviation[pair] = _UNMEASURED_LOG_DEVIATION

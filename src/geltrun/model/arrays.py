@@ -14,13 +14,18 @@ BoolArray: TypeAlias = np.ndarray[Any, np.dtype[np.bool_]]
 
 def build_offsets(row_length: IntArray) -> IntArray:
     offset = np.zeros(len(row_length) + 1, np.int32)
-    np.cumsum(row_length, out=offset[1:])
+    np.add.accumulate(row_length, dtype=np.int32, out=offset[1:])
     return offset
+
+
+def compute_row_lengths(offset: IntArray) -> IntArray:
+    """Return ``np.diff(offset)``, whose argument handling outweighs its work on a short array."""
+    return offset[1:] - offset[:-1]
 
 
 def expand_offsets(offset: IntArray) -> IntArray:
     """Return the row index of each element."""
-    return np.repeat(np.arange(len(offset) - 1, dtype=np.int32), np.diff(offset))
+    return np.arange(len(offset) - 1, dtype=np.int32).repeat(compute_row_lengths(offset))
 
 
 def select_rows(offset: IntArray, rows: IntArray) -> tuple[IntArray, IntArray]:
@@ -38,8 +43,10 @@ def sum_by_index(index: IntArray, value: FloatArray, length: int) -> FloatArray:
 
 def compact_indexes(index: IntArray) -> tuple[IntArray, IntArray]:
     """Return ``np.unique(index, return_inverse=True)`` for small indexes, without a sort."""
-    is_present = np.bincount(index) > 0
-    return np.flatnonzero(is_present), (np.cumsum(is_present) - 1).take(index)
+    rank = np.bincount(index)
+    present = np.flatnonzero(rank > 0)
+    rank[present] = np.arange(len(present))
+    return present, rank.take(index)
 
 
 def resize_with_zeros(array: np.ndarray[Any, Any], length: int) -> np.ndarray[Any, Any]:
@@ -51,7 +58,7 @@ def resize_with_zeros(array: np.ndarray[Any, Any], length: int) -> np.ndarray[An
 
 def take_matches(value: FloatArray, index: IntArray, default: float) -> FloatArray:
     """Return ``value[index]``, with ``default`` where the index is -1."""
-    return np.append(value, default)[index]
+    return np.append(value, default).take(index)
 
 
 def list_blocks(row_count: int, row_size: int, block_size: int = 2**15) -> list[slice]:

@@ -52,19 +52,21 @@ def _label_sites(
     labels[0, 0], labels[0, 3] = root, 0
     start, end = 0, 1
     for hop_count in range(1, max_hops + 1):
+        if start == end:
+            break
         label_count = end
+        # Unsigned indexes, because numba tests every signed index for a negative value.
         for parent in range(start, end):
-            frontier_distance[parent - start] = distance[labels[parent, 0]]
+            frontier_distance[parent - start] = distance[np.uint32(labels[parent, 0])]
         for parent in range(start, end):
-            site, site_distance = labels[parent, 0], frontier_distance[parent - start]
-            for edge in range(graph.offset[site], graph.offset[site + 1]):
-                head = graph.head[edge]
-                if site_distance + graph.weight[edge] < distance[head]:
-                    distance[head] = site_distance + graph.weight[edge]
-                    if label[head] < end:
-                        label[head] = label_count
-                        label_count += 1
-                    row = label[head]
+            tail, tail_distance = np.uint32(labels[parent, 0]), frontier_distance[parent - start]
+            for edge in range(graph.offset[tail], graph.offset[tail + 1]):
+                head, head_distance = graph.head[edge], tail_distance + graph.weight[edge]
+                if head_distance < distance[head]:
+                    is_new = label[head] < end
+                    row = np.uint32(label_count if is_new else label[head])
+                    label_count += is_new
+                    distance[head], label[head] = head_distance, row
                     labels[row, 0], labels[row, 1] = head, graph.arc[edge]
                     labels[row, 2], labels[row, 3] = parent, hop_count
         start, end = end, label_count

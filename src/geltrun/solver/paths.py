@@ -64,8 +64,8 @@ def search_paths(
     max_weight: FloatArray | float,
 ) -> tuple[PathSet, FloatArray]:
     """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
-    sites = np.stack([source, target])
-    if np.any((sites < 0) | (sites >= topology.site_count)):
+    sites = np.concatenate([source, target])
+    if sites.min(initial=0) < 0 or sites.max(initial=-1) >= topology.site_count:
         raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
     distance, hop_count, arc = search_shortest_paths(
         build_graph(topology, arc_weight),
@@ -159,12 +159,12 @@ def add_priced_paths(
 
 def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
     """Return, for the same demands, the paths of ``first`` followed by those new in ``second``."""
-    match = match_paths(second, first).copy()
+    match = match_paths(second, first)
     is_new = match < 0
     paths, first_index, new_index = concatenate_paths(first, second.select_paths(is_new))
-    match[~is_new] = first_index[match[~is_new]]
-    match[is_new] = new_index
-    return MergedPaths(paths, first_index, match)
+    second_index = np.append(first_index, -1).take(match)
+    second_index[np.flatnonzero(is_new)] = new_index
+    return MergedPaths(paths, first_index, second_index)
 
 
 @lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
@@ -183,16 +183,7 @@ def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray
 
 def concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
     """Like ``merge_paths``, for sets that have no path in common."""
-    first_index = np.arange(first.path_count) + second.demand_offset.take(first.path_demand)
-    second_index = np.arange(second.path_count) + first.demand_offset[1:].take(second.path_demand)
-    order = np.empty(first.path_count + second.path_count, np.int32)
-    order[np.concatenate([first_index, second_index])] = np.arange(len(order))
-    offset = np.concatenate([first.path_offset[:-1], second.path_offset + len(first.arc)])
-    both = CompiledPathSet(
-        build_offsets(np.array([len(order)])), offset, np.append(first.arc, second.arc)
-    )
-    paths = both.gather_paths(first.demand_offset + second.demand_offset, order)
-    return MergedPaths(paths, first_index, second_index)
+    return MergedPaths(*compile_paths(first).concatenate_paths(compile_paths(second)))
 
 
 def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:

@@ -44,6 +44,7 @@ class Allocation:
     paths: PathSet  # of each pair of sites; the first has the lowest latency
     class_flow_gbps: FloatArray  # [class, path], within the budget; one row without classes
     solutions: tuple[FlowSolution, ...]  # by descending priority
+    finder: PathFinder
 
     @property
     def budget_gbps(self) -> FloatArray:
@@ -78,7 +79,7 @@ def allocate_flows(
         solution, flow_gbps = _Classless(
             *common, old[0], budget_gbps, traffic.class_gbps[0]
         ).solve()
-        return Allocation(solution.problem.paths, flow_gbps[None], (solution,))
+        return Allocation(solution.problem.paths, flow_gbps[None], (solution,), finder)
 
     interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
@@ -97,7 +98,7 @@ def allocate_flows(
     first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
     second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
     class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
-    return Allocation(paths, class_flow_gbps, (first, second))
+    return Allocation(paths, class_flow_gbps, (first, second), finder)
 
 
 def _divide_classes(

@@ -65,10 +65,12 @@ def build_routings(
     budget_gbps = USABLE_FRACTION * fraction * capacity_gbps[entry_arc]
     class_flow_gbps = _fit_flows(entry_paths, class_flow_gbps, budget_gbps)
     tables = build_policy_tables(sites, traffic.demands, paths, class_flow_gbps)
+    entries = np.flatnonzero(fraction > 0)
+    arc, fraction = entry_arc.take(entries), fraction.take(entries)
+    bounds = pairwise(np.searchsorted(entries, entry_offset).tolist())
     routings = {}
-    for site, (start, end) in zip(sites, pairwise(entry_offset), strict=True):
-        entries = start + np.flatnonzero(fraction[start:end] > 0)
-        allowance = Allowance(entry_arc[entries].astype(np.int32), fraction[entries])
+    for site, (start, end) in zip(sites, bounds, strict=True):
+        allowance = Allowance(arc[start:end].astype(np.int32), fraction[start:end].copy())
         routings[site] = Routing(tables[site], allowance)
     return routings
 

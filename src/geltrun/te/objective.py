@@ -28,8 +28,9 @@ def build_utility(
     """Return the expected delivered traffic, with ``priority_value`` for the first part."""
     log_end = np.outer(_TIER_END_DEVIATIONS, log_deviation)
     end_gbps = rate_gbps * np.exp(log_end.clip(-MAX_LOG_HEADROOM, MAX_LOG_HEADROOM))
-    end_gbps = np.vstack([0 * priority_gbps, priority_gbps, np.maximum(end_gbps, priority_gbps)])
-    return Utility(np.diff(end_gbps, axis=0).T.copy(), np.append(priority_value, _TIER_VALUE))
+    np.maximum(end_gbps, priority_gbps, out=end_gbps)
+    widths = priority_gbps, end_gbps[0] - priority_gbps, *(end_gbps[1:] - end_gbps[:-1])
+    return Utility(np.stack(widths, axis=1), np.append(priority_value, _TIER_VALUE))
 
 
 def compute_curvature(

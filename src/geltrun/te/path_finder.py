@@ -36,6 +36,17 @@ class PathFinder:
         """Each demand's path of the lowest latency."""
         return self.find_cheapest_paths(self.network.topology.arc_latency_ms)
 
+    def reuse_shortest_paths(self, other: "PathFinder") -> None:
+        """Fill the cache of ``shortest_paths`` from ``other`` if the search has equal inputs."""
+        if (
+            self.network is other.network
+            and self.drained_sites == other.drained_sites
+            and np.array_equal(self.capacity_gbps > 0, other.capacity_gbps > 0)
+            and np.array_equal(self.demands.source, other.demands.source)
+            and np.array_equal(self.demands.target, other.demands.target)
+        ):
+            vars(self)["shortest_paths"] = other.shortest_paths
+
     def collect_paths(self, candidates: PathSet) -> PathSet:
         """Return each demand's path of least latency cost, and then its other usable candidates."""
         cheapest = self.find_cheapest_paths(compute_relative_latency(self.network.topology))
@@ -103,8 +114,14 @@ class PathFinder:
         return paths.select_paths(match_paths(paths, paths) == np.arange(paths.path_count))
 
     @cached_property
+    def _is_drained_site(self) -> BoolArray:
+        is_drained = np.zeros(self.network.topology.site_count, bool)
+        is_drained[list(self.drained_sites)] = True
+        return is_drained
+
+    @cached_property
     def _is_from_drained_site(self) -> BoolArray:
-        return np.isin(self.network.topology.arc_tail, list(self.drained_sites))
+        return self._is_drained_site.take(self.network.topology.arc_tail)
 
     def _find_demands(self, source: IntArray, target: IntArray) -> IntArray:
         """Return each pair's index in ``demands``, or -1. Row 0 is for sites without a demand."""
@@ -122,7 +139,7 @@ class PathFinder:
         tail, source = self.network.topology.arc_tail, self.demands.source
         live_weight = np.where(self.capacity_gbps > 0, arc_weight, np.inf)
         weight = np.where(self._is_from_drained_site, np.inf, live_weight)
-        is_drained = np.isin(source, list(self.drained_sites))
+        is_drained = self._is_drained_site.take(source)
         paths = search(weight, ~is_drained)
         for site in np.unique(source[is_drained]):
             own_paths = search(np.where(tail == site, live_weight, weight), source == site)

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.arrays import FloatArray, compute_row_lengths, sum_by_index
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
 from geltrun.model.plan import PolicyTable, Routing
@@ -18,15 +18,13 @@ def verify_routings(
     """Check that limits fit allowances, and that allowances fit ``share``, with no tolerance."""
     total_fraction = np.zeros(len(share))
     for site, routing in routings.items():
-        policies = routing.policies
+        policies, paths = routing.policies, routing.policies.paths
         verify_paths(network, site, policies)
         fraction = routing.allowance.to_dense(len(share))
         total_fraction += fraction
-        paths = policies.paths
         flow_gbps = policies.rate_limit_gbps.take(paths.path_demand) * policies.compute_splits()
-        load_gbps = sum_by_index(
-            paths.arc, flow_gbps.repeat(np.diff(paths.path_offset)), len(share)
-        )
+        hop_gbps = flow_gbps.repeat(compute_row_lengths(paths.path_offset))
+        load_gbps = sum_by_index(paths.arc, hop_gbps, len(share))
         _verify_bound(f"the load in Gbps of headend {site}", load_gbps, fraction * capacity_gbps)
     _verify_bound("the sum of allowances", total_fraction, share)
 
@@ -34,13 +32,14 @@ def verify_routings(
 def verify_paths(network: Network, headend: int, policies: PolicyTable) -> None:
     """Check that each segment list leads from ``headend`` to its endpoint within the depth."""
     paths, topology = policies.paths, network.topology
-    expected_tail = np.append(np.int32(headend), topology.arc_head.take(paths.arc))
-    last_site = expected_tail.take(paths.path_offset[1:])
-    expected_tail.put(paths.path_offset, headend)
-    is_broken = topology.arc_tail.take(paths.arc) != expected_tail[:-1]
+    arc, path_offset = paths.arc.astype(np.intp), paths.path_offset.astype(np.intp)
+    expected_tail = np.concatenate([np.array([headend], np.int32), topology.arc_head.take(arc)])
+    last_site = expected_tail.take(path_offset[1:])
+    expected_tail[path_offset] = headend
+    is_broken = topology.arc_tail.take(arc) != expected_tail[:-1]
     if is_broken.any() or (last_site != policies.endpoint.take(paths.path_demand)).any():
         raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
-    depth = np.diff(paths.path_offset).max(initial=0)
+    depth = compute_row_lengths(path_offset).max(initial=0)
     if depth > network.max_segment_depth:
         raise PlanningError(
             f"headend {headend} has a path of {depth} segments; "
