@@ -154,3 +154,17 @@ def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
     ]:
         with pytest.raises(InputError, match=name):
             decode_message(*ring.messages[message_type], **{name: value})
+
+
+@pytest.mark.parametrize("seed", range(18))
+def test_shares_converge_after_lost_and_late_messages_without_further_change(seed, monkeypatch):
+    def draw_delays(receiver, message):
+        if not STEP_AT_S < message.sent_at_s < STEP_AT_S + 40 or rng.random() > probability:
+            return (0.0,)
+        return tuple(rng.uniform(0, 25, rng.integers(2)))
+
+    monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
+    rng, probability, ring = np.random.default_rng(seed), (0.1, 0.5, 0.9)[seed % 3], Ring()
+    ring.draw_share_delays = draw_delays
+    ring.run_until(220)
+    assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])

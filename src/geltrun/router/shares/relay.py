@@ -100,6 +100,7 @@ class Relay:
         if now_s >= self._epoch_at_s:
             self._epoch_at_s = now_s + self._timing.epoch_s
             self._forget_peers(now_s)
+            self._rounds.count_epoch()
         if now_s >= self._rates_at_s:
             self._collect_rates(now_s)
         envelopes: list[Envelope] = []

@@ -28,10 +28,13 @@ TRAFFIC_ROUNDS = (21,)
 LINK_STATE_ROUNDS = (4, 22, 58)
 # Rounds end early at this residual. If they end above it, the next epoch continues them.
 MAX_RESIDUAL = 0.004
+# After this many epochs without a round, one checks that the published claims still hold.
+MAX_IDLE_EPOCH_COUNT = 9
 # Claims are published only if this fraction of some class's would not fit the present shares,
 # or this fraction of one arc's capacity.
 MIN_UNMET_CLAIM = 0.002
 MIN_UNMET_ARC_CLAIM = 0.04
+READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
 
 
 class PricingRounds:
@@ -48,6 +51,7 @@ class PricingRounds:
         self._claimed_rate_gbps: FloatArray | None = None
         self._member_count = self._claimant_count = self._round_index = 0
         self._residual = 0.0
+        self._idle_epoch_count = 0
         self._is_continuing = False  # whether the next claims directly follow a finished round
         self._publication_rounds: set[int] = set()
         self._claims: dict[int, list[SliceClaims]] = {}  # by relay: at most two, oldest first
@@ -67,12 +71,16 @@ class PricingRounds:
     def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
         self._rate_gbps, self._member_count = rate_gbps, member_count
 
+    def count_epoch(self) -> None:
+        self._idle_epoch_count += 1
+
     def start_needed_rounds(self) -> None:
         if (
             self._rate_gbps is not None
             and not self._publication_rounds
             and (
                 self._residual > MAX_RESIDUAL
+                or self._idle_epoch_count >= MAX_IDLE_EPOCH_COUNT
                 or has_traffic_changed(self._claimed_rate_gbps, self._rate_gbps)
             )
         ):
@@ -179,6 +187,9 @@ class PricingRounds:
         self._publication_rounds.discard(self._round_index)
         if self._residual <= MAX_RESIDUAL and self._model_view is view:
             self._publication_rounds.clear()
+        # A late relay may have decided otherwise, and so published other claims.
+        is_complete = all(claims.round_index == self._round_index for claims in round_claims)
+        self._idle_epoch_count = 0 if is_complete else MAX_IDLE_EPOCH_COUNT
         self._is_continuing = bool(self._publication_rounds)
         self._round_index, self.timeout_at_s = self._round_index + 1, math.inf
 
@@ -197,7 +208,7 @@ def _exceeds_deadband(
             divide_arcs(each[:, :, arcs], no_share, no_share) for each in (published_claim, claim)
         )
         cumulative_claim = claim[:, :, arcs].cumsum(axis=0)
-        unmet = np.maximum(np.minimum(cumulative_claim, proposed) - present, 0.0)
+        unmet = np.maximum(np.minimum(READING_MARGIN * cumulative_claim, proposed) - present, 0.0)
         if unmet.max() > MIN_UNMET_ARC_CLAIM:
             return True
         excess = (unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1)
