@@ -145,6 +145,7 @@ def test_simulate_keeps_the_safety_promises_under_every_kind_of_event(demo, tmp_
     status = main([str(word) for word in ["simulate", tmp_path / "scenario", *options]])
     report = json.loads((output / "report.json").read_text())
     assert {promise["status"] for promise in report["promises"].values()} == {"held"}
+    assert report["rogue_policer_drop_gbps"] > 1
     assert status == ExitStatus.SUCCESS
     with np.load(output / "trace" / "cycle-00007.npz") as trace:
         assert "safe" in trace["change_kind"]

@@ -12,6 +12,7 @@ import networkx as nx
 import numpy as np
 
 from geltrun.controller.core import Controller
+from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import EventSink
@@ -40,6 +41,8 @@ class RogueController(Controller):
         planner = _RoguePlanner(config, settings.mode, CREEP_PER_CYCLE if is_creeping else 1.0)
         unchecked_config = replace(config, share=np.full_like(config.share, np.inf))
         super().__init__(unchecked_config, settings, store, log, now_s, instance_nonce, planner)
+        # Only the reservations are unchecked. The scheduler scales capacities by the true share.
+        self._scheduler = PlanningScheduler(config, settings, planner)
 
 
 class _RoguePlanner:
