@@ -61,3 +61,6 @@ restarted, and so never planned for a router that it believed cut off (7 of the 
 together heard of a later share mode one by one, so that for 5 ms some were static and others dynamic. A router that skips a
 step now admits nothing for 5 s. One more schedule had two neighbours with nearly the same wrong clock, which no comparison
 can detect; the schedules no longer draw that.
+
+One of 2,400 further schedules found that a router waiting for its clock to be confirmed forwarded transit traffic, but
+advertised none of its failed links. It now advertises failures at all times.

@@ -150,3 +150,11 @@ def test_a_controller_forgets_failures_that_healed_while_all_routers_were_down(w
     restart_routers(world, range(5))
     assert world.run_until_recovered(1) == 1
     assert is_admitting(world)
+
+
+def test_a_router_with_a_wrong_clock_still_advertises_a_failure(world):
+    restart_routers(world, [1], clock_offset_s=-1000.0)
+    world.log_external_fault(FaultKind.LINK_DOWN, 0, is_active=True)
+    world.link_layer.set_link_failure(0, True)
+    run_for(world, 1)
+    assert 0 in world.routers[SITE].synchronizer.database.get_link_advertisement(1).down_links

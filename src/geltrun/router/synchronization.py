@@ -150,9 +150,14 @@ class Synchronizer:
         self._update_down_links()
         if not (self.is_synchronized and self.is_clock_confirmed):
             self._evaluate_responses(now_s)
-        if not self.is_synchronized:
-            return
         entry = self.database.get_link_advertisement(self._site)
+        if not self.is_synchronized:
+            # It still forwards transit traffic, so it reports failures, without using its clock.
+            if not self.down_links.issubset(entry.down_links):
+                down_links = tuple(sorted(self.down_links.union(entry.down_links)))
+                entry = replace(entry, sequence=entry.sequence + 1, down_links=down_links)
+                self.merge_advertisements([entry])
+            return
         expected = self.build_own_entry(entry.sequence)
         if entry != expected:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
