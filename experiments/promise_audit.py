@@ -18,42 +18,24 @@ import sys
 import time
 from collections import Counter
 from contextlib import suppress
-from dataclasses import replace
+from functools import partial
 from pathlib import Path
 
 import numpy as np
 
-from experiments.promises.checks import CHECKS, Audit
-from experiments.promises.faults import NODE_FAULTS, FaultInjector, send_commands
+from experiments.promises import checks, command_checks
+from experiments.promises.analysis import Audit
+from experiments.promises.commands import GELTRUN, Operator
+from experiments.promises.faults import NODE_FAULTS, FaultInjector
 from experiments.promises.recording import Record, poll_cluster
-from geltrun.lab.generator.network import NetworkShape
-from geltrun.lab.generator.presets import Preset, generate_scenario
-from geltrun.model.scenario import Fault, FaultKind
-from geltrun.ops.formats.scenario import write_scenario
+from experiments.promises.workload import build_scenario, write_workload
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 
-GELTRUN = [sys.executable, "-m", "geltrun"]
 RECORD_NAME = "audit.pickle"
-SHAPE = NetworkShape(site_count=20, bundle_count=44, link_count=150, mean_utilization=0.7)
-PRESET = Preset(SHAPE, max_pair_count=20 * 19, peak_gbps=26e3, slice_count=4)
 FAULTY_SLICES = (0, 1, 2)
 FIRST_FAULT_CYCLE = 3
 RECOVERY_CYCLES = 7
-
-
-def build_scenario(seed, cycle_count):
-    """Return peak traffic with a partition, a rogue controller, a link failure and a site cut."""
-    scenario = generate_scenario(PRESET, seed, cycle_count, hold_peak=True)
-    topology, site = scenario.topology, seed % SHAPE.site_count
-    is_site_link = (topology.link_source == site) | (topology.link_target == site)
-    faults = [
-        Fault(FaultKind.CONTROLLER_PARTITION, 0, 4, 10),
-        Fault(FaultKind.CONTROLLER_ROGUE, 1, 3, 6),
-        Fault(FaultKind.LINK_DOWN, int(np.argmin(is_site_link)), 8, 12),
-        *(Fault(FaultKind.LINK_DOWN, int(link), 14, 16) for link in np.flatnonzero(is_site_link)),
-    ]
-    return replace(scenario, faults=tuple(faults))
 
 
 async def observe_cluster(directory, record, arguments):
@@ -76,14 +58,9 @@ async def exercise_cluster(directory, supervisor, record, arguments):
     async with asyncio.TaskGroup() as group:
         observer = group.create_task(observe_cluster(directory, record, arguments))
         await asyncio.sleep(settings.get_cycle_start(FIRST_FAULT_CYCLE - 1) - time.time())
-        client = send_commands(
-            directory,
-            network.topology,
-            FAULTY_SLICES,
-            generator,
-            record,
-            end_s,
-            injector.wipe_link_ends,
+        on_drain = partial(injector.wipe_link_ends, FAULTY_SLICES)
+        client = Operator(directory, record).send_commands(
+            FAULTY_SLICES, generator, arguments.run / "shifted-deployment", on_drain
         )
         tasks = [observer, group.create_task(client)]
         await asyncio.sleep(1.5 * settings.cycle_s)
@@ -98,10 +75,11 @@ async def exercise_cluster(directory, supervisor, record, arguments):
 
 async def operate_cluster(directory, record, arguments):
     """Observe a cluster, and with ``arguments.operate`` drain links and freeze those slices."""
-    topology, tasks = read_network(directory.deployment_directory).topology, []
+    tasks = []
     if arguments.operate:
-        generator = random.Random(arguments.seed)
-        client = send_commands(directory, topology, arguments.operate, generator, record, np.inf)
+        client = Operator(directory, record).send_commands(
+            arguments.operate, random.Random(arguments.seed), arguments.migrate_to
+        )
         tasks.append(asyncio.create_task(client))
     await observe_cluster(directory, record, arguments)
 
@@ -109,9 +87,11 @@ async def operate_cluster(directory, record, arguments):
 def run_cluster(directory, record, arguments):
     scenario_directory = arguments.run / "scenario"
     arguments.run.mkdir(parents=True)
-    write_scenario(build_scenario(arguments.seed, arguments.cycles), scenario_directory)
+    scenario = build_scenario(arguments.seed, arguments.cycles, arguments.cycle_seconds)
+    write_workload(scenario, arguments.run)
     command = [*GELTRUN, "run", scenario_directory, "--output", directory.root]
-    command += ["--cycle-seconds", str(arguments.cycle_seconds)]
+    command += ["--cycle-seconds", str(arguments.cycle_seconds), "--shares", "dynamic"]
+    command += ["--deployment", arguments.run / "deployment"]
     with subprocess.Popen(command, stdout=subprocess.DEVNULL) as supervisor:
         try:
             while not directory.process_list_path.exists() and supervisor.poll() is None:
@@ -136,7 +116,7 @@ def print_checks(audit):
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
     print("Commands:", dict(Counter(c.name + " failed" * bool(c.error) for c in record.commands)))
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
-    for check in CHECKS:
+    for check in checks.CHECKS + command_checks.CHECKS:
         cases = list(check(audit))
         violations = sorted(case[1:] for case in cases if not case[0])
         cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
@@ -154,10 +134,11 @@ def main(argv=None):
     add_mode("--check", type=Path, help="check the record that you saved in this cluster directory")
     parser.add_argument("--seconds", type=float, help="to observe (default: until the last cycle)")
     parser.add_argument("--operate", type=int, nargs="+", help="drain links, freeze these slices")
+    parser.add_argument("--migrate-to", type=Path, help="with --operate: a second deployment")
     parser.add_argument("--polls-per-second", type=float, default=200, help="over all routers")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int, default=32)
-    parser.add_argument("--cycle-seconds", type=float, default=4.0)
+    parser.add_argument("--cycle-seconds", type=float, default=10.0)
     arguments = parser.parse_args(argv)
     directory = RunDirectory(arguments.observe or arguments.check or arguments.run / "cluster")
     record, record_path = Record(is_passive=not arguments.run), directory.root / RECORD_NAME

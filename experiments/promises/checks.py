@@ -1,107 +1,34 @@
-"""One function per promise. Each yields ``(is_held, time_s, description)`` for every case.
-
-Polls are not simultaneous. A router certainly held a state from the receipt of one reply to the
-sending of the next call if both replies show it, so sums over routers use only those intervals.
-"""
+"""One function per promise. Each yields ``(is_held, time_s, description)`` for every case."""
 
 import math
 from collections import defaultdict
-from functools import cache
 from itertools import pairwise
 
 import numpy as np
-from scipy import optimize, sparse
 
+from experiments.promises.analysis import (
+    LEASE_CYCLES,
+    MAX_LP_FLOWS,
+    MAX_REFIT_DELAY_S,
+    MAX_STALL_S,
+    STORE_LOSSES,
+    TOLERANCE,
+    compute_excess_gbps,
+    compute_optimum_gbps,
+    compute_path_hash,
+    decode_share,
+    find_down_links,
+    list_paths,
+)
 from geltrun.model.node import NodeId, Role
-from geltrun.storage.deployment import read_deployment
-
-LEASE_CYCLES = 4
-TOLERANCE = 1e-6
-MAX_STALL_S = 0.5
-MAX_LP_FLOWS = 20_000
-STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
-
-
-class Audit:
-    def __init__(self, directory, record):
-        self.record, self.settings = record, directory.read_manifest().settings
-        self.deployment = read_deployment(directory.deployment_directory)
-        self.topology = self.deployment.network.topology
-        self.site_slice = self.deployment.network.site_slice
-        self.scheduled_faults = directory.read_faults()
-        self.replies = {
-            site: [call for call in record.polls[NodeId(Role.ROUTER, site)] if call.reply]
-            for site in range(self.topology.site_count)
-        }
-
-    def list_states(self):
-        return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
-
-    def list_transitions(self):
-        return [(site, *pair) for site, calls in self.replies.items() for pair in pairwise(calls)]
-
-    def has_fault(self, nodes, start_s, end_s, names=None):
-        return any(
-            fault.target in nodes and (names is None or fault.name in names)
-            for fault in self.record.faults
-            if fault.start_s <= end_s and start_s <= fault.end_s
-        )
-
-    def has_scheduled_fault(self, kind, slice_index, time_s):
-        """Return whether a fault whose name starts with ``kind`` was active within one lease."""
-        cycle = self.settings.get_cycle(time_s)
-        return any(
-            fault.start_cycle - 1 <= cycle <= (fault.end_cycle or math.inf) + LEASE_CYCLES
-            for fault in self.scheduled_faults
-            if fault.kind.startswith(kind) and fault.target == slice_index
-        )
-
-
-@cache
-def list_paths(policies):
-    """Return (endpoint, arcs, Gbps at the rate limit) for each segment list."""
-    paths, rows = policies.paths, []
-    for policy, (first, last) in enumerate(pairwise(paths.demand_offset)):
-        unit_gbps = policies.rate_limit_gbps[policy] / max(policies.weight[first:last].sum(), 1)
-        for path in range(first, last):
-            arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]].tolist()
-            rows.append((policies.endpoint[policy], arcs, unit_gbps * policies.weight[path]))
-    return rows
-
-
-@cache
-def compute_excess_gbps(topology, policies, allowance, unusable_links):
-    load_gbps = np.zeros(topology.arc_count)
-    for _, arcs, limit_gbps in list_paths(policies):
-        load_gbps[arcs] += limit_gbps
-    capacity_gbps = topology.compute_arc_capacity(unusable_links)
-    return (load_gbps - allowance.to_dense(topology.arc_count) * capacity_gbps).max()
-
-
-@cache
-def compute_path_hash(policies):
-    return hash(tuple((endpoint, *arcs) for endpoint, arcs, _ in list_paths(policies)))
-
-
-def compute_optimum_gbps(topology, offered_gbps, capacity_gbps):
-    """Solve the maximum multicommodity flow over all paths, with one commodity per source."""
-    site_count, identity = topology.site_count, sparse.identity(topology.site_count, format="csc")
-    inflow = sparse.kron(identity, identity[:, topology.arc_head] - identity[:, topology.arc_tail])
-    is_pair = ~np.eye(site_count, dtype=bool).ravel()
-    delivered = inflow.tocsr()[is_pair]
-    load = sparse.kron(np.ones((1, site_count)), sparse.identity(topology.arc_count))
-    bounds = np.r_[offered_gbps.ravel()[is_pair], np.zeros(is_pair.sum()), capacity_gbps]
-    cost = -np.asarray(delivered.sum(axis=0)).ravel()
-    return -optimize.linprog(cost, sparse.vstack([delivered, -delivered, load]), bounds).fun
+from geltrun.te.shares.settings import FLOOR_FRACTION
 
 
 def check_healthy_slices(audit):
     """1: a slice without a fault is on a plan of this cycle or the previous one"""
     settings, unhealthy_cycles = audit.settings, defaultdict(set)
     outages = [(fault.target, fault.start_s, fault.end_s) for fault in audit.record.faults]
-    for node, calls in audit.record.polls.items():
-        outages += [(node, call.sent_s, call.received_s) for call in calls if call.reply is None]
-    for node, start_s, end_s in outages:
+    for node, start_s, end_s in outages + audit.outages:
         slice_index = audit.site_slice[node.index] if node.role is Role.ROUTER else node.index
         last_cycle = settings.get_cycle(end_s) + LEASE_CYCLES
         unhealthy_cycles[slice_index].update(range(settings.get_cycle(start_s), last_cycle + 1))
@@ -149,13 +76,32 @@ def check_versions(audit):
 
 
 def check_plan_identity(audit):
-    """2: one version is one set of paths and one allowance, also after a restart"""
+    """2: one version is one set of paths and one lease, also after a restart"""
     contents = {}
     for site, time_s, state in audit.list_states():
         if state.status.kind == "plan":
-            content = compute_path_hash(state.policies), state.allowance, state.status.safe_at_s
+            content = compute_path_hash(state.policies), state.status.safe_at_s
             is_held = contents.setdefault((site, state.status.version), content) == content
             yield is_held, time_s, f"router-{site} changed version {state.status.version}"
+
+
+def check_plan_allowances(audit):
+    """2, 4: without migrations, a version or the safe plan is one fraction of the slice's share"""
+    fractions, deployment = {}, audit.deployment
+
+    def compute_fraction(allowance, share):
+        return allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
+
+    for site, safe in enumerate(deployment.safe_routings):
+        share = deployment.share[audit.site_slice[site]]
+        fractions[site, "safe"] = compute_fraction(safe.allowance, share)
+    for site, time_s, state in audit.list_states():
+        kind = state.status.kind
+        if len(audit.deployments) == 1 and kind in ("plan", "safe") and len(state.allowance.arc):
+            key = site, (state.status.version if kind == "plan" else "safe")
+            fraction = compute_fraction(state.allowance, audit.compute_usable_share(site, state))
+            is_held = np.allclose(fractions.setdefault(key, fraction), fraction, rtol=1e-9)
+            yield is_held, time_s, f"router-{site} changed the allowance of version {key[1]}"
 
 
 def check_segment_lists(audit):
@@ -210,32 +156,90 @@ def check_link_loads(audit):
 def check_rate_limits(audit):
     """3: a router's rate limits fit its allowance of the live capacity"""
     for site, time_s, state in audit.list_states():
-        links = frozenset(link for each in state.status.advertisements for link in each.down_links)
+        links = find_down_links(state)
         excess_gbps = compute_excess_gbps(audit.topology, state.policies, state.allowance, links)
         yield excess_gbps <= TOLERANCE, time_s, f"router-{site} is {excess_gbps:.3f} Gbps over"
 
 
 def check_shares(audit):
     """3: a slice's simultaneous allowances sum to at most its share"""
-    changes, share, max_gap_s = [], audit.deployment.share, audit.settings.cycle_s / 2
-    for site, calls in audit.replies.items():
-        intervals = []
-        for before, after in pairwise(calls):
-            allowance = before.reply.allowance
-            if allowance is after.reply.allowance and after.sent_s - before.received_s < max_gap_s:
-                is_continued = intervals and intervals[-1][1] == before.sent_s
-                start_s = intervals.pop()[0] if is_continued else before.received_s
-                intervals.append((start_s, after.sent_s, allowance))
-        for start_s, end_s, allowance in intervals:
-            changes += [(start_s, 1, site, allowance), (end_s, -1, site, allowance)]
-    total = np.zeros_like(share)
-    yield share.sum(axis=0).max() <= 1 + TOLERANCE, audit.settings.epoch_s, "shares exceed 1"
-    for time_s, sign, site, allowance in sorted(changes, key=lambda change: change[:3]):
+
+    def compute_fraction(site, state):
+        share = audit.compute_usable_share(site, state)
+        return state.allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
+
+    for time_s, site, fraction in audit.list_simultaneous_values(compute_fraction):
         slice_index = audit.site_slice[site]
-        total[slice_index, allowance.arc] += sign * allowance.fraction
-        if sign > 0 and not audit.has_scheduled_fault("controller_rogue", slice_index, time_s):
-            excess = (total[slice_index] - share[slice_index]).max()
-            yield excess <= TOLERANCE, time_s, f"slice {slice_index} is {excess:.3%} over"
+        if not audit.has_scheduled_fault("controller_rogue", slice_index, time_s):
+            total = fraction[audit.site_slice == slice_index].sum(axis=0).max()
+            yield total <= 1 + TOLERANCE, time_s, f"slice {slice_index} uses {total:.3%}"
+
+
+def check_share_transfers(audit):
+    """3: the largest shares that the slices use simultaneously sum to at most 1"""
+    min_share = np.min([each.share for each in audit.deployments], axis=0)
+
+    def compute_share(site, state):
+        share, units = min_share[audit.site_slice[site]], state.status.granted_units
+        share = np.maximum(decode_share(units), FLOOR_FRACTION * share) if units else share
+        return share * bool(len(state.allowance.arc))
+
+    for time_s, _, share in audit.list_simultaneous_values(compute_share):
+        total = sum(share[audit.site_slice == index].max(axis=0) for index in set(audit.site_slice))
+        yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
+
+
+def check_total_allowances(audit):
+    """3: the simultaneous allowances of all slices that are not rogue sum to at most 1"""
+    slices, arc_count = range(len(audit.max_share)), audit.topology.arc_count
+    for time_s, _, fraction in audit.list_simultaneous_values(
+        lambda _, state: state.allowance.to_dense(arc_count)
+    ):
+        is_rogue = [audit.has_scheduled_fault("controller_rogue", each, time_s) for each in slices]
+        total = fraction[~np.array(is_rogue)[audit.site_slice]].sum(axis=0)
+        yield total.max() <= 1 + TOLERANCE, time_s, f"arc {total.argmax()} has {total.max():.3%}"
+
+
+def check_grant_renewals(audit):
+    """Half a share lease after the last outage, every router holds a grant of every arc"""
+    min_share = np.min([each.share for each in audit.deployments], axis=0)
+    for site, time_s, state in audit.list_states():
+        units = state.status.granted_units
+        if units and audit.is_connected(time_s, audit.settings.share_lease_s / 2):
+            is_missing = (decode_share(units) == 0) & (min_share[audit.site_slice[site]] > 0.01)
+            yield not is_missing.any(), time_s, f"router-{site} lacks {is_missing.sum()} grants"
+
+
+def check_class_priority(audit):
+    """No lower class uses an allowance that could carry 1% more of the interactive traffic"""
+    for site, calls in audit.replies.items():
+        changed_at_s, checked_policies = math.inf, None
+        for (_, _, previous), (_, time_s, state) in pairwise(calls):
+            if state.offered_gbps is not previous.offered_gbps:
+                changed_at_s, checked_policies = time_s, None
+            is_settled = time_s > changed_at_s + MAX_REFIT_DELAY_S and state.offered_gbps.ndim == 2
+            if is_settled and state.policies.has_classes and state.policies is not checked_policies:
+                checked_policies, gain_gbps = state.policies, compute_interactive_gain(audit, state)
+                is_held = gain_gbps <= 0.01 * state.offered_gbps[0].sum()
+                yield is_held, time_s, f"router-{site} could admit {gain_gbps:.2f} Gbps more"
+
+
+def compute_interactive_gain(audit, state):
+    """Return the most that one interactive policy could take from lower classes on one path."""
+    policies, lower_gbps = state.policies, np.zeros(audit.topology.arc_count)
+    offered_gbps = state.offered_gbps[policies.traffic_class, policies.endpoint]
+    used_fraction = np.minimum(offered_gbps / np.maximum(policies.rate_limit_gbps, 1e-30), 1)
+    paths = list(zip(policies.paths.path_demand, list_paths(policies), strict=True))
+    for policy, (_, arcs, limit_gbps) in paths:
+        if policies.traffic_class[policy] > 0:
+            lower_gbps[arcs] += limit_gbps * used_fraction[policy]
+    lost_gbps = (offered_gbps - policies.rate_limit_gbps) * (policies.traffic_class == 0)
+    gains_gbps = (
+        min(lost_gbps[policy], lower_gbps[arcs].min())
+        for policy, (_, arcs, _) in paths
+        if lost_gbps[policy] > 0
+    )
+    return max(gains_gbps, default=0.0)
 
 
 def check_leases(audit):
@@ -254,12 +258,14 @@ def check_leases(audit):
 
 
 def check_safe_plans(audit):
-    """4: a router in fallback uses the deployment's safe paths and allowance"""
+    """4: a router in fallback uses its deployment's safe paths"""
     for site, time_s, state in audit.list_states():
         if state.status.kind == "safe":
-            safe = audit.deployment.safe_routings[site]
-            is_held = compute_path_hash(state.policies) == compute_path_hash(safe.policies)
-            is_held &= np.array_equal(state.allowance.fraction, safe.allowance.fraction)
+            is_held = compute_path_hash(state.policies) in [
+                compute_path_hash(each.safe_routings[site].policies)
+                for each in audit.deployments
+                if each.deployment_id == state.status.deployment_id
+            ]
             yield is_held, time_s, f"router-{site} is not on its safe plan"
 
 
@@ -300,7 +306,9 @@ def check_throughput(audit):
         )
         if len(states) < topology.site_count or has_rogue or cycle in outage_cycles:
             continue
-        offered_gbps = np.array([state.offered_gbps for state in states.values()])
+        offered_gbps = np.array(
+            [np.atleast_2d(each.offered_gbps).sum(0) for each in states.values()]
+        )
         capacity_gbps, bound_gbps = np.zeros(topology.arc_count), offered_gbps.sum()
         for state in states.values():
             capacity_gbps[state.outgoing_arc] = state.capacity_gbps
@@ -308,36 +316,6 @@ def check_throughput(audit):
             bound_gbps = compute_optimum_gbps(topology, offered_gbps, capacity_gbps)
         ratio = sum(state.delivered_gbps for state in states.values()) / bound_gbps
         yield ratio >= 0.95, time_s, f"{ratio:.2%} of an upper bound is delivered"
-
-
-def list_command_periods(audit, names):
-    """Yield each acknowledged command, and when the next one for its target was sent."""
-    commands = [command for command in audit.record.commands if command.name in names]
-    for index, command in enumerate(commands):
-        later = (each.start_s for each in commands[index + 1 :] if each.target == command.target)
-        if not command.error:
-            yield command, next(later, math.inf)
-
-
-def check_freezes(audit):
-    """An acknowledged freeze or unfreeze holds until the controller loses its store"""
-    for command, end_s in list_command_periods(audit, ("freeze", "unfreeze")):
-        for sent_s, time_s, is_frozen in audit.record.polls[command.target]:
-            is_lost = audit.has_fault([command.target], command.start_s, time_s, STORE_LOSSES)
-            if command.end_s < sent_s and time_s < end_s and is_frozen is not None and not is_lost:
-                is_held = is_frozen == (command.name == "freeze")
-                yield is_held, time_s, f"{command.target} lost a {command.name}"
-
-
-def check_drains(audit):
-    """After an acknowledged drain no rate limit depends on the link"""
-    for command, end_s in list_command_periods(audit, ("drain", "undrain")):
-        links = frozenset([command.target])
-        for site, time_s, state in audit.list_states():
-            if command.name == "drain" and command.end_s < state.time_s < end_s:
-                excess = compute_excess_gbps(audit.topology, state.policies, state.allowance, links)
-                description = f"router-{site} in {state.status.kind} uses link {command.target}"
-                yield excess <= TOLERANCE, time_s, description
 
 
 CHECKS = [function for name, function in dict(globals()).items() if name.startswith("check_")]

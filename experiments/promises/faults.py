@@ -1,4 +1,4 @@
-"""Faults on the processes of the audit's own cluster, and concurrent operator commands."""
+"""Faults on the processes of the audit's own cluster."""
 
 import asyncio
 import itertools
@@ -11,10 +11,7 @@ from contextlib import suppress
 import psutil
 
 from experiments.promises.recording import Action
-from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId, Role
-from geltrun.ops.operations.client import open_client
-from geltrun.ops.operations.drain import set_drain, set_freeze, wait_until_drained
 
 PROCESS_FAULTS = ("kill_process", "pause_process")
 STORE_FAULTS = ("wipe_store", "corrupt_store", "restore_store")
@@ -132,44 +129,3 @@ class FaultInjector:
                         if self._supervisor in process.parents():
                             return process
             await asyncio.sleep(0.005)
-
-
-async def send_commands(directory, topology, slices, generator, record, end_s, on_drain=None):
-    """Alternately drain a link and freeze one of ``slices``, and undo both, until ``end_s``."""
-    cycle_s = directory.read_manifest().settings.cycle_s
-
-    async def execute_command(name, target):
-        if name.endswith("freeze"):
-            await set_freeze(client, target.index, name == "freeze")
-            return
-        await set_drain(
-            client, await client.fetch_quorum(), topology, [target], [], name == "drain"
-        )
-        if name == "drain":
-            await wait_until_drained(client, topology, [target], [])
-
-    async def send_command(name, target):
-        start_s, message = time.time(), ""
-        try:
-            await execute_command(name, target)
-        except RunError as error:
-            message = str(error)
-        record.commands.append(Action(name, target, start_s, time.time(), message))
-        return not message
-
-    async def alternate_commands(name, targets):
-        while time.time() < end_s - 3 * cycle_s:
-            target = generator.choice(targets)
-            if await send_command(name, target):
-                if on_drain and name == "drain":
-                    await on_drain(slices, target)
-                await asyncio.sleep(3 * cycle_s)
-            while not await send_command(f"un{name}", target):
-                await asyncio.sleep(cycle_s / 4)
-            await asyncio.sleep(cycle_s / 2)
-
-    async with open_client(directory, 3 * cycle_s) as client:
-        await asyncio.gather(
-            alternate_commands("freeze", [NodeId(Role.CONTROLLER, index) for index in slices]),
-            alternate_commands("drain", range(topology.link_count)),
-        )

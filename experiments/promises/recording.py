@@ -12,7 +12,10 @@ from geltrun.model.codec import compute_digest
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import list_nodes
 from geltrun.node.transport import OBSERVER, Connector
-from geltrun.protocols.rpc.clients import RouterClient, fetch_freeze
+from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
+from geltrun.protocols.rpc.generated.operations_pb2 import GetOperationalStateRequest
+from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
+from geltrun.protocols.rpc.operations_messages import decode_operational_state
 
 POLL_TIMEOUT_S = 1.0
 INTERNED_FIELDS = ("policies", "allowance", "offered_gbps")
@@ -29,7 +32,7 @@ class Action(NamedTuple):
     """An injected fault, or an operator's command."""
 
     name: str
-    target: NodeId | int
+    target: NodeId | int | str
     start_s: float
     end_s: float
     error: str = ""
@@ -39,20 +42,21 @@ class Action(NamedTuple):
 class Record:
     is_passive: bool  # the faults are then unknown
     polls: dict[NodeId, list[Call]] = field(default_factory=lambda: defaultdict(list))
+    intent_polls: dict[NodeId, list[Call]] = field(default_factory=lambda: defaultdict(list))
     faults: list[Action] = field(default_factory=list)
     commands: list[Action] = field(default_factory=list)
 
 
 async def poll_cluster(directory, network, record, interval_s):
-    """Append each router's state and each controller's freeze flag to ``record``, forever."""
+    """Append the state of each router and controller to ``record``, forever."""
     connector, values = Connector.from_directory(directory, OBSERVER), {}
 
     def intern_value(value):
         return values.setdefault(compute_digest(value), value)
 
-    async def fetch_reply(node, channel):
+    async def fetch_state(node, channel):
         if node.role is Role.CONTROLLER:
-            return await fetch_freeze(channel, POLL_TIMEOUT_S)
+            return await fetch_controller_state(channel, POLL_TIMEOUT_S)
         state = await RouterClient(channel).get_state(POLL_TIMEOUT_S)
         return replace(
             state,
@@ -61,7 +65,14 @@ async def poll_cluster(directory, network, record, interval_s):
             **dict.fromkeys(UNUSED_FIELDS),
         )
 
-    async def poll_node(node):
+    async def fetch_intent(_node, channel):
+        stub, request = RouterOperationsStub(channel), GetOperationalStateRequest()
+        state = decode_operational_state(
+            await stub.GetOperationalState(request, timeout=POLL_TIMEOUT_S)
+        )
+        return values.setdefault(state, state)
+
+    async def poll_node(node, fetch_reply, polls):
         async with connector.open_channel(node) as channel:
             while True:
                 sent_s = time.time()
@@ -69,8 +80,12 @@ async def poll_cluster(directory, network, record, interval_s):
                     reply = await fetch_reply(node, channel)
                 except grpc.aio.AioRpcError:
                     reply = None
-                record.polls[node].append(Call(sent_s, time.time(), reply))
+                polls[node].append(Call(sent_s, time.time(), reply))
                 await asyncio.sleep(interval_s - time.time() % interval_s)
 
     nodes = [node for node in list_nodes(network) if node.role is not Role.REPLAYER]
-    await asyncio.gather(*map(poll_node, nodes))
+    routers = [node for node in nodes if node.role is Role.ROUTER]
+    await asyncio.gather(
+        *(poll_node(node, fetch_state, record.polls) for node in nodes),
+        *(poll_node(node, fetch_intent, record.intent_polls) for node in routers),
+    )

@@ -1,0 +1,161 @@
+"""What the checks derive from a record.
+
+Polls are not simultaneous. A router certainly held a state from the receipt of one reply to the
+sending of the next call if both replies show it, so sums over routers use only those intervals.
+"""
+
+import math
+from functools import cache
+from itertools import pairwise
+
+import numpy as np
+from scipy import optimize, sparse
+
+from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.node import NodeId, Role
+from geltrun.storage.deployment import read_deployment
+from geltrun.te.shares.settings import FLOOR_FRACTION
+
+LEASE_CYCLES = 4
+TOLERANCE = 1e-6
+HOLD_TIME_S = 3.0
+MAX_STALL_S = 0.5
+MAX_REFIT_DELAY_S = 2.5
+MAX_LP_FLOWS = 20_000
+STORE_LOSSES = ("wipe_store", "corrupt_store", "restore_store")
+
+
+class Audit:
+    def __init__(self, directory, record):
+        self.record, self.settings = record, directory.read_manifest().settings
+        self.deployment = read_deployment(directory.deployment_directory)
+        later = sorted(directory.migration_directory.glob("*/manifest.json"))
+        self.deployments = [self.deployment, *(read_deployment(path.parent) for path in later)]
+        self.max_share = np.max([each.share for each in self.deployments], axis=0)
+        self.topology = self.deployment.network.topology
+        self.site_slice = self.deployment.network.site_slice
+        self.scheduled_faults = directory.read_faults()
+        self.replies = {
+            site: [call for call in record.polls[NodeId(Role.ROUTER, site)] if call.reply]
+            for site in range(self.topology.site_count)
+        }
+        degree = np.bincount(self.topology.arc_tail)
+        self.outages = [
+            (node, call.sent_s, call.received_s)
+            for node, calls in record.polls.items()
+            for call in calls
+            if call.reply is None or (node.role is Role.ROUTER and self.has_wrong_clock(call))
+        ]
+        self.disturbed_at_s = np.sort(
+            [end_s for *_, end_s in self.outages]
+            + [
+                call.received_s
+                for node, calls in record.intent_polls.items()
+                for call in calls
+                if call.reply and call.reply.software_version
+                if len(call.reply.live_neighbours) < degree[node.index]
+            ]
+        )
+
+    def has_wrong_clock(self, call):
+        error_s = 2 * self.settings.clock_error_s
+        return not call.sent_s - error_s < call.reply.time_s < call.received_s + error_s
+
+    def is_connected(self, time_s, duration_s):
+        """Return whether every node and bundle was up for ``duration_s`` before ``time_s``."""
+        period_s = time_s - duration_s, time_s + HOLD_TIME_S
+        first, last = np.searchsorted(self.disturbed_at_s, period_s)
+        return first == last
+
+    def compute_usable_share(self, site, state):
+        """After a migration, this is an upper bound."""
+        share = self.max_share[self.site_slice[site]]
+        units = state.status.granted_units
+        return np.maximum(decode_share(units), FLOOR_FRACTION * share) if units else share
+
+    def list_simultaneous_values(self, compute_value):
+        """Yield (time, site, values[site, arc]) whenever ``site`` certainly has a new value."""
+        changes, max_gap_s = [], self.settings.cycle_s / 2
+        for site, calls in self.replies.items():
+            intervals, values = [], [compute_value(site, call.reply) for call in calls]
+            for (before, old), (after, new) in pairwise(zip(calls, values, strict=True)):
+                if np.array_equal(old, new) and after.sent_s - before.received_s < max_gap_s:
+                    is_continued = intervals and intervals[-1][1] == before.sent_s
+                    start_s = intervals.pop()[0] if is_continued else before.received_s
+                    intervals.append((start_s, after.sent_s, new))
+            for start_s, end_s, value in intervals:
+                changes += [(start_s, True, site, value), (end_s, False, site, 0.0)]
+        values = np.zeros((self.topology.site_count, self.topology.arc_count))
+        for time_s, is_start, site, value in sorted(changes, key=lambda change: change[:3]):
+            values[site] = value
+            if is_start:
+                yield time_s, site, values
+
+    def list_states(self):
+        return [(site, c.received_s, c.reply) for site, cs in self.replies.items() for c in cs]
+
+    def list_transitions(self):
+        return [(site, *pair) for site, calls in self.replies.items() for pair in pairwise(calls)]
+
+    def has_fault(self, nodes, start_s, end_s, names=None):
+        return any(
+            fault.target in nodes and (names is None or fault.name in names)
+            for fault in self.record.faults
+            if fault.start_s <= end_s and start_s <= fault.end_s
+        )
+
+    def has_scheduled_fault(self, kind, slice_index, time_s):
+        """Return whether a fault whose name starts with ``kind`` was active within one lease."""
+        cycle = self.settings.get_cycle(time_s)
+        return any(
+            fault.start_cycle - 1 <= cycle <= (fault.end_cycle or math.inf) + LEASE_CYCLES
+            for fault in self.scheduled_faults
+            if fault.kind.startswith(kind) and fault.target == slice_index
+        )
+
+
+def decode_share(granted_units):
+    return np.frombuffer(granted_units, "<u2") / (2**16 - 1)
+
+
+def find_down_links(state):
+    entries = (each for each in state.status.advertisements if isinstance(each, LinkAdvertisement))
+    return frozenset(link for each in entries for link in each.down_links)
+
+
+@cache
+def list_paths(policies):
+    """Return (endpoint, arcs, Gbps at the rate limit) for each segment list."""
+    paths, rows = policies.paths, []
+    for policy, (first, last) in enumerate(pairwise(paths.demand_offset)):
+        unit_gbps = policies.rate_limit_gbps[policy] / max(policies.weight[first:last].sum(), 1)
+        for path in range(first, last):
+            arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]].tolist()
+            rows.append((policies.endpoint[policy], arcs, unit_gbps * policies.weight[path]))
+    return rows
+
+
+@cache
+def compute_excess_gbps(topology, policies, allowance, unusable_links):
+    load_gbps = np.zeros(topology.arc_count)
+    for _, arcs, limit_gbps in list_paths(policies):
+        load_gbps[arcs] += limit_gbps
+    capacity_gbps = topology.compute_arc_capacity(unusable_links)
+    return (load_gbps - allowance.to_dense(topology.arc_count) * capacity_gbps).max()
+
+
+@cache
+def compute_path_hash(policies):
+    return hash(tuple((endpoint, *arcs) for endpoint, arcs, _ in list_paths(policies)))
+
+
+def compute_optimum_gbps(topology, offered_gbps, capacity_gbps):
+    """Solve the maximum multicommodity flow over all paths, with one commodity per source."""
+    site_count, identity = topology.site_count, sparse.identity(topology.site_count, format="csc")
+    inflow = sparse.kron(identity, identity[:, topology.arc_head] - identity[:, topology.arc_tail])
+    is_pair = ~np.eye(site_count, dtype=bool).ravel()
+    delivered = inflow.tocsr()[is_pair]
+    load = sparse.kron(np.ones((1, site_count)), sparse.identity(topology.arc_count))
+    bounds = np.r_[offered_gbps.ravel()[is_pair], np.zeros(is_pair.sum()), capacity_gbps]
+    cost = -np.asarray(delivered.sum(axis=0)).ravel()
+    return -optimize.linprog(cost, sparse.vstack([delivered, -delivered, load]), bounds).fun

@@ -1,0 +1,53 @@
+"""The audit's scenario and its two deployments."""
+
+import subprocess
+from dataclasses import replace
+
+import numpy as np
+
+from experiments.promises.commands import GELTRUN
+from geltrun.lab.generator.classes import assign_classes
+from geltrun.lab.generator.dynamics import add_shift
+from geltrun.lab.generator.network import NetworkShape
+from geltrun.lab.generator.presets import Preset, generate_scenario
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import read_network
+
+SHAPE = NetworkShape(site_count=20, bundle_count=44, link_count=150, mean_utilization=0.7)
+PRESET = Preset(SHAPE, max_pair_count=20 * 19, peak_gbps=26e3, slice_count=4)
+SHIFT_FACTOR = np.array([1.3, 0.7, 1.3, 0.7])  # [slice]
+SHIFT_PERIOD_CYCLES = 6
+
+
+def build_scenario(seed, cycle_count, cycle_s):
+    """Return peak traffic with a partition, a rogue controller, a link failure and a site cut."""
+    scenario = assign_classes(generate_scenario(PRESET, seed, cycle_count, hold_peak=True))
+    topology, site = scenario.topology, seed % SHAPE.site_count
+    is_site_link = (topology.link_source == site) | (topology.link_target == site)
+    faults = [
+        Fault(FaultKind.CONTROLLER_PARTITION, 0, 4, 10),
+        Fault(FaultKind.CONTROLLER_ROGUE, 1, 3, 6),
+        Fault(FaultKind.LINK_DOWN, int(np.argmin(is_site_link)), 8, 12),
+        *(Fault(FaultKind.LINK_DOWN, int(link), 14, 16) for link in np.flatnonzero(is_site_link)),
+    ]
+    traffic = replace(scenario.traffic, interval_s=cycle_s)
+    return replace(scenario, traffic=traffic, faults=tuple(faults))
+
+
+def write_workload(scenario, directory):
+    """Write ``scenario`` with shifts between slices, ``deployment``, and ``shifted-deployment``."""
+
+    def provision_scenario(scenario, name, *options):
+        write_scenario(scenario, directory / "scenario")
+        command = [*GELTRUN, "provision", directory / "scenario", directory / name, *options]
+        subprocess.run([*command, "--workers", "1"], check=True, stdout=subprocess.DEVNULL)
+
+    provision_scenario(scenario, "deployment")
+    site_factor = SHIFT_FACTOR[read_network(directory / "deployment").site_slice]
+    history = scenario.history
+    history = replace(history, rate_gbps=history.rate_gbps * site_factor[history.source])
+    shifted = replace(scenario, history=history)
+    provision_scenario(shifted, "shifted-deployment", "--from", directory / "deployment")
+    scenario = add_shift(scenario, site_factor[scenario.traffic.source], SHIFT_PERIOD_CYCLES)
+    write_scenario(scenario, directory / "scenario")
