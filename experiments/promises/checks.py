@@ -215,7 +215,8 @@ def check_class_priority(audit):
     for site, calls in audit.replies.items():
         changed_at_s, checked_policies = math.inf, None
         for (_, _, previous), (_, time_s, state) in pairwise(calls):
-            if state.offered_gbps is not previous.offered_gbps:
+            has_restarted = state.status.boot_nonce != previous.status.boot_nonce
+            if has_restarted or state.offered_gbps is not previous.offered_gbps:
                 changed_at_s, checked_policies = time_s, None
             is_settled = time_s > changed_at_s + MAX_REFIT_DELAY_S and state.offered_gbps.ndim == 2
             if is_settled and state.policies.has_classes and state.policies is not checked_policies:

@@ -51,7 +51,7 @@ def check_frozen_paths(audit):
         for site, time_s, state in list_period_replies(audit.record.polls, start_s, end_s):
             if command.name.startswith("un") or audit.site_slice[site] != command.target:
                 continue
-            if not state.status.version:
+            if state.status.kind in ("safe", "empty"):
                 paths.pop(site, None)
             elif state.status.kind == "plan":
                 path_hash = compute_path_hash(state.policies)
