@@ -35,6 +35,7 @@ def check_healthy_slices(audit):
     for site, time_s, state in audit.list_states():
         slice_index, cycle = audit.site_slice[site], settings.get_cycle(state.time_s)
         is_faulty = audit.has_scheduled_fault("controller", slice_index, time_s)
+        is_faulty |= audit.record.is_passive and not audit.is_connected(time_s, settings.cycle_s)
         if cycle >= 1 and cycle not in unhealthy_cycles[slice_index] and not is_faulty:
             age = cycle + LEASE_CYCLES - settings.get_cycle(state.status.safe_at_s + 1e-3)
             is_held = state.status.kind == "plan" and age <= 1
@@ -248,7 +249,7 @@ def check_leases(audit):
     settings = audit.settings
     for site, time_s, state in audit.list_states():
         status, clock_s = state.status, state.time_s
-        cycle = settings.get_cycle(clock_s + 2 * settings.clock_error_s)
+        cycle = settings.get_cycle(max(clock_s, time_s) + 2 * settings.clock_error_s)
         is_held = status.safe_at_s <= settings.get_cycle_start(cycle + LEASE_CYCLES) + 1e-3
         end_s = status.bridge_at_s if status.kind == "plan" else status.safe_at_s
         if status.kind == "safe":

@@ -105,6 +105,7 @@ class SharesChanged(Event, frozen=True):
     """A router programmed its slice policers. Until the first, they hold the provisioned shares."""
 
     share: FloatArray  # [slice, outgoing arc], fractions of live capacity
+    has_unknown_grants: bool = False  # see RouterShares
 
 
 class ControllerStarted(Event, frozen=True):

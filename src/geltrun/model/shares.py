@@ -33,6 +33,7 @@ class RouterShares:
     granted_units: bytes
     policer_share: FloatArray  # [slice, outgoing arc]
     expires_at_s: float = math.inf  # no later than the end of any grant's lease
+    has_unknown_grants: bool = False  # headends may hold grants from before a restart or clock step
 
 
 def decode_granted_share(granted_units: bytes, arc_count: int) -> FloatArray:

@@ -196,8 +196,11 @@ class Router:
     def set_shares(self, shares: RouterShares, now_s: float) -> None:
         if shares is not self.shares:
             self.advance(now_s)
-            if not np.array_equal(shares.policer_share, self._logged_policer_share):
-                self._log(events.SharesChanged(now_s, shares.policer_share))
+            is_logged = np.array_equal(shares.policer_share, self._logged_policer_share)
+            if not is_logged or shares.has_unknown_grants != self.shares.has_unknown_grants:
+                self._log(
+                    events.SharesChanged(now_s, shares.policer_share, shares.has_unknown_grants)
+                )
             self.shares, self._logged_policer_share = shares, shares.policer_share
             self.forwarding.set_granted_units(shares.granted_units, shares.expires_at_s)
 

@@ -185,6 +185,8 @@ class RouterRuntime:
 
     def get_state(self) -> RouterState:
         now_s = self._read_clock()
+        if self.data_plane.policies is not self._core.policies:  # The reading caused a refit.
+            self._publish_changes(now_s)
         status = replace(self._core.get_status(), clock_s=now_s)
         state = self.data_plane.read_state(status, self._core.allowance, now_s)
         return replace(state, policer_share=self._policer_share)

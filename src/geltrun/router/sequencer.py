@@ -151,7 +151,9 @@ class Sequencer:
 
     def _start_share_agent(self, now_s: float, is_first_start: bool = False) -> None:
         conditions = self._router.get_share_conditions()
-        self.share_agent = ShareAgent(conditions, self._settings, now_s, is_first_start)
+        self.share_agent = ShareAgent(
+            conditions, self._settings, now_s, is_first_start, self._router.shares.policer_share
+        )
 
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""

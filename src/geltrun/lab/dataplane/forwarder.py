@@ -291,6 +291,7 @@ class Forwarder:
             capacity_gbps is self.reading.capacity_gbps
             and delivered_gbps == self.reading.delivered_gbps
             and np.array_equal(slice_load_gbps, self.reading.slice_load_gbps)
+            and np.array_equal(policer_drop_gbps, self.reading.policer_drop_gbps)
         ):
             self.reading = LinkLoadChanged(
                 now_s, capacity_gbps, slice_load_gbps, policer_drop_gbps, delivered_gbps

@@ -17,9 +17,6 @@ from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
-# A policer whose shares sum to less has only the floors: its owner has forgotten its grants.
-MIN_ASSIGNED_FRACTION = 0.5
-
 
 class StateSelection(NamedTuple):
     states: list[ForwardingState]  # one router's state before a range, then its changes
@@ -118,7 +115,7 @@ def _add_held_shares(
 ) -> list[ShareChange]:
     """Return the provisioned shares, then each change.
 
-    After a restart or a clock step an owner polices at the floors. Headends may use the shares
+    After a restart or a clock step an owner has forgotten its grants. Headends may use the shares
     from before until it assigns the capacity again, or until the lease of those shares has ended.
     """
     changes = [assigned := ShareChange(-math.inf, arcs, environment.share[:, arcs])]
@@ -128,7 +125,7 @@ def _add_held_shares(
         if changes[-1].held_share is not None and expires_at_s < time_s:
             changes.append(ShareChange(expires_at_s, arcs, changes[-1].share))
         change = ShareChange(time_s, arcs, resize_with_zeros(event.share, len(arcs)))
-        if change.share.sum(axis=0).max(initial=0.0) >= MIN_ASSIGNED_FRACTION:
+        if not event.has_unknown_grants:
             assigned, expires_at_s = change, math.inf
         elif time_s < (
             expires_at_s := min(expires_at_s, time_s + _get_grant_lifetime(environment))

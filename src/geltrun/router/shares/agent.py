@@ -58,8 +58,13 @@ class ShareAgent:
         settings: ClusterSettings,
         now_s: float,
         is_first_start: bool,
+        policer_share: FloatArray | None = None,
     ) -> None:
-        """At the start of cycle 0, every owner implicitly grants the provisioned shares."""
+        """At the start of cycle 0, every owner implicitly grants the provisioned shares.
+
+        A later agent does not know which grants the headends hold. Until they hold none, it keeps
+        ``policer_share``, which is in force; the default is the provisioned shares.
+        """
         timing = ShareTiming.from_settings(settings)
         start_at_s = settings.epoch_s if is_first_start else timing.compute_restart_bound(now_s)
         config = conditions.config
@@ -80,12 +85,16 @@ class ShareAgent:
             earlier_grant = Grant(start_at_s, start_at_s, self._provisioned_share)
         else:
             self._held = GrantTable(topology, 1, timing, required_at_s=start_at_s)
-            self._policer_share = self._floor
+            in_force = self._provisioned_share if policer_share is None else policer_share
+            self._policer_share = raise_shares(
+                self._floor, resize_with_zeros(in_force, len(self._arcs))
+            )
             earlier_grant = Grant.build_unknown(self._floor.shape, start_at_s)
         if conditions.mode is not ShareMode.DYNAMIC:
             self._policer_share = self._provisioned_share
         self._owner = ShareOwner(earlier_grant, timing)
         self._target = self._provisioned_share
+        self._has_unknown_grants = not is_first_start
         self._expire_grants(start_at_s)
         self.shares = RouterShares(b"", self._policer_share)  # replaced only when they change
         self._publish_shares()
@@ -187,7 +196,9 @@ class ShareAgent:
         self._expires_at_s = max(self._lease_end_s - guard_s, math.nextafter(now_s, math.inf))
 
     def _publish_shares(self) -> None:
-        shares = RouterShares(self._granted_units, self._policer_share, self._lease_end_s)
+        shares = RouterShares(
+            self._granted_units, self._policer_share, self._lease_end_s, self._has_unknown_grants
+        )
         if self._conditions.mode is ShareMode.STATIC:
             shares = RouterShares(b"", self._static_policer_share)
         if (
@@ -287,7 +298,10 @@ class ShareAgent:
         self._issue_at_s = self._owner.get_next_release_time()
         is_dynamic = self._conditions.mode is ShareMode.DYNAMIC
         share = raise_shares(reserved, self._floor if is_dynamic else self._provisioned_share)
-        if not np.array_equal(share, self._policer_share):
+        had_unknown_grants, self._has_unknown_grants = self._has_unknown_grants, not reserved.any()
+        if self._has_unknown_grants and is_dynamic:
+            share = self._policer_share
+        if had_unknown_grants or not np.array_equal(share, self._policer_share):
             self._policer_share = share
         self._is_report_due |= not np.array_equal(self._owner.grant.share, previous.share)
         if now_s >= self._renew_at_s:
