@@ -120,6 +120,16 @@ def test_the_policer_confines_a_rogue_slice_to_its_share():
     assert drop_gbps.tolist() == [0, 350]
 
 
+def test_a_change_of_share_alone_changes_the_reported_policer_drops():
+    network = build_bottleneck()
+    network.send_traffic([4, 5], 80)
+    forwarder = network.forwarders[4]
+    for share, expected_gbps in (1.0, 0), (0.5, 30), (1.0, 0):
+        forwarder.set_policer_share(np.full((1, len(forwarder.neighbours)), share), network.now_s)
+        network.run_for(5)
+        assert forwarder.reading.policer_drop_gbps.sum() == expected_gbps
+
+
 def test_the_policer_passes_a_load_that_exceeds_its_budget_by_rounding_error():
     load_gbps = np.array([0.1 + 0.2])
     assert police_load(load_gbps, np.array([0.3]), np.ones(1)) == load_gbps

@@ -113,6 +113,23 @@ def test_a_restarted_router_regains_its_shares_within_five_seconds(site):
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
+@pytest.mark.parametrize("is_restart", [True, False], ids=["restart", "clock_step"])
+def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_restart):
+    ring = Ring(lambda receiver, message: receiver == 5 and message.sent_at_s > 103)
+    ring.run_until(103)
+    expected = ring.world.routers[2].core.shares.policer_share
+    if is_restart:
+        ring.world.stop_router(2)
+        ring.world.start_router(2)
+        expected = provision_ring().share[:, TOPOLOGY.find_outgoing_arcs(2)]
+    else:
+        ring.world.routers[2].step_clock(20.0)
+    ring.run_until(110)
+    shares = ring.world.routers[2].core.shares
+    assert shares.has_unknown_grants
+    assert shares.policer_share == pytest.approx(expected)
+
+
 def test_a_router_without_share_messages_holds_its_slice_back_for_one_lease_only():
     def is_lost(receiver, message):
         return 5 in (receiver, message.sender) and message.sent_at_s > STEP_AT_S
