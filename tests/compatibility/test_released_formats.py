@@ -40,7 +40,7 @@ def read_report(directory):
 
 
 def rebind_controller_store(path):
-    """Write the checksum that 0.1.0 would have written on this host, into this inode."""
+    """Write the checksum that the release would have written on this host, into this inode."""
     identity = f"{socket.gethostname()} {path.stat().st_ino}".encode()
     with closing(sqlite3.connect(path)) as connection, connection:
         (record,) = connection.execute("SELECT record FROM state").fetchone()
@@ -60,6 +60,14 @@ def test_released_logs_give_the_released_report(released_run):
     for key in "cycle_count", "throughput_vs_offered", "max_utilization", "latency_stretch":
         assert report[key] == pytest.approx(expected[key])
     assert report["promises"]["durability"]["status"] == "held"
+
+
+def test_report_of_a_run_with_the_scavenger_class_is_kept(released_run, capsys):
+    path, expected = released_run / "run.json", read_report(released_run)
+    path.write_text(path.read_text().replace('scavenger_class": false', 'scavenger_class": true'))
+    assert [run_command(name, released_run) for name in ("report", "verify", "status")] == [2, 2, 0]
+    assert "has_scavenger_class" in capsys.readouterr().err
+    assert read_report(released_run) == expected
 
 
 def test_released_run_can_be_inspected(released_run, capsys):
@@ -86,15 +94,16 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
     assert drained_links == {0}
 
 
-def test_released_controller_store_opens_whole_and_stays_frozen(released_run):
+def test_released_controller_store_opens_whole_and_stays_frozen(released_run, request):
     path = released_run / "nodes/controller-1/store.sqlite"
     rebind_controller_store(path)
     config = read_controller_config(released_run / "deployment", 1)
     settings = RunDirectory(released_run).read_manifest().settings
     logged = []
     with closing(SqliteStore(path)) as store:
-        reservations = decode_value(store.load(), dict)["reservations"]
+        record = decode_value(store.load(), dict)
         controller = Controller(config, settings, store, logged.append, settings.epoch_s + 20, 1)
-    assert reservations.keys() == config.safe_allowances.keys()
+    if "0.1.0" in request.node.name:  # Later releases store no reservations.
+        assert record["reservations"].keys() == config.safe_allowances.keys()
     assert logged[0].has_store
     assert controller.is_frozen

@@ -50,7 +50,7 @@ from geltrun.ops.history.node_logs import (
 from geltrun.ops.history.reading import get_read_time, list_log_paths, read_history_events
 from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
-from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.parallel import create_parallel
 
@@ -181,6 +181,11 @@ class _Evaluation:
     @classmethod
     def from_directory(cls, directory: RunDirectory, options: EvaluationOptions) -> "_Evaluation":
         cycle_count = directory.read_manifest().cycle_count
+        if read_json(directory.manifest_path, dict)["settings"].get("has_scavenger_class"):
+            raise InputError(
+                f"{directory.manifest_path} sets has_scavenger_class, whose traffic only version "
+                "0.2 can evaluate; set it to false to evaluate the other traffic alone"
+            )
         scenario = read_scenario(directory.scenario_directory)
         catalog = DeploymentCatalog(directory.deployment_directory)
         deployments = list(map(read_deployment, catalog.list_directories()))
