@@ -55,7 +55,9 @@ def measure_changes(seed: int, share_mode: ShareMode) -> list[list[object]]:
         scenario, deployment, settings, slices, Environment(), Controller, has_share_agents=True
     )
     world.start_nodes()
-    added = circuits.add_circuit(scenario.topology, "NEW", [names[0], names[-1]], 100.0, 50.0)
+    added = circuits.add_circuit(
+        scenario.topology, "NEW", [names[0], names[-1]], latency_ms=50.0, capacity_gbps=100.0
+    )
     rows: list[list[object]] = []
     for change, topology in ("add", added), ("retire", circuits.set_capacity(added, "NEW", 0.0)):
         target = circuits.recompute_safe_plans(circuits.replace_topology(source, topology))

@@ -32,6 +32,13 @@ write already supersedes the racing step. The test removes both.
 
 The simulation does not destroy the last of three or more copies of a record, which no design could survive.
 
+## Concurrent drains
+
+Two drains could each pass the check against cutting off a site, and together cut it off. A ballot would order them, but it needs every
+router, and a drain must work in a partition. Writing the drain, checking again and reverting it would cut the site off briefly, and could
+revert another command's confirmed drain of the same link. So `drain` and `circuit retire` first write a proposal, a record on which no
+router acts, and then read the others'. Both commands can be refused. Commands that reach no common router still do not see each other.
+
 ## Circuits
 
 A record that overrides a link's capacity would have been less work, but a new bundle needs shares, policers and adjacencies, and a retired

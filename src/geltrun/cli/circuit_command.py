@@ -8,7 +8,7 @@ from geltrun.cli.change_preview import Preview, add_preview_arguments
 from geltrun.cli.operation_options import add_cluster_arguments, print_skipped_nodes, run_operation
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_LATENCY_MS
+from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
 from geltrun.model.topology import Topology
 from geltrun.ops.operations import circuits
 from geltrun.ops.operations.client import OperatorClient
@@ -34,9 +34,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
             add("sites", nargs=2, metavar="SITE")
             add("--latency-ms", type=build_range_parser(0.0, MAX_LATENCY_MS), required=True)
         if name == "retire":
-            subparser.set_defaults(capacity_gbps=0.0)
+            subparser.set_defaults(capacity_gbps=0.0, reverse_capacity_gbps=0.0)
         else:
             add("--capacity-gbps", type=parse_positive_number, required=True, help="per direction")
+            add(
+                "--reverse-capacity-gbps",
+                type=build_range_parser(0.0, MAX_RATE_GBPS),
+                help="from its second site to its first, if the directions differ",
+            )
         add_preview_arguments(subparser)
 
 
@@ -53,7 +58,10 @@ def run_command(arguments: argparse.Namespace) -> int:
         if target not in loaded:
             target = circuits.recompute_safe_plans(target)
         migration = Migration(client, source.deployment_id, target)
-        await migration.apply_all_steps()
+        get_link = source.network.topology.get_link_index
+        links = [get_link(arguments.circuit)] if arguments.change == "retire" else []
+        async with preview.exclude_conflicts(client, states, links, (), arguments.force):
+            await migration.apply_all_steps()
         print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
         print_skipped_nodes(migration.skipped_nodes)
 
@@ -61,10 +69,11 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:
+    capacities_gbps = arguments.capacity_gbps, arguments.reverse_capacity_gbps
     if arguments.change != "add":
-        return circuits.set_capacity(topology, arguments.circuit, arguments.capacity_gbps)
+        return circuits.set_capacity(topology, arguments.circuit, *capacities_gbps)
     return circuits.add_circuit(
-        topology, arguments.circuit, arguments.sites, arguments.capacity_gbps, arguments.latency_ms
+        topology, arguments.circuit, arguments.sites, arguments.latency_ms, *capacities_gbps
     )
 
 

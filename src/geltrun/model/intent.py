@@ -21,6 +21,9 @@ class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
     FREEZE = "freeze"
+    # Set while a command prepares to remove the link or site. Only other commands read them.
+    LINK_PROPOSAL = "link_proposal"
+    SITE_PROPOSAL = "site_proposal"
     BALLOT = "ballot"  # its version names the only command that may write the next two kinds
     DEPLOYMENT = "deployment"
     SHARE_MODE = "share_mode"
@@ -30,6 +33,8 @@ _INDEX_COUNTS = {
     IntentKind.LINK_DRAIN: MAX_LINK_COUNT,
     IntentKind.SITE_DRAIN: MAX_SITE_COUNT,
     IntentKind.FREEZE: MAX_SITE_COUNT,
+    IntentKind.LINK_PROPOSAL: MAX_LINK_COUNT,
+    IntentKind.SITE_PROPOSAL: MAX_SITE_COUNT,
 }
 
 
@@ -53,7 +58,7 @@ class Version(NamedTuple):
 class IntentRecord:
     key: IntentKey
     version: Version
-    is_set: bool = False  # of a drain or a freeze
+    is_set: bool = False  # of a drain, a freeze or a proposal
     selections: tuple[Selection, ...] = ()  # of kind DEPLOYMENT, by slice
     share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
 

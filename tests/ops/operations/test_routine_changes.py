@@ -3,17 +3,29 @@
 import json
 import shutil
 import signal
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from functools import partial
 
 import numpy as np
 import pytest
 
+from geltrun.cli.change_preview import Preview
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.events import ForwardingChanged, LinkLoadChanged, PlanAccepted, RouterStarted
+from geltrun.model.errors import RunError
+from geltrun.model.events import (
+    ForwardingChanged,
+    IntentChanged,
+    LinkLoadChanged,
+    PlanAccepted,
+    RouterStarted,
+)
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.operations import drain
 from geltrun.storage.deployment import read_network
 from tests.commands import list_events, run_command, start_command, wait_until
 from tests.topologies import build_topology
@@ -125,6 +137,51 @@ def test_forced_drain_of_repeated_links_cuts_a_site_off(cluster, run_operation):
     wait_until(lambda: cluster.get_reading(4).slice_load_gbps.sum() > 3.9, 25)
 
 
+@pytest.mark.parametrize("command", ["drain CLUSTER --link 5", "circuit retire CLUSTER 5"])
+def test_change_is_refused_if_a_drain_has_overtaken_its_check(run_operation, monkeypatch, command):
+    def review_and_drain(preview, arguments):
+        monkeypatch.undo()
+        assert preview.review_change(arguments)
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(run_operation, "drain CLUSTER --link 4").result()
+        return True
+
+    monkeypatch.setattr(Preview, "review_change", review_and_drain)
+    output = run_operation(command, expected_status=2)
+    run_operation("undrain CLUSTER --link 4")
+    assert "another command is removing link 4" in output
+    assert "cut off site 's4'" in output
+
+
+def test_concurrent_drains_never_cut_a_site_off(cluster, run_operation, monkeypatch):
+    def review_together(preview, arguments):
+        is_applied = review_change(preview, arguments)
+        barrier.wait(60)
+        return is_applied
+
+    review_change, barrier = Preview.review_change, threading.Barrier(2)
+    monkeypatch.setattr(Preview, "review_change", review_together)
+    since_index = len(cluster.list_events(0, IntentChanged))
+    with ThreadPoolExecutor(2) as executor:
+        drain_link = partial(run_command, "drain", cluster.directory, "--timeout", 30, "--link")
+        assert sorted(executor.map(drain_link, [4, 5])) in ([0, 2], [2, 2])
+    changes = cluster.list_events(0, IntentChanged)[since_index:]
+    assert all(len(change.drained_links) < 2 for change in changes)
+    run_operation("undrain CLUSTER --link 4 5")
+
+
+def test_undrain_withdraws_the_proposal_of_a_killed_drain(run_operation, monkeypatch):
+    def fail_write(*_):
+        raise RunError("killed")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(drain, "write_flags", fail_write)
+        run_operation("drain CLUSTER --link 4", expected_status=3)
+    assert "removing link 4" in run_operation("drain CLUSTER --link 5", expected_status=2)
+    for command in "undrain CLUSTER --link 4", "drain CLUSTER --link 5", "undrain CLUSTER --link 5":
+        run_operation(command)
+
+
 def test_paused_drained_router_does_not_fail_another_drain(cluster, run_operation):
     run_operation("drain CLUSTER --site s4")
     cluster.processes["router-4"].send_signal(signal.SIGSTOP)
@@ -175,6 +232,24 @@ def test_drained_router_that_is_switched_off_blocks_no_circuit_change(cluster, r
     cluster.wait_for_plans()
     wait_until(lambda: cluster.get_reading(4).capacity_gbps.tolist() == [800, 2], 25)
     run_operation("undrain CLUSTER --site s4")
+
+
+def test_circuit_keeps_unequal_directions(cluster, run_operation):
+    def wait_for_capacities(expected_gbps):
+        wait_until(
+            lambda: [cluster.get_reading(s).capacity_gbps[-1] for s in (1, 3)] == expected_gbps, 25
+        )
+
+    options = "--capacity-gbps 100 --reverse-capacity-gbps 80 --latency-ms 1"
+    for _ in range(2):
+        run_operation(f"circuit add CLUSTER X-3 s1 s3 {options}")
+    wait_for_capacities([100, 80])
+    command = "circuit resize CLUSTER X-3 --capacity-gbps 200"
+    assert "100 Gbps from 's1' and 80 Gbps back" in run_operation(command, expected_status=2)
+    run_operation(f"{command} --reverse-capacity-gbps 0")
+    wait_for_capacities([200, 0])
+    run_operation("circuit retire CLUSTER X-3")
+    wait_for_capacities([0, 0])
 
 
 def test_restored_machine_admits_nothing_until_it_is_sent_the_deployment(cluster, run_operation):

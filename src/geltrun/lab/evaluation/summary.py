@@ -174,13 +174,14 @@ class RunSummary:
         is_unservable = ~self.is_servable & (demands.rate_gbps > 0)
         is_self = is_unservable & (demands.source == demands.target)
         is_unreachable = is_unservable & ~is_self
+        link_gbps = self.history.network.topology.compute_link_capacity()
         return schema.UnservableDemand(
             int(is_self.sum()),
             float(demands.rate_gbps[is_self].sum()),
             int(is_unreachable.sum()),
             float(demands.rate_gbps[is_unreachable].sum()),
             self._list_largest_losses(is_unservable),
-            np.flatnonzero(self.history.network.topology.link_capacity_gbps == 0).tolist(),
+            np.flatnonzero(~link_gbps.any(axis=1)).tolist(),
         )
 
     def _list_largest_losses(self, is_selected: BoolArray) -> list[schema.PairTraffic]:

@@ -18,12 +18,21 @@ from geltrun.te.provision.safe_plans import compute_safe_routings
 from geltrun.te.provision.workers import start_workers
 
 
-def set_capacity(topology: Topology, link_name: str, capacity_gbps: float) -> Topology:
+def set_capacity(
+    topology: Topology, link_name: str, capacity_gbps: float, reverse_gbps: float | None = None
+) -> Topology:
     """A retired circuit keeps its row, with a capacity of 0, so that no index changes."""
     link, link_gbps = topology.get_link_index(link_name), topology.compute_link_capacity()
-    if np.all(link_gbps[link] == capacity_gbps):
+    if reverse_gbps is None and link in (topology.reverse_capacity_gbps or {}):
+        source_name = topology.site_names[topology.link_source[link]]
+        raise InputError(
+            f"circuit {link_name} has {link_gbps[link, 0]:g} Gbps from {source_name!r} and "
+            f"{link_gbps[link, 1]:g} Gbps back; pass --reverse-capacity-gbps too"
+        )
+    new_gbps = [capacity_gbps, capacity_gbps if reverse_gbps is None else reverse_gbps]
+    if link_gbps[link].tolist() == new_gbps:
         return topology
-    link_gbps[link] = capacity_gbps
+    link_gbps[link] = new_gbps
     return topology.replace_capacity(link_gbps)
 
 
@@ -31,8 +40,9 @@ def add_circuit(
     topology: Topology,
     circuit_id: str,
     site_names: list[str],
-    capacity_gbps: float,
     latency_ms: float,
+    capacity_gbps: float,
+    reverse_gbps: float | None = None,
 ) -> Topology:
     check_count("the circuit ID", "characters", len(circuit_id), 1, MAX_SITE_NAME_LENGTH)
     check_count("the topology", "links", topology.link_count + 1, 1, MAX_LINK_COUNT)
@@ -40,14 +50,18 @@ def add_circuit(
     if source == target:
         raise InputError(f"both ends are {site_names[0]!r}; expected two different sites")
     circuit_ids = topology.circuit_ids or {}
+    sent_gbps = {
+        source: capacity_gbps,
+        target: capacity_gbps if reverse_gbps is None else reverse_gbps,
+    }
     if circuit_id in circuit_ids.values():
         link = topology.get_link_index(f"id:{circuit_id}")
-        ends = {topology.link_source[link], topology.link_target[link]}
-        existing = ends, topology.link_capacity_gbps[link], topology.link_latency_ms[link]
-        if existing != ({source, target}, capacity_gbps, latency_ms):
+        ends = topology.link_source[link], topology.link_target[link]
+        existing_gbps = dict(zip(ends, topology.compute_link_capacity()[link], strict=True))
+        if (existing_gbps, topology.link_latency_ms[link]) != (sent_gbps, latency_ms):
             raise InputError(f"circuit {circuit_id!r} exists with other ends, capacity or latency")
         return topology
-    return replace(
+    extended = replace(
         topology,
         link_source=np.append(topology.link_source, np.int32(source)),
         link_target=np.append(topology.link_target, np.int32(target)),
@@ -55,6 +69,7 @@ def add_circuit(
         link_latency_ms=np.append(topology.link_latency_ms, latency_ms),
         circuit_ids=circuit_ids | {topology.link_count: circuit_id},
     )
+    return set_capacity(extended, f"row:{topology.link_count}", *sent_gbps.values())
 
 
 def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:

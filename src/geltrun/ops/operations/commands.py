@@ -65,7 +65,7 @@ def read_quorum(sites: Collection[int]) -> Command[States]:
 def write_flags(
     states: States, keys: Collection[IntentKey], is_set: bool, version: Version
 ) -> Command[None]:
-    """Set or clear drains or freezes on the routers of ``states``, from ``read_quorum``."""
+    """Set or clear ``keys`` on the routers of ``states``, from ``read_quorum``."""
     sites = {site for site, state in states.items() if state.software_version}
     required_count = min(COPY_COUNT, len(sites))
     version = raise_version(states, version)
@@ -90,6 +90,18 @@ def write_flags(
     for key in keys:
         if key in latest and latest[key].is_set != is_set:
             raise RunError(f"a later command has reversed {key.kind} {key.target}")
+
+
+def write_proposals(
+    states: States, keys: Collection[IntentKey], version: Version
+) -> Command[States]:
+    """Set the proposals ``keys``, and return the states afterwards.
+
+    Each command writes before it reads. So of two concurrent commands that reach a common router,
+    at least one reads the other's proposal, or the drain that has replaced it.
+    """
+    yield from write_flags(states, keys, True, version)
+    return (yield from read_quorum(states.keys()))
 
 
 def wait_for_routers(

@@ -5,7 +5,7 @@ from dataclasses import dataclass, replace
 
 import numpy as np
 from scipy.sparse import csr_array
-from scipy.sparse.csgraph import connected_components
+from scipy.sparse.csgraph import shortest_path
 
 from geltrun.model.arrays import BoolArray
 from geltrun.model.deployment import Deployment
@@ -52,17 +52,15 @@ class Conditions:
 
     def find_connected_pairs(self, topology: Topology) -> BoolArray:
         """Return ``[source, target]``: whether a path exists that transits no drained site."""
-        capacity_gbps = topology.compute_arc_capacity(self.unusable_links)
-        is_live = np.repeat(capacity_gbps.reshape(-1, 2).min(axis=1) > 0, 2)
-        is_adjacent = np.eye(topology.site_count, dtype=bool)
-        is_adjacent[topology.arc_tail[is_live], topology.arc_head[is_live]] = True
-        transit_sites = np.delete(np.arange(topology.site_count), list(self.drained_sites))
-        component = connected_components(is_adjacent[np.ix_(transit_sites, transit_sites)])[1]
-        is_member = csr_array(
-            (np.ones(len(component), bool), (transit_sites, component)), is_adjacent.shape
-        )
-        is_attached = csr_array(is_adjacent) @ is_member  # [site, component]
-        is_connected: BoolArray = is_adjacent | (is_attached @ is_attached.T).toarray()
+        site_count, tail = topology.site_count, topology.arc_tail
+        is_live = topology.compute_arc_capacity(self.unusable_links) > 0
+        # A drained site sends from a second vertex, which no arc enters.
+        sender = np.arange(site_count)
+        sender[list(self.drained_sites)] += site_count
+        arcs = sender[tail[is_live]], topology.arc_head[is_live]
+        graph = csr_array((np.ones(is_live.sum()), arcs), (2 * site_count, 2 * site_count))
+        hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :site_count]
+        is_connected: BoolArray = np.isfinite(hop_count) | np.eye(site_count, dtype=bool)
         return is_connected
 
     def predict_delivered_gbps(self, deployment: Deployment, share_mode: ShareMode) -> float:
@@ -74,7 +72,8 @@ def check_connectivity(
     site_names: tuple[str, ...], was_connected: BoolArray, is_connected: BoolArray
 ) -> None:
     """Raise ``InputError`` if any pair ``[source, target]`` would lose its last path."""
-    lost_count = (was_connected & ~is_connected).sum(axis=1)
+    is_lost = was_connected & ~is_connected
+    lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
         raise InputError(
             f"this would cut off site {site_names[lost_count.argmax()]!r} from "
