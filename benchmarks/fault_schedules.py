@@ -21,7 +21,7 @@ from checking.exploration import (
 )
 from checking.fuzzing import FaultSchedule
 from checking.invariants import InvariantError
-from checking.operator import OperatorSchedule
+from checking.operator import MigrationSchedule, OperatorSchedule
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Deployment
 from geltrun.model.scenario import Scenario
@@ -83,6 +83,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--schedules", type=int, default=100_000, help="1 also prints every event")
     parser.add_argument("--real-planner", action="store_true", help="on the demo network")
     parser.add_argument("--operator", action="store_true", help="also drain, freeze and migrate")
+    parser.add_argument("--migrations", action="store_true", help="--operator with short faults")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument(
         "--mixed", action="store_true", help="plain, --operator and --shares by seed"
@@ -103,7 +104,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
     else:
         types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
-        if not arguments.mixed:
+        if arguments.migrations:
+            types = [MigrationSchedule]
+        elif not arguments.mixed:
             types = [types[2 if arguments.shares else arguments.operator]]
         network = build_demo_network() if arguments.real_planner else None
         jobs = [

@@ -69,6 +69,7 @@ class RandomEnvironment(Environment):
         }
         # A slow channel leaves time for fewer rounds of prices, which are most of the CPU time.
         self._share_delay_s = generator.choice([0.0] + [0.4] * 9)
+        self.duration_scales_s = [0.1, 2.0, SETTINGS.cycle_s, MAX_OUTAGE_CYCLES * SETTINGS.cycle_s]
         self.is_healed = False
         self.last_fault_end_s = 0.0
         self.fault_count: Counter[str] = Counter()
@@ -82,8 +83,7 @@ class RandomEnvironment(Environment):
 
     def draw_duration(self) -> float:
         """Return a time on the scale of a round trip, a retry, a cycle or a lease."""
-        cycle_s = SETTINGS.cycle_s
-        scale_s = self._generator.choice([0.1, 2.0, cycle_s, MAX_OUTAGE_CYCLES * cycle_s])
+        scale_s = self._generator.choice(self.duration_scales_s)
         duration_s = self._generator.uniform(0, scale_s)
         self.last_fault_end_s = max(self.last_fault_end_s, self._get_time() + duration_s)
         return duration_s

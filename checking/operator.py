@@ -45,6 +45,8 @@ from geltrun.router.lease import RouterRecord
 FOLLOW_INTERVAL_S = 3.0
 PROMISED_COPY_COUNT = 3
 DRAINED_LINK_COUNT = 3
+SHORT_FAULT_WEIGHT = 40  # each of the four other scales of duration has weight 1
+OVERLAP_PROBABILITY = 0.03
 
 
 @dataclass(frozen=True, eq=False)
@@ -77,7 +79,7 @@ class OperatedWorld(CheckedWorld):
     def start_nodes(self) -> None:
         self._operations: dict[IntentKey, list[_Operation]] = {}
         self._copy_holders: dict[IntentRecord, set[int]] = defaultdict(set)  # at any time
-        self._running_count = 0
+        self.running_command_count = 0
         self._checked_down_links: list[frozenset[int]] = []
         super().start_nodes()
         self._follow_routers()
@@ -100,7 +102,7 @@ class OperatedWorld(CheckedWorld):
 
         def record_outcome(error: Exception | None) -> None:
             outcomes.append(error)
-            self._running_count -= 1
+            self.running_command_count -= 1
             for operation in operations.values():
                 operation.confirmed_at_s = inf if error else self.scheduler.now_s
 
@@ -108,12 +110,12 @@ class OperatedWorld(CheckedWorld):
         operations = {key: _Operation(value, self.scheduler.now_s) for key, value in values.items()}
         for key, operation in operations.items():
             self._operations.setdefault(key, []).append(operation)
-        self._running_count += 1
+        self.running_command_count += 1
         CommandRunner(self, command, record_outcome, unreachable_sites)
         return outcomes
 
     def finish_commands(self) -> None:
-        while self._running_count:
+        while self.running_command_count:
             self.run_until(self.scheduler.now_s + 0.1)
 
     def run_until_recovered(self, max_cycle_count: int) -> int:
@@ -202,12 +204,11 @@ class OperatedWorld(CheckedWorld):
         self.scheduler.call_later(FOLLOW_INTERVAL_S, self._follow_routers)
 
     def _list_forwarding_routers(self) -> list[RouterProcess]:
-        """Return the trusted routers whose traffic some neighbour accepts."""
+        """Return the routers whose traffic some neighbour accepts."""
         return [
             router
             for site, router in self.routers.items()
-            if router.core.is_trusted
-            and any(
+            if any(
                 not other.synchronizer.bundles.get(site, frozenset())
                 <= other.synchronizer.down_links
                 for other in self.routers.values()
@@ -220,7 +221,7 @@ class OperatedWorld(CheckedWorld):
             allowance = self.get_allowance(router)
             total[router.slice_index, allowance.arc] += allowance.fraction
         self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
-        for router in routers:
+        for router in _select_trusted(routers):
             arcs = self._topology.find_outgoing_arcs(router.node.index)
             excess = total[:, arcs] - router.core.shares.policer_share
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
@@ -236,7 +237,13 @@ class OperatedWorld(CheckedWorld):
             self._checked_down_links = down_links
             self._check_share(0)
         if has_distant_modes(self.routers.values()):
-            self._check_invariant(not has_distant_modes(self._list_forwarding_routers()), "mode")
+            routers = _select_trusted(self._list_forwarding_routers())
+            self._check_invariant(not has_distant_modes(routers), "mode")
+
+
+def _select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
+    """A router that is catching up may have an old policer and mode, but its allowance counts."""
+    return [router for router in routers if router.core.is_trusted]
 
 
 def set_flag(site_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:
@@ -280,20 +287,19 @@ class OperatorSchedule(FaultSchedule):
         )
 
     def _start_commands(self) -> None:
-        generator, environment, now_s = (
-            self._generator,
-            self.environment,
-            self.world.scheduler.now_s,
-        )
-        if environment.is_healed:
+        if self.environment.is_healed:
             return
-        clock_s = now_s + generator.uniform(-1, 1) * SETTINGS.clock_error_s
+        self._start_random_command()
+        delay_s = self._generator.uniform(0, self._generator.choice([0.2, 2.0, SETTINGS.cycle_s]))
+        self.world.scheduler.call_later(delay_s, self._start_commands)
+
+    def _start_random_command(self) -> None:
+        generator = self._generator
+        clock_s = self.world.scheduler.now_s + generator.uniform(-1, 1) * SETTINGS.clock_error_s
         start_command = generator.choice(
             [self._start_flag_command] * 2 + [self._start_migration] * 5 + [self._start_mode_change]
         )
         start_command(Version(int(clock_s * 1000), generator.getrandbits(63)))
-        delay_s = generator.uniform(0, generator.choice([0.2, 2.0, SETTINGS.cycle_s]))
-        self.world.scheduler.call_later(delay_s, self._start_commands)
 
     def _start_flag_command(self, version: Version) -> None:
         generator, network = self._generator, self.world.deployment.network
@@ -324,6 +330,25 @@ class OperatorSchedule(FaultSchedule):
         site_slice = self.world.deployment.network.site_slice.tolist()
         command = ballot.change_share_mode(site_slice, mode, version)
         self.world.start_command(command, {SHARE_MODE_KEY: mode})
+
+
+class MigrationSchedule(OperatorSchedule):
+    """Faults are mostly short and commands seldom overlap, so that many steps complete.
+
+    A step needs every router and an unsuperseded ballot, which ``OperatorSchedule`` seldom leaves.
+    """
+
+    def run(self) -> int:
+        self.environment.duration_scales_s += [0.1] * SHORT_FAULT_WEIGHT
+        return super().run()
+
+    def _start_commands(self) -> None:
+        world, generator = self.world, self._generator
+        if self.environment.is_healed:
+            return
+        if not world.running_command_count or generator.random() < OVERLAP_PROBABILITY:
+            self._start_random_command()
+        world.scheduler.call_later(generator.uniform(0, 1.0), self._start_commands)
 
 
 def _reverse_shares(deployment: Deployment) -> Deployment:

@@ -34,9 +34,9 @@ LINKS = [(0, 1, 100, 1), (1, 2, 100, 1)]
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-def run_schedules():
+def run_schedules(schedule_type=operator.OperatorSchedule):
     """Return each schedule's cycles to recovery, or raise ``InvariantError``."""
-    return [operator.OperatorSchedule(seed).run() for seed in range(1, 30)]
+    return [schedule_type(seed).run() for seed in range(1, 30)]
 
 
 def build_network(links, site_slice=(0, 1, 1)):
@@ -47,18 +47,25 @@ def test_commands_in_any_permitted_order_are_safe_under_faults():
     assert np.median(run_schedules()) == 1
 
 
+def test_many_migration_steps_complete_safely_under_short_faults():
+    schedules = [operator.MigrationSchedule(seed) for seed in range(1, 16)]
+    assert np.median([schedule.run() for schedule in schedules]) == 1
+    logged = [event for schedule in schedules for *_, event in schedule.world.history]
+    assert sum(isinstance(event, MigrationStepApplied) for event in logged) > 200
+
+
 @pytest.mark.parametrize(
     ("module", "name", "replacement"),
     [
+        (ballot, "check_step", lambda *_: None),
         (migration, "compute_usable_share", lambda config: config.share),
         (migration, "compute_safe_allowance", lambda config: config.safe_routing.allowance),
     ],
 )
 def test_each_rule_of_a_migration_is_needed(monkeypatch, module, name, replacement):
-    monkeypatch.setattr(IntentReplica, "detect_skipped_step", lambda *_: None)  # a second defence
     monkeypatch.setattr(module, name, replacement)
     with pytest.raises(InvariantError, match=r"capacity|policer"):
-        run_schedules()
+        run_schedules(operator.MigrationSchedule)
 
 
 def test_command_that_no_router_stores_is_found_lost(monkeypatch):
