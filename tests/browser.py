@@ -1,6 +1,7 @@
 """The system's Chromium, driven by Playwright."""
 
 from contextlib import contextmanager
+from urllib.parse import urlsplit
 
 from playwright.sync_api import sync_playwright
 
@@ -8,8 +9,10 @@ BROWSER_OPTIONS = ["--disable-gpu", "--disable-quic"]
 
 
 def is_error(message):
-    """A request to a server that the test has stopped is no error of the page."""
-    return message.type == "error" and "net::ERR_" not in message.text
+    """A query to a server that the test has stopped is no error of the page."""
+    url = urlsplit(message.location["url"])
+    is_query = url.hostname == "127.0.0.1" and url.path.endswith(".json")
+    return message.type == "error" and not (is_query and "net::ERR_" in message.text)
 
 
 @contextmanager

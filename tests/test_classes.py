@@ -12,13 +12,24 @@ import numpy as np
 import pytest
 from pytest import approx
 
+from benchmarks.inspection import scrape_metrics
 from geltrun.lab.generator.classes import assign_classes
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.classes import LatencyBound, TrafficClass
+from geltrun.model.events import PlanAccepted
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.traffic import TrafficSeries
+from geltrun.node.metrics import Metric
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
-from tests.commands import read_process_ids, read_view, run_command, start_command, wait_until
+from geltrun.storage.run_directory import RunDirectory
+from tests.commands import (
+    list_events,
+    read_process_ids,
+    read_view,
+    run_command,
+    start_command,
+    wait_until,
+)
 from tests.topologies import build_topology
 
 INTERACTIVE, DEFAULT, BULK = TrafficClass
@@ -153,6 +164,21 @@ def test_a_running_cluster_migrates_to_a_deployment_with_classes(tmp_path, capsy
         for step in "prepare", "commit":
             assert run_command("migrate", step, directory, "--to", tmp_path / "target") == 0
         wait_until(lambda: has_policies(9))
+
+
+def test_a_router_exports_every_metric_of_classes(tmp_path):
+    write_scenario(build_scenario({(0, INTERACTIVE): 20}, cycle_count=200), tmp_path / "scenario")
+    directory = tmp_path / "run"
+    names = [each.exported_name for each in Metric if "traffic_class" in each.label_names]
+
+    def has_metrics():
+        text = scrape_metrics(RunDirectory(directory), "router-0")
+        return names and all(f"\n{name}{{" in text for name in names)
+
+    with start_command("run", tmp_path / "scenario", "--output", directory, "--cycle-seconds", 2):
+        wait_until(lambda: read_process_ids(directory))
+        wait_until(lambda: list_events(directory, "router-0", PlanAccepted))
+        wait_until(has_metrics, 25)
 
 
 def test_a_deployment_without_the_classes_of_the_scenario_is_refused(tmp_path, capsys):

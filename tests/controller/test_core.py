@@ -1,7 +1,9 @@
 """A controller and its routers, wired together in memory. Each event also checks the invariants."""
 
+from collections import Counter
 from dataclasses import replace
 from functools import partial
+from itertools import product
 
 import numpy as np
 import pytest
@@ -90,11 +92,14 @@ def restart_controller(world):
     world.start_controller(world.machines[CONTROLLER])
 
 
-def test_each_cycle_from_the_first_takes_at_most_two_plans_per_router():
+def test_each_cycle_from_the_first_takes_two_plans_per_router():
     world = start_world()
     assert list_bridge_cycles(world) == [4, 4, 4]
     run_cycles(world, 2)
-    assert sum(isinstance(event, PlanSent) for *_, event in world.history) <= 3 * 2 * 3
+    sent = [event for *_, event in world.history if isinstance(event, PlanSent)]
+    counts = Counter((SETTINGS.get_cycle(event.time_s), event.headend) for event in sent)
+    # The first plan of router 2 grants its whole target and has no earlier lease to renew.
+    assert counts == dict.fromkeys(product(range(3), (2, 3, 4)), 2) | {(0, 2): 1}
 
 
 @pytest.mark.parametrize("delay_s", [0.125, 3.0, 25.0])

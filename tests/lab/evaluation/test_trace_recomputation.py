@@ -60,12 +60,15 @@ def scenario_and_deployment():
     return scenario, provision_deployment(scenario.topology, scenario.history, settings)
 
 
-@pytest.mark.parametrize("mode", Mode)
-def test_the_trace_reproduces_the_report(tmp_path, scenario_and_deployment, mode):
+@pytest.mark.parametrize(
+    ("mode", "share_mode"),
+    [*((mode, ShareMode.STATIC) for mode in Mode), (Mode.BUDGETED, ShareMode.DYNAMIC)],
+)
+def test_the_trace_reproduces_the_report(tmp_path, scenario_and_deployment, mode, share_mode):
     (scenario, deployment), directory = scenario_and_deployment, RunDirectory(tmp_path)
     write_scenario(scenario, directory.scenario_directory)
     write_deployment(deployment, directory.deployment_directory)
-    settings = ClusterSettings(mode, share_mode=ShareMode.DYNAMIC)
+    settings = ClusterSettings(mode, share_mode=share_mode)
     simulate_scenario(scenario, deployment, settings, 3, directory, worker_count=1)
     report = evaluate_run(directory, True, EvaluationOptions(has_baselines=False))
 

@@ -132,6 +132,7 @@ def test_exploration_detects_a_planted_bug(monkeypatch, plant_bug):
     [
         (planted_bugs.acknowledge_before_fsync, "durability"),
         (planted_bugs.omit_shrink_phase, "overload"),
+        (planted_bugs.omit_bridge, "overload"),
         (planted_bugs.omit_bridge, "fallback"),
         (planted_bugs.omit_fencing, "durability"),
     ],

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from geltrun.model import events
-from geltrun.model.plan import NO_POLICIES
+from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
@@ -135,6 +135,20 @@ def test_a_detour_beyond_the_segment_depth_is_told_apart_from_capacity(
     assert read_cause(run, capsys, 0) == expected
     cause = read_view(capsys, "show", tmp_path, "demand", "s1", "s3")["limited_by"]
     assert cause == ("segment_depth" if depth == 1 else "no_path")
+
+
+def test_a_drained_member_is_told_apart_from_capacity(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[45, 45]])
+    run.log_router(2, events.IntentChanged(0.5, (2,), (), ()))
+    for site in 0, 1:
+        run.install_plan(site, 1, 25)
+    assert read_cause(run, capsys, 0) == "drain"
+
+
+def test_a_recovering_headend_is_told_apart_from_a_missing_path(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    run.change_table(0, 1, NO_POLICIES, ForwardingKind.EMPTY)
+    assert read_cause(run, capsys, 0) == "recovery"
 
 
 @pytest.mark.parametrize(

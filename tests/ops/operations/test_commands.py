@@ -178,7 +178,8 @@ def test_drained_site_sends_only_its_own_traffic(cluster):
     wait_until(lambda: cluster.get_sent_rates(2).sum() == own_gbps, 25)
     cluster.wait_until_delivered()
     run_command("undrain", cluster.directory, "--site", "s2")
-    wait_until(lambda: cluster.get_sent_rates(2).sum() > 1.2 * OFFERED_GBPS / 6, 25)
+    # Of the 30 equal pairs, 5 start at s2, and 2 more have their only shortest path through it.
+    wait_until(lambda: cluster.get_sent_rates(2).sum() > 0.99 * OFFERED_GBPS * 7 / 30, 25)
 
 
 def test_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):

@@ -183,6 +183,19 @@ def test_a_malformed_response_is_a_lost_read(estimate_rates, response, caplog):
     assert "lost 4 gNMI reads" in caplog.text
 
 
+def test_a_new_demand_has_its_rate_at_its_first_read(estimate_rates):
+    def get_response(time_s):
+        counters = {3: count_bytes(time_s)[3]}
+        if time_s < 5:
+            earlier_times_s.append(time_s)
+        else:
+            counters[2] = int(5 * GIGABIT * (time_s - earlier_times_s[-1]))
+        return build_response(time_s, counters)
+
+    earlier_times_s = []  # of all four routers, so the last is a little after that of router 0
+    assert np.allclose(estimate_rates(get_response)[:2], [[0, 20], [5, 20]], 5e-3)
+
+
 def test_the_counters_of_classes_replace_the_total_of_their_site():
     update = build_leaf_update(2, 7)
     update["path"]["elem"].insert(-1, {"name": "class", "key": {"name": "bulk"}})
