@@ -171,6 +171,17 @@ def test_a_dead_bundle_forwards_nothing_until_it_returns():
         assert not network.forwarders[2].reading.policer_drop_gbps.any()
 
 
+def test_a_one_way_link_delivers_until_it_fails():
+    topology = build_topology([(0, 1, 100, 1)]).replace_capacity(np.array([[100.0, 0.0]]))
+    network = FluidNetwork(topology)
+    network.send_traffic([0, 1], 40)
+    network.run_for(5)
+    assert network.get_delivered(1) == 40
+    network.forwarders[1].set_down_links([0], network.now_s)
+    network.run_for(5)
+    assert network.get_delivered(1) == 0
+
+
 def test_a_repair_reaches_the_failed_bundle_ahead_of_the_step_interval():
     network = build_bottleneck()
     network.send_traffic([0, 2, 4, 5, 6], 100)

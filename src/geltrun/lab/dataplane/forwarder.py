@@ -62,6 +62,7 @@ class Forwarder:
 
     _config: RouterConfig
     _capacity_gbps: FloatArray  # [port], of the live members
+    _cut_sites: list[int]  # the neighbours that have no capacity towards this router
 
     def __init__(
         self, config: RouterConfig, settings: ClusterSettings, log: EventSink, now_s: float
@@ -148,9 +149,9 @@ class Forwarder:
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         self._down_links = own_down_links
-        capacity_gbps = self._topology.compute_arc_capacity(own_down_links)[self.outgoing_arc]
-        if not np.array_equal(capacity_gbps, self._capacity_gbps):
-            self._capacity_gbps = capacity_gbps
+        capacity_gbps, cut_sites = self._compute_port_state(own_down_links)
+        if not np.array_equal(capacity_gbps, self._capacity_gbps) or cut_sites != self._cut_sites:
+            self._capacity_gbps, self._cut_sites = capacity_gbps, cut_sites
             self._pacer.request_step(now_s, is_urgent=True)
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
@@ -208,7 +209,12 @@ class Forwarder:
         self._arc_port = np.full(topology.arc_count, -1, np.int16)
         self._arc_port[self.outgoing_arc] = np.arange(self._port_count)
         down_links = [link for link in self._down_links if link < topology.link_count]
-        self._capacity_gbps = topology.compute_arc_capacity(down_links)[self.outgoing_arc]
+        self._capacity_gbps, self._cut_sites = self._compute_port_state(down_links)
+
+    def _compute_port_state(self, down_links: Collection[int]) -> tuple[FloatArray, list[int]]:
+        capacity_gbps, arcs = self._topology.compute_arc_capacity(down_links), self.outgoing_arc
+        cut_sites = self._topology.arc_head[arcs[capacity_gbps[arcs ^ 1] == 0]]
+        return capacity_gbps[arcs], cut_sites.tolist()
 
     def _build_ingress(self, path_flow_gbps: FloatArray) -> Flows:
         paths = self._policies.paths.select_paths(path_flow_gbps > 0)
@@ -232,9 +238,8 @@ class Forwarder:
     def _forward_flows(self, now_s: float) -> Iterator[Flows]:
         """Update the reading, and return the flows that leave by each port."""
         # A cut-off neighbour's stream, and so its last update, outlives its links.
-        cut_sites = self._topology.arc_head[self.outgoing_arc[self._capacity_gbps == 0]].tolist()
         flows = Flows.from_parts(
-            [flows for site, flows in self._received.items() if site not in cut_sites]
+            [flows for site, flows in self._received.items() if site not in self._cut_sites]
         )
         is_delivered = flows.header["segment_count"] == 0
         port = np.full(len(is_delivered), -1, np.int16)
