@@ -255,7 +255,7 @@ def check_leases(audit):
         if status.kind == "safe":
             is_held &= clock_s >= end_s
         else:
-            is_held &= clock_s <= end_s + settings.clock_error_s
+            is_held &= min(clock_s, time_s) <= end_s + settings.clock_error_s
         yield is_held, time_s, f"router-{site} is in {status.kind} {clock_s - end_s:+.2f} s"
 
 

@@ -4,8 +4,10 @@ No controller affects a share, so one world of all sites without controllers det
 writes a file per cycle, and the other worlds, in other processes, follow it cycle by cycle.
 """
 
+import math
 import pickle
 import time
+from dataclasses import replace
 from pathlib import Path
 from typing import NamedTuple
 
@@ -27,7 +29,11 @@ class ShareTimeline(NamedTuple):
         # A slice's routers hold equal grants, which pickle stores once if they are one object.
         units = {change.shares.granted_units: change.shares.granted_units for change in changes}
         rows = [
-            (time_s, site, units[shares.granted_units], shares.policer_share)
+            ShareChange(
+                time_s,
+                site,
+                replace(shares, granted_units=units[shares.granted_units], expires_at_s=math.inf),
+            )
             for time_s, site, shares in changes
         ]
         path = self.directory / "incomplete"
@@ -38,5 +44,5 @@ class ShareTimeline(NamedTuple):
         path = self.directory / str(cycle)
         while not path.exists():
             time.sleep(POLL_INTERVAL_S)
-        rows = pickle.loads(path.read_bytes())
-        return [ShareChange(time_s, site, RouterShares(*shares)) for time_s, site, *shares in rows]
+        changes: list[ShareChange] = pickle.loads(path.read_bytes())
+        return changes
