@@ -137,6 +137,7 @@ class DynamicShareSchedule(OperatorSchedule):
     def _restart_at_once(self, site: int) -> None:
         if site in self.world.routers:
             self.world.stop_router(site)
+            self.world.share_network.checkpoints.pop(site, None)
             self.world.start_router(site)
 
     def _restart_owner(self) -> Action:

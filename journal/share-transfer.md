@@ -26,6 +26,7 @@ each of four planted bugs.
 | Relays at 200 to 280 MiB on `growth` with four routers per core | stale messages queued in 8 MiB flow-control windows | six messages in flight; claims as float16; prices in every sixth round | 126 to 156 MiB with one core each, so not a like-for-like figure |
 | 1,217 rollouts of one controller in 250 s | it took each router's copy of the shares, so late copies looked like changes | follow one router; pause after each rollout | 16 in 40 s |
 | `backbone` as processes delivered 8% on a machine at load 190 | stalls of 10 s ended the compressed lease of 8 s, and floors caused more refits | the lease is at least 30 s | 91% at load 60 |
+| The audit restarted 3 of 20 routers while another was down: 75% delivered for a lease | a restarted owner awaits every router's acknowledgment | a checkpoint of its grants in the machine's memory, saved before each report | a process restart moves no share; a power loss still does |
 
 ## What is left
 

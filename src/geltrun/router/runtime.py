@@ -10,7 +10,10 @@ from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 
+import msgspec
+
 from geltrun.model.arrays import FloatArray
+from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import NeighbourLost, TimerDelayed
 from geltrun.model.intent import IntentWrite, OperationalState
@@ -31,6 +34,7 @@ from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.sequencer import Sequencer
+from geltrun.router.shares.agent import ShareCheckpoint
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import StoreError
@@ -77,7 +81,12 @@ class RouterRuntime:
         )
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
-        self._sequencer = Sequencer(self._core, settings, log.append, reading)
+        self._share_checkpoint = None
+        with suppress(msgspec.DecodeError):  # there is none, or one of another version
+            self._share_checkpoint = decode_value(store.load_checkpoint() or b"", ShareCheckpoint)
+        self._sequencer = Sequencer(
+            self._core, settings, log.append, reading, share_checkpoint=self._share_checkpoint
+        )
         self._share_messages: deque[ShareMessage] = deque()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
@@ -299,6 +308,9 @@ class RouterRuntime:
         if self._core.shares.policer_share is not self._policer_share:
             self._policer_share = self._core.shares.policer_share
             self.data_plane.set_policer_share(self._policer_share, now_s)
+        if output.share_checkpoint is not self._share_checkpoint:
+            self._share_checkpoint = output.share_checkpoint
+            self._store.save_checkpoint(encode_value(output.share_checkpoint))
         if output.envelopes:
             causal_context = self.data_plane.get_causal_context()
             for receiver, message in output.envelopes:

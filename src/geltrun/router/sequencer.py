@@ -24,7 +24,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockMonitor, ClockReading
 from geltrun.router.core import PendingWrite, Router
-from geltrun.router.shares.agent import ShareAgent
+from geltrun.router.shares.agent import ShareAgent, ShareCheckpoint
 from geltrun.router.shares.relay import Envelope
 from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
 
@@ -47,6 +47,7 @@ class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # to push to the watchers
     envelopes: list[Envelope]  # to send once the data plane has the router's state
+    share_checkpoint: ShareCheckpoint | None  # to keep before the envelopes are sent
 
 
 @dataclass(frozen=True)
@@ -64,9 +65,11 @@ class Sequencer:
         log: events.EventSink,
         reading: ClockReading,
         has_share_agent: bool = True,
+        share_checkpoint: ShareCheckpoint | None = None,
     ) -> None:
         """Without a share agent, the adapter sets the router's shares."""
         self._envelopes: list[Envelope] = []
+        self._share_checkpoint = share_checkpoint
         self._router = router
         self._settings = settings
         self._log = log
@@ -87,6 +90,7 @@ class Sequencer:
         if step_s := self._clock_monitor.detect_step(reading):
             logger.error("the clock stepped by %+.3f s", step_s)
             self._router.record_clock_step(step_s)
+            self._share_checkpoint = None  # its leases cannot be timed on this clock
             if self.share_agent:
                 self._start_share_agent(reading.now_s)
         if self._clock_monitor.detect_pause(reading) and reading.now_s > self._settings.epoch_s:
@@ -139,7 +143,7 @@ class Sequencer:
         self._release_replies(now_s)
         self._advance_shares(now_s)
         envelopes, self._envelopes = self._envelopes, []
-        return Output(record, self._take_status(), envelopes)
+        return Output(record, self._take_status(), envelopes, self._share_checkpoint)
 
     def get_next_deadline(self) -> float:
         deadlines_s = [self._overdue_at_s]
@@ -152,7 +156,12 @@ class Sequencer:
     def _start_share_agent(self, now_s: float, is_first_start: bool = False) -> None:
         conditions = self._router.get_share_conditions()
         self.share_agent = ShareAgent(
-            conditions, self._settings, now_s, is_first_start, self._router.shares.policer_share
+            conditions,
+            self._settings,
+            now_s,
+            is_first_start,
+            self._router.shares.policer_share,
+            None if self._is_clock_doubted else self._share_checkpoint,
         )
 
     def _advance_shares(self, now_s: float) -> None:
@@ -164,7 +173,9 @@ class Sequencer:
         if self.share_agent and self._is_clock_doubted != was_doubted:
             self._start_share_agent(now_s)  # No lease is timed on a doubted clock.
         if agent := self.share_agent:
-            self._envelopes += agent.advance(self._router.get_share_conditions(), now_s)
+            if envelopes := agent.advance(self._router.get_share_conditions(), now_s):
+                self._envelopes += envelopes
+                self._share_checkpoint = agent.checkpoint
             self._router.set_shares(agent.shares, now_s)
 
     def _begin_write(self, now_s: float) -> tuple[PendingWrite, SendReply | None] | None:

@@ -7,11 +7,13 @@ backup or disk snapshot includes it. A missing marker proves nothing, so it is n
 import hashlib
 import logging
 import os
+from contextlib import suppress
 from pathlib import Path
 
 from geltrun.storage.store import Store, StoreError
 
 MARKER_ROOT = Path("/dev/shm")
+CHECKPOINT_NAME = "checkpoint"
 
 logger = logging.getLogger(__name__)
 
@@ -42,8 +44,20 @@ class MarkedStore:
         self._store.save(record)
         self._remove_other_markers(marker)
 
+    def load_checkpoint(self) -> bytes | None:
+        path = self._directory / CHECKPOINT_NAME
+        return path.read_bytes() if path.exists() and path.stat().st_uid == os.geteuid() else None
+
+    def save_checkpoint(self, checkpoint: bytes) -> None:
+        """Keep state that is valid only if it is the latest. After a failure there is none."""
+        path = self._directory / CHECKPOINT_NAME
+        path.unlink(missing_ok=True)
+        with suppress(OSError):
+            path.with_suffix(".tmp").write_bytes(checkpoint)
+            path.with_suffix(".tmp").replace(path)
+
     def _list_markers(self) -> list[Path]:
-        return list(self._directory.glob("*"))
+        return list(self._directory.glob("?" * 32))
 
     def _remove_other_markers(self, marker: Path) -> None:
         try:

@@ -104,10 +104,26 @@ def test_grants_reach_every_router_if_only_the_relays_cannot_reach_each_other():
 
 
 @pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
-def test_a_restarted_router_regains_its_shares_within_five_seconds(site):
+def test_a_restarted_process_keeps_its_grants_while_another_router_is_down(site):
+    ring = Ring()
+    ring.run_until(50)
+    ring.world.stop_router(5)
+    ring.run_until(153)
+    expected = [ring.get_granted_share(each) for each in range(5)]
+    ring.world.stop_router(site)
+    ring.world.start_router(site)
+    for time_s in 153.2, 156, 170:
+        ring.run_until(time_s)
+        for each in range(5):
+            assert np.array_equal(ring.get_granted_share(each) > 0, expected[each] > 0)
+
+
+@pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
+def test_a_router_regains_its_shares_within_five_seconds_of_a_power_loss(site):
     ring = Ring()
     ring.run_until(103)
     ring.world.stop_router(site)
+    ring.world.share_network.checkpoints.clear()
     ring.world.start_router(site)
     ring.run_until(108)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
@@ -120,6 +136,7 @@ def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_resta
     expected = ring.world.routers[2].core.shares.policer_share
     if is_restart:
         ring.world.stop_router(2)
+        ring.world.share_network.checkpoints.clear()
         ring.world.start_router(2)
         expected = provision_ring().share[:, TOPOLOGY.find_outgoing_arcs(2)]
     else:

@@ -167,8 +167,14 @@ class RouterProcess(Process):
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         has_share_agent = world.share_network is not None
+        checkpoints = world.share_network.checkpoints if world.share_network else {}
         self.sequencer = Sequencer(
-            self.core, world.settings, machine.log, self._read_clocks(), has_share_agent
+            self.core,
+            world.settings,
+            machine.log,
+            self._read_clocks(),
+            has_share_agent,
+            checkpoints.get(self.node.index),
         )
 
     @property
@@ -225,6 +231,7 @@ class RouterProcess(Process):
             for controller in self.world.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
         if self.world.share_network:
+            self.world.share_network.checkpoints[self.node.index] = output.share_checkpoint
             self.world.share_network.send_messages(output.envelopes)
         self.world.link_layer.send_updates(self.node.index, self)
         return self.sequencer.get_next_deadline()

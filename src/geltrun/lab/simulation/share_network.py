@@ -20,7 +20,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares, ShareMessage
-from geltrun.router.shares.agent import ShareAgent, ShareConditions
+from geltrun.router.shares.agent import ShareAgent, ShareCheckpoint, ShareConditions
 from geltrun.router.shares.relay import Envelope
 from geltrun.router.synchronization import Synchronizer
 
@@ -49,6 +49,7 @@ class ShareNetwork:
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
+        self.checkpoints: dict[int, ShareCheckpoint | None] = {}  # in each site's memory
         self.changes: list[ShareChange] = []  # of the transit speakers
         self._schedule_reading(0)
 
@@ -100,7 +101,10 @@ class TransitShareSpeaker(TransitSpeaker):
         self._config = config
         self._network = network
         now_s = self._scheduler.now_s
-        self.agent = ShareAgent(self._get_conditions(), network.settings, now_s, is_first_start)
+        checkpoint = network.checkpoints.get(config.site)
+        self.agent = ShareAgent(
+            self._get_conditions(), network.settings, now_s, is_first_start, None, checkpoint
+        )
         self._recorded_shares: RouterShares | None = None
         self._timer_at_s = np.inf
         network.speakers[config.site] = self
@@ -125,7 +129,9 @@ class TransitShareSpeaker(TransitSpeaker):
         network, now_s = self._network, self._scheduler.now_s
         if network.speakers.get(self._config.site) is not self:
             return
-        network.send_messages(self.agent.advance(self._get_conditions(), now_s))
+        if envelopes := self.agent.advance(self._get_conditions(), now_s):
+            network.checkpoints[self._config.site] = self.agent.checkpoint
+            network.send_messages(envelopes)
         if self.agent.shares is not self._recorded_shares:
             self._recorded_shares = self.agent.shares
             network.changes.append(ShareChange(now_s, self._config.site, self.agent.shares))

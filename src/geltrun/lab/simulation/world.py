@@ -141,6 +141,8 @@ class World:
         node, record = process.node, process.machine.record
         process.machine.record = self.environment.draw_surviving_record(process.machine)
         if self.environment.draw_power_loss(node):
+            if self.share_network and node.role is Role.ROUTER:
+                self.share_network.checkpoints.pop(node.index, None)
             process.machine.marked_record = None
         start_process: Action
         if isinstance(process, ControllerProcess):

@@ -6,6 +6,7 @@ creates a new agent.
 """
 
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
@@ -46,6 +47,21 @@ class ShareConditions(NamedTuple):
     frozen_slices: frozenset[int] = frozenset()
 
 
+@dataclass(frozen=True, eq=False)
+class ShareCheckpoint:
+    """All that a router has granted or acknowledged, from which a restarted process continues.
+
+    Only the latest is valid, so it is kept in the machine's memory, where no backup restores it.
+    """
+
+    own_grants: tuple[Grant, ...]
+    acknowledged_at_s: FloatArray
+    held_grants: Grants
+    required_at_s: float
+    target: FloatArray
+    policer_share: FloatArray
+
+
 class ShareAgent:
     _view: NetworkView
     _provisioned_share: FloatArray  # [slice, outgoing arc], as are all shares of an owner
@@ -59,11 +75,12 @@ class ShareAgent:
         now_s: float,
         is_first_start: bool,
         policer_share: FloatArray | None = None,
+        checkpoint: ShareCheckpoint | None = None,
     ) -> None:
         """At the start of cycle 0, every owner implicitly grants the provisioned shares.
 
-        A later agent does not know which grants the headends hold. Until they hold none, it keeps
-        ``policer_share``, which is in force; the default is the provisioned shares.
+        Without a recent ``checkpoint``, a later agent does not know which grants the headends hold.
+        Until they hold none, it keeps ``policer_share``; the default is the provisioned shares.
         """
         timing = ShareTiming.from_settings(settings)
         start_at_s = settings.epoch_s if is_first_start else timing.compute_restart_bound(now_s)
@@ -102,6 +119,10 @@ class ShareAgent:
         self._renew_at_s, self._renewed_at_s = start_at_s, -math.inf
         self._is_report_due = self._has_input = not is_first_start
         self._relay_timeout_at_s = start_at_s + timing.peer_timeout_s
+        self.checkpoint: ShareCheckpoint | None = None  # to save before sending any message
+        issued_at_s = checkpoint.own_grants[-1].issued_at_s if checkpoint else -math.inf
+        if checkpoint and issued_at_s > max(now_s - timing.lease_s, settings.epoch_s):
+            self._resume_checkpoint(checkpoint, now_s)
 
     @property
     def is_settled(self) -> bool:
@@ -179,16 +200,31 @@ class ShareAgent:
             self._update_target(now_s)
 
     def _follow_topology(self, now_s: float) -> None:
-        grants = self._held.build_grants()
         if self._relay:
             self._relay = self._relay.build_successor(self._view, now_s)
+        self._resume_checkpoint(self._build_checkpoint(), now_s)
+
+    def _build_checkpoint(self) -> ShareCheckpoint:
+        own_grants, held = tuple(self._owner.grants), self._held
+        return ShareCheckpoint(
+            own_grants,
+            self._owner.acknowledged_at_s,
+            held.build_grants(),
+            held.required_at_s,
+            self._target,
+            self._policer_share,
+        )
+
+    def _resume_checkpoint(self, checkpoint: ShareCheckpoint, now_s: float) -> None:
         topology = self._view.network.topology
-        self._held = GrantTable(topology, 1, self._timing, self._held.required_at_s)
-        self._held.merge_grants(grants, math.inf)
+        self._held = GrantTable(topology, 1, self._timing, checkpoint.required_at_s)
+        self._held.merge_grants(checkpoint.held_grants, math.inf)
+        self._owner.grants = list(checkpoint.own_grants)
+        self._owner.acknowledged_at_s = checkpoint.acknowledged_at_s
         self._owner.resize_arcs(len(self._arcs))
-        self._target = resize_with_zeros(self._target, len(self._arcs))
-        self._policer_share = resize_with_zeros(self._policer_share, len(self._arcs))
-        self._expires_at_s, self._is_report_due = now_s, True
+        self._target = resize_with_zeros(checkpoint.target, len(self._arcs))
+        self._policer_share = resize_with_zeros(checkpoint.policer_share, len(self._arcs))
+        self._expires_at_s, self._renew_at_s, self._is_report_due = now_s, now_s, True
 
     def _expire_grants(self, now_s: float) -> None:
         guard_s = self._timing.expiry_guard_s
@@ -232,7 +268,7 @@ class ShareAgent:
             self._relay = None
         envelopes = self._relay.advance(now_s) if self._relay else []
         if self._is_report_due:
-            self._is_report_due = False
+            self._is_report_due, self.checkpoint = False, self._build_checkpoint()
             envelopes.append((self._relay_site, self._build_report(now_s)))
         return envelopes
 

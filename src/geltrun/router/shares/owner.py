@@ -8,7 +8,7 @@ grant leaves the reservation when its lease has ended on every clock, or when al
 slice have acknowledged a later revision. A new grant exceeds the reservations only by capacity that
 none of them covers. So capacity moves in two phases: one slice shrinks, and then another grows.
 
-Nothing is stored. A restarted owner treats its earlier grants as one that reserves everything.
+An owner that has lost its memory treats its earlier grants as one that reserves everything.
 """
 
 import math
@@ -38,18 +38,18 @@ class ShareOwner:
     def __init__(self, earlier_grant: Grant, timing: ShareTiming) -> None:
         """``earlier_grant`` bounds the times and shares of every grant before this start."""
         self._timing = timing
-        self._grants = [earlier_grant]
-        self._acknowledged_at_s = np.full(len(earlier_grant.share), -math.inf)  # [slice]
+        self.grants = [earlier_grant]
+        self.acknowledged_at_s = np.full(len(earlier_grant.share), -math.inf)  # [slice]
 
     @property
     def grant(self) -> Grant:
-        return self._grants[-1]
+        return self.grants[-1]
 
     def record_acknowledgments(self, acknowledged_at_s: FloatArray) -> bool:
         """Return whether any is new."""
         acknowledged_at_s = np.minimum(acknowledged_at_s, self.grant.revised_at_s)
-        is_new = bool((acknowledged_at_s > self._acknowledged_at_s).any())
-        self._acknowledged_at_s = np.maximum(self._acknowledged_at_s, acknowledged_at_s)
+        is_new = bool((acknowledged_at_s > self.acknowledged_at_s).any())
+        self.acknowledged_at_s = np.maximum(self.acknowledged_at_s, acknowledged_at_s)
         return is_new
 
     def issue_grant(self, target: FloatArray, now_s: float) -> FloatArray:
@@ -63,25 +63,24 @@ class ShareOwner:
         else:
             share = np.minimum(raise_shares(reserved, target), target)
         is_reduced = bool((share < self.grant.share).any())
-        revised_at_s = now_s if is_reduced else self._grants.pop().revised_at_s
-        oldest_held_at_s = self._acknowledged_at_s.min()
-        self._grants = [
+        revised_at_s = now_s if is_reduced else self.grants.pop().revised_at_s
+        oldest_held_at_s = self.acknowledged_at_s.min()
+        self.grants = [
             grant
-            for grant in self._grants
+            for grant in self.grants
             if grant.revised_at_s >= oldest_held_at_s and now_s < self._get_release_time(grant)
         ]
-        self._grants.append(Grant(revised_at_s, now_s, share))
+        self.grants.append(Grant(revised_at_s, now_s, share))
         return np.maximum(reserved, share)
 
     def get_next_release_time(self) -> float:
         """Return when a superseded grant's reservation ends without acknowledgments."""
-        return self._get_release_time(self._grants[0]) if len(self._grants) > 1 else math.inf
+        return self._get_release_time(self.grants[0]) if len(self.grants) > 1 else math.inf
 
     def resize_arcs(self, arc_count: int) -> None:
         """Follow a topology with more or fewer arcs. No headend holds a grant of a new arc."""
-        self._grants = [
-            replace(grant, share=resize_with_zeros(grant.share, arc_count))
-            for grant in self._grants
+        self.grants = [
+            replace(grant, share=resize_with_zeros(grant.share, arc_count)) for grant in self.grants
         ]
 
     def _get_release_time(self, grant: Grant) -> float:
@@ -89,8 +88,8 @@ class ShareOwner:
 
     def _compute_reservations(self, now_s: float) -> FloatArray:
         reserved = np.zeros_like(self.grant.share)
-        for grant in self._grants:
+        for grant in self.grants:
             if now_s < self._get_release_time(grant):
-                is_held = self._acknowledged_at_s <= grant.revised_at_s
+                is_held = self.acknowledged_at_s <= grant.revised_at_s
                 np.maximum(reserved, grant.share, out=reserved, where=is_held[:, None])
         return reserved
