@@ -202,3 +202,10 @@ def test_shares_converge_after_lost_and_late_messages_without_further_change(see
     ring.draw_share_delays = draw_delays
     ring.run_until(220)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
+
+
+def test_a_controller_plans_around_an_owner_that_grants_nothing():
+    ring = Ring(lambda _, message: message.sender == 2)
+    ring.run_until(55)
+    assert ring.get_granted_share(1)[4] == 0
+    assert ring.get_admitted_gbps(1) == pytest.approx(40)
