@@ -20,7 +20,7 @@ from geltrun.lab.supervisor.local_run import run_local_cluster
 from geltrun.model.scenario import Scenario
 
 # CPU time that all nodes together may spend per pair and cycle, with slack.
-CPU_S_PER_PAIR = 0.012
+CPU_S_PER_PAIR = 0.0105
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
