@@ -1,6 +1,7 @@
 """A whole cluster on loopback, for a fixed number of cycles."""
 
 import asyncio
+import os
 import socket
 import time
 from collections import defaultdict
@@ -19,9 +20,9 @@ from geltrun.node.monitoring.targets import write_targets
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, write_json
 
-# Cycle 0 starts this long after the nodes have loaded, plus the routers' loading time: connecting
-# scales with the cluster's size and the machine's load as loading does.
 MIN_CONNECT_TIME_S = 1.5
+# CPU time of all nodes to start serving, connect, fence the routers and propagate the first flows.
+CONNECT_CPU_S_PER_ARC = 0.05
 
 
 @dataclass
@@ -36,16 +37,16 @@ class ResourceUsage:
 async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
     """Run the prepared ``directory``, and set the epoch in its manifest."""
     raise_descriptor_limit()
-    manifest = directory.read_manifest()
+    manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
 
     def set_epoch(router_load_s: float) -> None:
-        connect_time_s = MIN_CONNECT_TIME_S + router_load_s
+        connect_time_s = _estimate_connect_time(network.topology.arc_count, router_load_s)
         epoch_s = time.time() + connect_time_s + 2 * manifest.settings.clock_error_s
         settings = replace(manifest.settings, epoch_s=epoch_s)
         directory.write_manifest(replace(manifest, settings=settings))
 
     usage: dict[Role, ResourceUsage] = defaultdict(ResourceUsage)
-    nodes = list_nodes(read_network(directory.deployment_directory))
+    nodes = list_nodes(network)
     # An inventory without this log marks a configured cluster, which no later run may replace.
     directory.log_directory.mkdir(exist_ok=True)
     directory.get_event_log_path(RUN_SUPERVISOR_NAME).touch()
@@ -61,6 +62,13 @@ async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int
                 await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
     await reporter
     write_json(usage, directory.resource_usage_path)
+
+
+def _estimate_connect_time(arc_count: int, router_load_s: float) -> float:
+    """Return how long the loaded nodes need before cycle 0, on their part of this machine."""
+    load_per_core = os.getloadavg()[0] / (os.cpu_count() or 1)
+    core_count = len(os.sched_getaffinity(0)) / (1 + load_per_core)
+    return MIN_CONNECT_TIME_S + max(router_load_s, CONNECT_CPU_S_PER_ARC * arc_count / core_count)
 
 
 async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
