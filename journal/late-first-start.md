@@ -54,5 +54,13 @@ as restarted, so its links were policed at the floor of their shares, and cycle 
 
 Here a router can decide alone: it has held the node's lock since before cycle 0, so no other process of it has granted
 or acknowledged anything. It is now judged by the time at which it loaded, measured back on the monotonic clock. If cycle
-0 has begun, it synchronizes with a neighbour first, as after any pause. A later epoch would cost every run, and still
-fail on a busier machine.
+0 has begun, it synchronizes with a neighbour first, as after any pause.
+
+That was not enough with few cores, where the routers were still connecting during cycle 0. `geltrun run` had allowed
+for that by their loading time, which forking bounds. It now allows 50 ms of CPU time per arc, on its part of the machine.
+`backbone`, seed 101, 3 cycles of 13.5 s on 8 cores, in percent of central (one run each):
+
+| Time before cycle 0 | static, cycle 0 | static, run | dynamic, cycle 0 | dynamic, run |
+| --- | --- | --- | --- | --- |
+| by the loading time | 29.1 | 76.0 | 40.6 | 79.3 |
+| by arcs and cores (chosen) | 98.9 | 99.6 | 98.6 | 99.5 |

@@ -38,6 +38,26 @@ This hub has 87 MiB with almost no flows, and exceeds 100 MiB at about 60,000 (1
 updates and steps in bounded blocks, which changes the wire format for the sake of the emulation alone.
 Delaying a replan after a link returns would avoid the peak at a heal, but not behind a region's last bundle.
 
+## Relays
+
+With dynamic shares, the 32 relays of `growth` peaked at 126 to 156 MiB, against a target of 128. `router_memory --relay`
+loads the relay of the largest slice without pause. Peak MiB; runs differ by about 4, and each row adds to the one above.
+
+| Change | one class | `--classes` |
+| --- | --- | --- |
+| none | 157 | 175 |
+| claims and the deadband in blocks of arcs; one serialization per broadcast; no retained envelope | 142 | |
+| read buffers of at most 8 KiB | 132 | 149 |
+| claims divided in place, and finished rounds' claims dropped | 136 | 141 |
+| a hub with too many peers is not a relay (7 neighbours, not 36) | 118 | 130 |
+
+The deadband's temporary arrays were 16 to 22 MiB, and those of the claims 5. Shared channel credentials, read buffers of
+2 KiB and an `mmap` threshold of 1 MiB gained nothing. One of 128 KiB gained 5 MiB for half as much CPU time again.
+Avoiding all hubs would lengthen a round on `backbone` from 54 to 86 ms, so the limit counts all of a relay's peers.
+
+With classes the target is missed by 2 MiB. A connection costs roughly 150 KiB, so one per pair of routers, not one in
+each direction, should save about 10 MiB. We have not tried it.
+
 ## Reconnecting after the heal
 
 Most links returned within 2 s, the last after 5 s. We suspected the connection timeout of 8 s. Against a
