@@ -16,7 +16,7 @@ cause: a column that the importer did not know was dropped without a word.
 | Unequal directions | the smaller capacity; both capacities | Both. The control plane already works per arc, so the change is in `Topology`. The smaller would report 80 Gbps where 100 fit. Such scenarios and deployments are version 2, because a version 1 reader would overload the slower direction |
 | A table that lists both directions | warn and double the capacity, as before; merge | Merge, unless each row has its own circuit ID |
 | Missed poll, blank rate | 0; the last value; interpolate | Interpolate. A 0 would look like a collapse and a surge, and inflate the forecast's deviation |
-| Row absent from one poll | 0; interpolate | Still 0, with a count: flow exports omit idle pairs |
+| Row absent from one poll | 0; interpolate; decide by pair | By pair. Flow exports omit idle pairs, so only gaps of up to 2 polls are interpolated, for a pair with rows in two thirds of the polls |
 | Row of a timestamp | round the time since the start; sum rounded steps | Steps. An interval that is wrong by 1 s in 300 would otherwise shift a row every 300 polls |
 | Sparse series | a sparse type; a lower limit; fewer copies | Fewer copies. 15,000 times of 15,000 pairs failed on a second float64 array of 1.7 GiB under a 3 GB cap. One float32 array imports in 16 s |
 

@@ -257,3 +257,22 @@ def test_a_sparse_file_allocates_its_series_once(write_file, monkeypatch):
     tracemalloc.stop()
     assert series.rate_gbps.trace() == series.rate_gbps.sum() == len(pairs)
     assert peak_bytes < 5 * len(pairs) ** 2
+
+
+@pytest.mark.parametrize(
+    ("rates_gbps", "expected"),
+    [
+        ([10, None, 30], [10, 20, 30]),
+        ([10, 10, None, None, 40, 40], [10, 10, 20, 30, 40, 40]),
+        ([10, 20, 30, None], [10, 20, 30, 30]),
+        ([5, 5, 5, None, None, None, 5, 5, 5], [5, 5, 5, 0, 0, 0, 5, 5, 5]),
+        ([5, None, 5, None, 5], [5, 0, 5, 0, 5]),
+        ([5, 0, 5], [5, 0, 5]),
+    ],
+)
+def test_only_a_short_gap_of_a_regular_pair_is_interpolated(import_rates, rates_gbps, expected):
+    polls = [(START_S + 300 * index, rate) for index, rate in enumerate(rates_gbps)]
+    rows = [f"{time_s},A,B,{rate}" for time_s, rate in polls if rate is not None]
+    rows += [f"{time_s},B,A,1" for time_s, _ in polls]
+    series = import_rates("time,source,target,rate_gbps", rows)
+    assert series.rate_gbps[:, 0].tolist() == pytest.approx(expected)

@@ -7,6 +7,7 @@ from datetime import UTC, datetime
 from functools import lru_cache
 
 import numpy as np
+from scipy.ndimage import binary_opening
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
@@ -18,6 +19,8 @@ SUBSECOND_TIME_RANGE_S = (6e8, 4.1e9)
 MAX_JITTER = 0.25  # of the interval
 # More polls may be missed only if at least as many are present.
 MAX_MISSED_POLLS = 12
+MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
+MIN_REPORTED_FRACTION = 2 / 3  # of the polls; a pair with rows in fewer is idle in the others
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +91,27 @@ def _is_staggered(time_s: FloatArray, pair: IntArray, default_interval_s: float)
     return bool(is_regular and np.diff(np.unique(time_s)).min() < MAX_JITTER * step_s.min())
 
 
+def find_missed_cells(cells: IntArray, polled_rows: IntArray, pair_count: int) -> IntArray:
+    """Return the absent cells that are lost samples. A cell is ``row * pair_count + pair``.
+
+    Flow exports omit idle pairs, so only a short gap of a regularly reported pair counts.
+    """
+    row, pair = np.divmod(cells, pair_count)
+    sample_count, poll_count = np.bincount(pair), len(polled_rows)
+    is_candidate = (sample_count >= MIN_REPORTED_FRACTION * poll_count) & (
+        sample_count < poll_count
+    )
+    pairs, is_selected = np.flatnonzero(is_candidate), is_candidate[pair]
+    is_absent = np.ones((poll_count, len(pairs)), bool)
+    is_absent[polled_rows.searchsorted(row[is_selected]), pairs.searchsorted(pair[is_selected])] = (
+        False
+    )
+    is_idle = binary_opening(is_absent, np.ones((MAX_MISSED_SAMPLE_COUNT + 1, 1), bool))
+    poll_index, pair_index = np.nonzero(is_absent & ~is_idle)
+    missed_cells: IntArray = polled_rows[poll_index] * pair_count + pairs[pair_index]
+    return missed_cells
+
+
 def interpolate_gaps(
     origin: object, rate_gbps: FloatArray, polled_rows: IntArray, blank_pairs: IntArray
 ) -> None:
@@ -101,7 +125,7 @@ def interpolate_gaps(
         blank_count += len(rows)
     if blank_count:
         logger.warning(
-            "%s: %d blank rates are interpolated, or 0 for a pair that has no other rate",
+            "%s: %d blank or missed rates are interpolated, or 0 for a pair that has no other rate",
             origin,
             blank_count,
         )

@@ -14,7 +14,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_traffic_size
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.polls import assign_rows, interpolate_gaps
+from geltrun.ops.formats.polls import assign_rows, find_missed_cells, interpolate_gaps
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
@@ -92,16 +92,18 @@ class TrafficSamples:
         rate_gbps = np.zeros(shape, np.float32 if is_large else np.float64)
         rate_gbps.flat[cells] = np.where(has_rate, cell_gbps, np.nan)
         polled_rows = np.unique(row)
-        interpolate_gaps(
-            self._path, rate_gbps, polled_rows, np.unique(cells[~has_rate] % len(keys))
-        )
+        missed_cells = find_missed_cells(cells, polled_rows, len(keys))
+        rate_gbps.flat[missed_cells] = np.nan
+        blank_pairs = np.union1d(cells[~has_rate] % len(keys), missed_cells % len(keys))
+        interpolate_gaps(self._path, rate_gbps, polled_rows, blank_pairs)
+        idle_count = len(polled_rows) * len(keys) - len(cells) - len(missed_cells)
         for count, message in [
             (len(pair) - len(cells), "rows repeat a pair and are added to its rate"),
             (
                 np.isnan(sample_gbps[has_rate[sample_cell]]).sum(),
                 "of those rates are blank and add 0",
             ),
-            (len(polled_rows) * len(keys) - len(cells), "rates are absent at their time and are 0"),
+            (idle_count, "rates are absent at their time and are 0"),
         ]:
             if count:
                 logger.warning("%s: %d %s", self._path, count, message)
