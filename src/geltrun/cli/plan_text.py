@@ -90,7 +90,7 @@ def format_failures(impacts: list[api.FailureImpact], kind: str, row_count: int)
 def format_upgrades(upgrades: list[api.Upgrade], row_count: int) -> str:
     rows = [
         [
-            f"{upgrade.source} - {upgrade.target}",
+            " + ".join(map(" - ".join, [(upgrade.source, upgrade.target), *upgrade.series])),
             format_number(upgrade.added_gbps),
             format_number(upgrade.gained_gbps),
             f"{upgrade.gained_gbps / upgrade.added_gbps:.2f}",
@@ -99,7 +99,7 @@ def format_upgrades(upgrades: list[api.Upgrade], row_count: int) -> str:
     ]
     columns = dict.fromkeys(["added Gbps", "gained Gbps", "gain per Gbps"], "right")
     table = _format_table(rows, {"upgrade": "left"} | columns)
-    return table or "No upgrade of a single bundle carries more traffic."
+    return table or "No upgrade carries more traffic."
 
 
 def _format_table(rows: list[list[str]], alignment: dict[str, str]) -> str:

@@ -8,6 +8,7 @@ import pytest
 
 from geltrun import api
 from geltrun.cli.main import main
+from geltrun.cli.plan_text import format_upgrades
 from geltrun.model.formatting import format_number
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
@@ -69,7 +70,7 @@ def test_worker_processes_give_the_same_ranking(monkeypatch):
     assert api.sweep_failures(TOPOLOGY, DEMANDS, worker_count=2) == expected
 
 
-def test_an_upgrade_gains_only_where_it_alone_removes_a_bottleneck():
+def test_an_upgrade_gains_where_it_removes_a_bottleneck():
     assert api.rank_upgrades(TOPOLOGY, DEMANDS) == []
     assert api.rank_upgrades(TOPOLOGY, DEMANDS, load=3) == [
         api.Upgrade("s0", "s1", 10, pytest.approx(10))
@@ -165,3 +166,19 @@ def test_the_command_prints_each_analysis(deployment, tmp_path, capsys):
 )
 def test_small_rates_keep_two_digits(value, expected):
     assert format_number(value) == expected
+
+
+def test_a_sweep_reports_congestion_loss_below_the_solver_tolerance():
+    topology = build_topology([(0, 1, 10, 1), (0, 2, 4, 1), (2, 1, 10, 1), (1, 3, 1e6, 1)])
+    demands = api.build_demands(topology, {("s0", "s1"): 7, ("s1", "s0"): 5, ("s1", "s3"): 5e5})
+    impacts = api.sweep_failures(topology, demands, ["bundle"])
+    assert {impact.name: impact.lost_gbps for impact in impacts} == pytest.approx(
+        {"s1 - s3": 5e5, "s0 - s1": 4, "s0 - s2": 0, "s2 - s1": 0}
+    )
+
+
+def test_bottlenecks_in_series_are_upgraded_together():
+    topology = build_topology([(0, 1, 10, 1), (1, 2, 100, 1), (2, 3, 10, 1)])
+    upgrades = api.rank_upgrades(topology, api.build_demands(topology, {("s0", "s3"): 18}))
+    assert upgrades == [api.Upgrade("s0", "s1", 20, pytest.approx(8), (("s2", "s3"),))]
+    assert "s0 - s1 + s2 - s3" in format_upgrades(upgrades, 1)

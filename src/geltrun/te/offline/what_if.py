@@ -8,8 +8,15 @@ from typing import TypeVar
 
 import numpy as np
 
+from geltrun.model.arrays import BoolArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology, compute_utilization
+from geltrun.te.offline.bottlenecks import (
+    FULL_UTILIZATION,
+    MIN_SHORTFALL_GBPS,
+    find_demands_over_cuts,
+    list_series_bottlenecks,
+)
 from geltrun.te.offline.prediction import NetworkRouting, Predictor
 from geltrun.te.offline.routing import SOLVER_SETTINGS
 from geltrun.te.offline.traffic_plan import compute_lowest_latency
@@ -22,7 +29,6 @@ Result = TypeVar("Result")
 CASES_PER_TASK = 8
 # In cases times demands: about the work that takes as long as starting a process.
 MIN_WORK_PER_WORKER = 200_000
-FULL_UTILIZATION = 0.99  # of a slice's limit
 
 
 class FailureKind(StrEnum):
@@ -42,7 +48,7 @@ class Failure:
 class FailureImpact(Failure):
     """Every value is relative to the baseline."""
 
-    lost_gbps: float  # 0 if it is within the solver's tolerance
+    lost_gbps: float
     unreachable_gbps: float  # the part of the loss that has no live path
     displaced_gbps: float  # was on the failed links and still has a path
     added_latency_ms: float  # of the displaced pairs, weighted by their displaced traffic
@@ -53,8 +59,9 @@ class FailureImpact(Failure):
 class Upgrade:
     source: str
     target: str
-    added_gbps: float  # in each direction
+    added_gbps: float  # in each direction, summed over the bundles
     gained_gbps: float  # of carried traffic; 0 if it is within the solver's tolerance
+    series: tuple[tuple[str, str], ...] = ()  # the ends of other bundles that are upgraded with it
 
 
 def list_failures(topology: Topology, kinds: Collection[FailureKind]) -> list[Failure]:
@@ -101,6 +108,7 @@ def rank_bundle_upgrades(
     """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
 
     The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
+    Bundles in series are also tried together, and returned if they gain more than separately.
     """
     baseline = predictor.predict_baseline(topology)
     is_full = np.zeros(topology.arc_count, bool)
@@ -108,9 +116,18 @@ def rank_bundle_upgrades(
         is_full |= compute_utilization(each.load_gbps, each.budget_gbps) > FULL_UTILIZATION
     bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
     evaluate = partial(_evaluate_upgrade, predictor, baseline, added_gbps)
-    upgrades = _evaluate_cases(predictor, evaluate, bundles, worker_count, show_progress)
+    series = list_series_bottlenecks(baseline, predictor.demands)[: len(bundles)]
+    cases = [*((bundle,) for bundle in bundles), *series]
+    results = _evaluate_cases(predictor, evaluate, cases, worker_count, show_progress)
+    upgrades = dict(zip(cases, results, strict=True))
+    for case in series:
+        separate_gbps = sum(
+            upgrades[bundle,].gained_gbps for bundle in case if (bundle,) in upgrades
+        )
+        if not _drop_solver_noise(upgrades[case].gained_gbps - separate_gbps, baseline):
+            del upgrades[case]
     return sorted(
-        (each for each in upgrades if each.gained_gbps > 0),
+        (each for each in upgrades.values() if each.gained_gbps > 0),
         key=lambda each: -each.gained_gbps / each.added_gbps,
     )
 
@@ -146,7 +163,6 @@ def _evaluate_failure(
     )
     is_reachable = np.isfinite(new_ms)
     unreachable_gbps = float(baseline.carried_gbps[~is_reachable].sum())
-    lost_gbps = baseline.carried_gbps[is_reachable].sum() - routing.flow_gbps.sum()
 
     remaining = compute_utilization(damaged.compute_arc_capacity(), topology.compute_arc_capacity())
     path_gbps = baseline.flow_gbps * (1 - baseline.paths.compute_path_minimum(remaining))
@@ -156,7 +172,7 @@ def _evaluate_failure(
         failure.kind,
         failure.name,
         failure.links,
-        unreachable_gbps + _drop_solver_noise(lost_gbps, baseline),
+        unreachable_gbps + _compute_congestion_loss(predictor, baseline, routing, is_reachable),
         unreachable_gbps,
         float(displaced_gbps.sum()),
         float(weight @ (routing.latency_ms - baseline.latency_ms) / (weight.sum() + EPSILON_GBPS)),
@@ -164,21 +180,40 @@ def _evaluate_failure(
     )
 
 
+def _compute_congestion_loss(
+    predictor: Predictor, baseline: NetworkRouting, routing: NetworkRouting, is_reachable: BoolArray
+) -> float:
+    """A loss within the solver's tolerance counts only for demands over an overloaded cut."""
+    previous_gbps = baseline.carried_gbps * is_reachable
+    lost_gbps = previous_gbps - routing.carried_gbps
+    total_gbps = float(lost_gbps.sum())
+    if _drop_solver_noise(total_gbps, baseline):
+        return total_gbps
+    if total_gbps <= MIN_SHORTFALL_GBPS:
+        return 0.0
+    is_over_cut = find_demands_over_cuts(routing, predictor.demands, previous_gbps)
+    return float(np.clip(lost_gbps[is_over_cut].sum(), 0.0, total_gbps))
+
+
 def _evaluate_upgrade(
-    predictor: Predictor, baseline: NetworkRouting, added_gbps: float | None, bundle: int
+    predictor: Predictor,
+    baseline: NetworkRouting,
+    added_gbps: float | None,
+    bundles: tuple[int, ...],
 ) -> Upgrade:
     topology = baseline.topology
     capacity_gbps = topology.compute_link_capacity()
-    link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
-    added_gbps = added_gbps or float(capacity_gbps[link].max())
-    capacity_gbps[link] += added_gbps
+    total_gbps = 0.0
+    for bundle in bundles:
+        link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
+        circuit_gbps = added_gbps or float(capacity_gbps[link].max())
+        capacity_gbps[link] += circuit_gbps
+        total_gbps += circuit_gbps
     routing = predictor.predict_routing(topology.replace_capacity(capacity_gbps), baseline)
-    return Upgrade(
-        topology.site_names[topology.arc_tail[2 * bundle]],
-        topology.site_names[topology.arc_head[2 * bundle]],
-        added_gbps,
-        _drop_solver_noise(routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline),
-    )
+    names, bundle_sites = topology.site_names, topology.arc_tail.reshape(-1, 2)
+    ends = tuple((names[tail], names[head]) for tail, head in bundle_sites[list(bundles)])
+    gained_gbps = _drop_solver_noise(routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline)
+    return Upgrade(*ends[0], total_gbps, gained_gbps, ends[1:])
 
 
 def _drop_solver_noise(difference_gbps: float, baseline: NetworkRouting) -> float:

@@ -1,0 +1,80 @@
+"""Find the full arcs that limit demands: as a cut of the network, or in series on a path."""
+
+from collections import defaultdict
+from collections.abc import Iterator
+
+import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components, dijkstra
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.topology import Topology, compute_utilization
+from geltrun.model.traffic import Demands
+from geltrun.solver.paths import search_paths
+from geltrun.te.offline.prediction import NetworkRouting
+
+FULL_UTILIZATION = 0.99  # of a slice's limit
+MIN_SHORTFALL_GBPS = 1e-6  # a smaller one is a rounding error
+
+
+def find_demands_over_cuts(
+    routing: NetworkRouting, demands: Demands, rate_gbps: FloatArray
+) -> BoolArray:
+    """Return the demands that cross a cut with less capacity than their ``rate_gbps`` in total.
+
+    No routing avoids a loss at such a cut, so the loss is not an error of the solver.
+    """
+    topology, source, target = routing.topology, demands.source, demands.target
+    is_limited = rate_gbps - routing.carried_gbps > MIN_SHORTFALL_GBPS
+    is_over_cut = np.zeros(len(source), bool)
+    for is_own, budget_gbps, is_full in _list_slice_loads(routing, demands):
+        ends = source[is_own & is_limited], target[is_own & is_limited]
+        for is_inside in _list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
+            is_crossing = is_own & is_inside[source] & ~is_inside[target]
+            is_cut_arc = is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
+            if rate_gbps[is_crossing].sum() > budget_gbps[is_cut_arc].sum() + MIN_SHORTFALL_GBPS:
+                is_over_cut |= is_crossing
+    return is_over_cut
+
+
+def list_series_bottlenecks(routing: NetworkRouting, demands: Demands) -> list[tuple[int, ...]]:
+    """Return the full bundles on each limited demand's path with the fewest, if it has several.
+
+    The sets are ordered by the descending shortfall of their demands.
+    """
+    topology, shortfall_gbps = routing.topology, demands.rate_gbps - routing.carried_gbps
+    total_gbps: dict[tuple[int, ...], float] = defaultdict(float)
+    for is_own, budget_gbps, is_full in _list_slice_loads(routing, demands):
+        limited = np.flatnonzero(is_own & (shortfall_gbps > MIN_SHORTFALL_GBPS))
+        weight = np.where(budget_gbps > 0, is_full + 1 / topology.site_count, np.inf)
+        ends = demands.source[limited], demands.target[limited]
+        paths, _ = search_paths(topology, weight, *ends, None, np.inf)
+        for path in np.flatnonzero(paths.sum_along_paths(is_full.astype(float)) > 1):
+            arcs = paths.arc[paths.path_offset[path] : paths.path_offset[path + 1]]
+            bundles = tuple(sorted((arcs[is_full[arcs]] // 2).tolist()))
+            total_gbps[bundles] += shortfall_gbps[limited[paths.path_demand[path]]]
+    return sorted(total_gbps, key=lambda bundles: -total_gbps[bundles])
+
+
+def _list_slice_loads(
+    routing: NetworkRouting, demands: Demands
+) -> Iterator[tuple[BoolArray, FloatArray, BoolArray]]:
+    """Yield each slice's mask of demands, its budget by arc, and its mask of full arcs."""
+    for index, allocation in enumerate(routing.allocations):
+        is_own = allocation.finder.network.site_slice[demands.source] == index
+        flow_gbps = routing.flow_gbps * is_own[routing.paths.path_demand]
+        load_gbps = routing.paths.compute_arc_load(flow_gbps, routing.topology.arc_count)
+        utilization = compute_utilization(load_gbps, allocation.budget_gbps)
+        yield is_own, allocation.budget_gbps, utilization > FULL_UTILIZATION
+
+
+def _list_cuts(
+    topology: Topology, has_spare: BoolArray, source: IntArray, target: IntArray
+) -> Iterator[BoolArray]:
+    """Yield the sites that a source reaches over spare arcs, and those that miss a target."""
+    ends = topology.arc_tail[has_spare], topology.arc_head[has_spare]
+    graph = csr_array((np.ones(len(ends[0])), ends), (topology.site_count,) * 2)
+    component = connected_components(graph, connection="strong")[1]
+    representative = np.unique(component, return_index=True)[1][component]
+    yield from np.isfinite(dijkstra(graph, indices=np.unique(representative[source])))
+    yield from np.isinf(dijkstra(graph.T, indices=np.unique(representative[target])))
