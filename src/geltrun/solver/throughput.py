@@ -17,7 +17,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
@@ -115,10 +115,14 @@ def maximize_throughput(
     gap_tolerance: float = 1e-3,
     max_hops: int | None = None,
     tiers: Tiers | None = None,
+    drained_sites: frozenset[int] = frozenset(),
 ) -> ThroughputSolution:
-    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ."""
+    """``warm_start`` is any solution on the same topology. Its pairs and capacities may differ.
+
+    ``drained_sites`` source and sink traffic, but no path transits them.
+    """
     tiers = tiers or Tiers.from_rates(demands.rate_gbps)
-    generator = _ColumnGenerator(topology, capacity_gbps, demands, tiers, max_hops)
+    generator = _ColumnGenerator(topology, capacity_gbps, demands, tiers, max_hops, drained_sites)
     paths = generator.find_initial_paths(warm_start)
     flows = None if warm_start is None else warm_start.flows
     has_paths = np.diff(paths.demand_offset) > 0
@@ -170,6 +174,11 @@ class _ColumnGenerator:
     demands: Demands
     tiers: Tiers
     max_hops: int | None
+    drained_sites: frozenset[int]
+
+    @property
+    def _is_from_drained_site(self) -> BoolArray:
+        return np.isin(self.topology.arc_tail, list(self.drained_sites))
 
     def find_initial_paths(self, warm_start: ThroughputSolution | None) -> PathSet:
         """Return the warm start's usable paths with flow, and one for every other demand."""
@@ -179,6 +188,10 @@ class _ColumnGenerator:
         is_kept = (warm_start.flow_gbps > 0) & (paths.compute_path_minimum(self.capacity_gbps) > 0)
         if self.max_hops is not None:
             is_kept &= np.diff(paths.path_offset) <= self.max_hops
+        if self.drained_sites:
+            source = warm_start.demands.source[paths.path_demand]
+            drained_count = paths.sum_along_paths(self._is_from_drained_site.astype(float))
+            is_kept &= drained_count == np.isin(source, list(self.drained_sites))
         paths = _select_pairs(paths.select_paths(is_kept), warm_start.demands, self.demands)
         max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
         return concatenate_paths(paths, self._search_paths(warm_start.price, max_price)[0]).paths
@@ -202,9 +215,20 @@ class _ColumnGenerator:
     def _search_paths(
         self, price: FloatArray, max_price: FloatArray | float
     ) -> tuple[PathSet, FloatArray]:
-        weight = np.where(self.capacity_gbps > 0, price, np.inf)
-        pairs = self.demands.source, self.demands.target
-        return search_paths(self.topology, weight, *pairs, self.max_hops, max_price)
+        """Search once, and once more from each drained site, whose arcs only it may use."""
+        live_weight = np.where(self.capacity_gbps > 0, price, np.inf)
+        weight = np.where(self._is_from_drained_site, np.inf, live_weight)
+        topology, pairs = self.topology, (self.demands.source, self.demands.target)
+        paths, distance = search_paths(topology, weight, *pairs, self.max_hops, max_price)
+        for site in sorted(self.drained_sites):
+            is_own = self.demands.source == site
+            own_weight = np.where(topology.arc_tail == site, live_weight, weight)
+            own_paths, own_distance = search_paths(
+                topology, own_weight, *pairs, self.max_hops, np.where(is_own, max_price, 0.0)
+            )
+            paths = concatenate_paths(paths, own_paths).paths
+            distance[is_own] = own_distance[is_own]
+        return paths, distance
 
 
 def _select_pairs(paths: PathSet, old_demands: Demands, demands: Demands) -> PathSet:

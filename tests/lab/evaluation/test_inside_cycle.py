@@ -162,3 +162,30 @@ def test_a_drain_is_measured_against_the_optimum_without_its_links(tmp_path):
     (drain,) = run.compute_report().network_events
     assert (drain.changes, drain.offset_s) == (["drain link 0"], 20)
     assert drain.avoidable_gigabits == approx(79 * 20, rel=2e-3)
+
+
+@pytest.mark.parametrize(("links", "sites"), [((0,), ()), ((), (2,))])
+def test_both_baselines_avoid_a_drain_while_it_is_in_force(tmp_path, links, sites):
+    run = RecordedRun(tmp_path, [[50, 0]] * 3)
+    run.install_plan(0, 0, 50)
+    run.log_router(0, events.IntentChanged(100, links, sites, ()))
+    run.log_router(0, events.SharesChanged(100, np.array([[0.5, 1.0], [0.5, 0.0]])))
+    run.install_plan(0, 100, build_table(40, (0, 3)))
+    run.log_router(0, events.IntentChanged(200, (), (), ()))
+    run.install_plan(0, 200, 50)
+    report = run.compute_report()
+    assert [cycle.central_gbps for cycle in report.cycles] == approx([50, 40, 50], rel=2e-3)
+    assert [cycle.optimum_gbps for cycle in report.cycles] == approx([50, 40, 50], rel=2e-3)
+    assert report.promises["throughput"].status == "held"
+    lost_gbps = report.loss_breakdown.lost_gbps
+    assert lost_gbps == approx(dict.fromkeys(lost_gbps, 0) | {"capacity": 10 / 3}, abs=0.05)
+
+
+def test_a_drained_site_sources_and_sinks_traffic_in_both_baselines(tmp_path):
+    run = RecordedRun(tmp_path, [[0, 0]])
+    ends = np.array([[1, 1, 2], [2, 3, 3]], np.int32)
+    traffic = TrafficSeries(*ends, np.array([[5.0, 10.0, 500.0]]), 0.0, 100.0)
+    run.scenario = replace(run.scenario, traffic=traffic)
+    run.log_router(2, events.IntentChanged(-1, (), (2,), ()))
+    (cycle,) = run.compute_report().cycles
+    assert (cycle.central_gbps, cycle.optimum_gbps) == approx((145, 145), rel=2e-3)

@@ -32,7 +32,6 @@ CLASS_GAP_TOLERANCE = 1e-5
 class BaselineRates:
     boundary_s: list[float]  # [segment + 1]
     optimum_gbps: list[float]  # [segment]
-    undrained_optimum_gbps: list[float]  # [segment], without the drained links
     central_gbps: list[FloatArray]  # [segment][slice]
     class_gbps: list[FloatArray] = field(
         default_factory=list
@@ -53,6 +52,16 @@ class BaselineRates:
         return float(mean_gbps[0, traffic_class]), float(mean_gbps[1, traffic_class])
 
 
+@dataclass(frozen=True, eq=False)
+class _UsableNetwork:
+    capacity_gbps: FloatArray  # [arc], without failed and drained links
+    drained_sites: frozenset[int]
+
+    @property
+    def key(self) -> tuple[bytes, frozenset[int]]:
+        return self.capacity_gbps.tobytes(), self.drained_sites
+
+
 class _Optimum:
     """Each solve is warm-started from the one before, and skipped if its input is the same."""
 
@@ -60,34 +69,35 @@ class _Optimum:
         self._gap_tolerance = gap_tolerance
         self._topology = topology
         self._solution: ThroughputSolution | None = None
-        self._capacity_gbps: FloatArray = np.zeros(0)
+        self._usable = _UsableNetwork(np.zeros(0), frozenset())
 
     def compute_bound(
-        self, capacity_gbps: FloatArray, demands: Demands, first_start: ThroughputSolution | None
+        self, usable: _UsableNetwork, demands: Demands, first_start: ThroughputSolution | None
     ) -> float:
         if not (
             self._solution
-            and np.array_equal(capacity_gbps, self._capacity_gbps)
+            and usable.key == self._usable.key
             and np.array_equal(demands.rate_gbps, self._solution.demands.rate_gbps)
         ):
-            self._capacity_gbps = capacity_gbps
+            self._usable = usable
             self._solution = maximize_throughput(
                 self._topology,
-                capacity_gbps,
+                usable.capacity_gbps,
                 demands,
                 self._solution or first_start,
                 self._gap_tolerance,
+                drained_sites=usable.drained_sites,
             )
         return self._solution.upper_bound_gbps
 
 
 class Baselines:
-    """Solves consecutive cycles. Both baselines react to a failure at once."""
+    """Solves consecutive cycles. Both baselines react to a failure or a drain at once."""
 
     def __init__(self, environment: Environment) -> None:
         self._environment = environment
         self._topology = environment.network.topology
-        self._optimum, self._undrained_optimum = _Optimum(self._topology), _Optimum(self._topology)
+        self._optimum = _Optimum(self._topology)
         self._class_optima = [
             _Optimum(self._topology, CLASS_GAP_TOLERANCE) for _ in range(TrafficClass.BULK)
         ]
@@ -98,53 +108,54 @@ class Baselines:
         environment, network = self._environment, self._environment.network
         replan_times_s = [replan.time_s for replan in replans]
         times_s = sorted({*dict(traffic.list_segments(environment)), *replan_times_s})
-        rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [], [])
+        rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [])
         capacities_gbps, planned_input = _list_capacities(environment, rates.boundary_s), None
         for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
             row = traffic.rows[traffic.find_row(time_s)]
             demands = row.merge_classes()
             index = bisect_right(replan_times_s, time_s) - 1
-            if planned_input != (index, capacity_gbps.tobytes()):
-                planned_input = index, capacity_gbps.tobytes()
-                plans = [self._solve_central(capacity_gbps, c) for c in replans[index].candidates]
+            usable = _UsableNetwork(capacity_gbps, environment.get_drains(time_s).sites)
+            if planned_input != (index, usable.key):
+                planned_input = index, usable.key
+                plans = [self._solve_central(usable, c) for c in replans[index].candidates]
             self._central, central_gbps = max(
                 ((plan, replay_central(plan, row, capacity_gbps)) for plan in plans),
                 key=lambda item: item[1].sum(),
             )
             pair_slice = network.site_slice[row.source]
             rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
-            bound_gbps = self._optimum.compute_bound(capacity_gbps, demands, self._central)
+            bound_gbps = self._optimum.compute_bound(usable, demands, self._central)
             rates.optimum_gbps.append(bound_gbps)
             if row.has_classes:
                 class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
-                class_optimum_gbps = self._divide_optimum(capacity_gbps, row, bound_gbps)
+                class_optimum_gbps = self._divide_optimum(usable, row, bound_gbps)
                 rates.class_gbps.append(np.array([class_central_gbps, class_optimum_gbps]))
-            if drained_links := environment.get_drains(time_s).links:
-                conditions = environment.compute_conditions(time_s, drained_links)
-                bound_gbps = self._undrained_optimum.compute_bound(
-                    conditions.capacity_gbps, demands, self._central
-                )
-            rates.undrained_optimum_gbps.append(bound_gbps)
         return rates
 
     def _divide_optimum(
-        self, capacity_gbps: FloatArray, demands: Demands, optimum_gbps: float
+        self, usable: _UsableNetwork, demands: Demands, optimum_gbps: float
     ) -> FloatArray:
         """Return what each class adds to the optimum of the classes above it."""
         bounds_gbps = [0.0]
         for index, optimum in enumerate(self._class_optima):
             selected = demands.build_demands(demands.rate_gbps * (demands.pair_class <= index))
             bounds_gbps.append(
-                optimum.compute_bound(capacity_gbps, selected.merge_classes(), self._central)
+                optimum.compute_bound(usable, selected.merge_classes(), self._central)
             )
         return np.diff([*bounds_gbps, optimum_gbps]).clip(0)
 
-    def _solve_central(self, capacity_gbps: FloatArray, estimate: Demands) -> ThroughputSolution:
+    def _solve_central(self, usable: _UsableNetwork, estimate: Demands) -> ThroughputSolution:
         merged, tiers = estimate.merge_classes(), None
         if estimate.has_classes:
             tiers = Tiers(estimate.split_by_class(merged).T.copy(), CLASS_VALUE)
         return maximize_throughput(
-            self._topology, capacity_gbps, merged, self._central, GAP_TOLERANCE, tiers=tiers
+            self._topology,
+            usable.capacity_gbps,
+            merged,
+            self._central,
+            GAP_TOLERANCE,
+            tiers=tiers,
+            drained_sites=usable.drained_sites,
         )
 
 
@@ -174,8 +185,10 @@ def replay_central(
 
 
 def _list_capacities(environment: Environment, boundary_s: list[float]) -> list[FloatArray]:
-    """Return the live capacity in each segment."""
-    capacities = [environment.compute_conditions(each).capacity_gbps for each in boundary_s[:-1]]
+    """Return the live, undrained capacity in each segment."""
+    capacities = [
+        environment.compute_usable_conditions(each).capacity_gbps for each in boundary_s[:-1]
+    ]
     total_s: dict[bytes, float] = defaultdict(float)
     for capacity_gbps, duration_s in zip(capacities, np.diff(boundary_s), strict=True):
         total_s[capacity_gbps.tobytes()] += duration_s

@@ -52,10 +52,12 @@ class LossAnalysis:
         state.advance_time(1.0, DROP_TOLERANCE)
         settled_gbps = state.compute_pair_totals()[DELIVERED]
         loss = dict.fromkeys(CAUSES, 0.0)
-        for sites, budget_gbps in self._list_budgets(conditions.capacity_gbps):
+        usable_gbps = environment.compute_usable_conditions(settled_at_s).capacity_gbps
+        drained_sites = environment.get_drains(settled_at_s).sites
+        for sites, budget_gbps in self._list_budgets(usable_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, sites))
             settled = float(settled_gbps[pairs].sum())
-            any_paths = self._solve_any_paths(pairs, budget_gbps, optimum_gbps)
+            any_paths = self._solve_any_paths(pairs, budget_gbps, drained_sites, optimum_gbps)
             installed = self._solve_installed_paths(sites, offered_gbps, budget_gbps)
             installed = max(installed, settled)
             loss["paths"] += max(any_paths - installed, 0.0)
@@ -80,13 +82,19 @@ class LossAnalysis:
         ]
 
     def _solve_any_paths(
-        self, pairs: IntArray, budget_gbps: FloatArray, optimum_gbps: float
+        self,
+        pairs: IntArray,
+        budget_gbps: FloatArray,
+        drained_sites: frozenset[int],
+        optimum_gbps: float,
     ) -> float:
         if not self.environment.has_policer:
             return optimum_gbps
         topology = self.environment.network.topology
         own_demands = self.demands.select_pairs(pairs).merge_classes()
-        solution = maximize_throughput(topology, budget_gbps, own_demands, None, GAP_TOLERANCE)
+        solution = maximize_throughput(
+            topology, budget_gbps, own_demands, None, GAP_TOLERANCE, drained_sites=drained_sites
+        )
         return solution.upper_bound_gbps
 
     def _solve_installed_paths(

@@ -85,6 +85,10 @@ class Environment:
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)
 
+    def compute_usable_conditions(self, time_s: float) -> Conditions:
+        """Return the conditions with no capacity on the links that are drained at ``time_s``."""
+        return self.compute_conditions(time_s, self.get_drains(time_s).links)
+
     def compute_conditions(self, time_s: float, unused_links: Collection[int] = ()) -> Conditions:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)

@@ -67,7 +67,7 @@ class LossTimeline:
         start_s = replay.boundary_s[:-1]
         segment = np.searchsorted(baselines.boundary_s, start_s, "right") - 1
         delivered_gbps = np.array([rates.delivered for rates in replay.rates])
-        loss_gbps = np.array(baselines.undrained_optimum_gbps)[segment] - delivered_gbps
+        loss_gbps = np.array(baselines.optimum_gbps)[segment] - delivered_gbps
         return cls(start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps)
 
     @classmethod
@@ -188,7 +188,7 @@ def _compute_floor(
 ) -> Floor:
     network, topology = environment.network, environment.network.topology
     before, after = (
-        environment.compute_conditions(each, environment.get_drains(each).links)
+        environment.compute_usable_conditions(each)
         for each in (math.nextafter(time_s, -math.inf), time_s)
     )
     is_live = after.capacity_gbps > 0
