@@ -32,6 +32,7 @@ class Operator:
             _, message = await process.communicate()
         except asyncio.CancelledError:
             process.kill()
+            await process.communicate()
             raise
         error = f"status {process.returncode}: {message.decode()}" if process.returncode else ""
         commands[index] = commands[index]._replace(end_s=time.time(), error=error)

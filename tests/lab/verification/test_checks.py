@@ -14,7 +14,7 @@ from geltrun.model import events
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
-from geltrun.model.scenario import FaultKind
+from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.faults import PAUSE_DETECTION_DELAY_S
 from geltrun.ops.history.history import History
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
@@ -259,6 +259,16 @@ def test_a_partition_starts_before_it_is_detected(tmp_path):
         run.log_router(site, events.LinkStatusChanged(50, 4, is_up=True))
     (fault,) = (each for each in build_history(run).faults if each.kind is FaultKind.LINK_DOWN)
     assert (fault.target, fault.start_s, fault.end_s) == (4, 20, 50)
+
+
+def test_a_partition_takes_a_member_before_its_scheduled_failure(tmp_path):
+    faults = (Fault(FaultKind.LINK_DOWN, 3, 1, 2),)
+    run = RecordedRun(tmp_path, [[50, 50]] * 3, faults=faults, is_simulated=False)
+    for site in 2, 3:
+        for time_s, link, is_up in (30, 2, False), (30, 3, False), (150, 2, True), (200, 3, True):
+            run.log_router(site, events.LinkStatusChanged(time_s, link, is_up))
+    failures = [each for each in build_history(run).faults if each.kind is FaultKind.LINK_DOWN]
+    assert {each.target for each in failures if each.covers_time(50)} == {2, 3}
 
 
 def test_a_silent_controller_was_paused_only_if_it_resumes(tmp_path):

@@ -133,6 +133,7 @@ def _infer_link_failures(
     """Yield the unscheduled times when both ends had lost a link, as across a network partition."""
     # A partition takes hundreds of links. Rounding inward makes them fail at a few instants.
     step_s = settings.cycle_s / INFERRED_STEPS_PER_CYCLE
+    unscheduled, scheduled = defaultdict(list), []  # the first by bundle
     for link, (source, target) in enumerate(
         zip(topology.link_source, topology.link_target, strict=True)
     ):
@@ -144,8 +145,21 @@ def _infer_link_failures(
                 and fault.compute_overlap(start_s, end_s) > 0
                 for fault in known_faults
             )
-            if start_s < end_s and not is_known:
-                yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+            failure = FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+            if is_known:
+                scheduled.append(failure)
+            elif start_s < end_s:
+                unscheduled[topology.link_bundle[link]].append(failure)
+                yield failure
+    # A partition also takes the members whose scheduled failures cover only a part of it.
+    for failure in scheduled:
+        intervals = {
+            (max(failure.start_s, each.start_s), min(failure.end_s, each.end_s))
+            for each in unscheduled[topology.link_bundle[failure.target]]
+        }
+        for start_s, end_s in sorted(intervals):
+            if start_s < end_s:
+                yield dataclasses.replace(failure, start_s=start_s, end_s=end_s)
 
 
 def _infer_final_outages(

@@ -1,0 +1,66 @@
+# An audit of dynamic shares, classes and replicated commands
+
+A model that wrote none of the product extended [the earlier audit](promise-audit.md). It trusts only what clients receive.
+
+    python -m experiments.promise_audit --run OUTPUT_DIRECTORY --seed 105 --cycles 26
+    python -m experiments.promise_audit --observe CLUSTER --operate 0 1 2 3 --migrate-to DEPLOYMENT
+
+Each cluster has 20 routers in 4 slices, with classes, at peak load, in uncompressed cycles of 10 s. Every minute the slices' traffic
+shifts by 30%. Operators use the command line.
+
+| Further promise | Check on the record |
+| --- | --- |
+| No capacity is granted twice | the largest shares that the slices use at one instant sum to at most 1, and so do all allowances |
+| Grants return after a fault | 20 s after the last outage, every router holds a grant of every arc |
+| Interactive traffic is served first | no lower class uses an allowance that could carry 1% more of it |
+| A confirmed drain or freeze holds | no rate limit depends on the link; frozen paths do not change; every connected router stores the record |
+| A confirmed share mode or migration step holds | every router that admits traffic has it |
+
+Not checked: site drains, circuit changes, the latency bound, default against bulk, and states shorter than two polls. No bug was planted
+to test the new checks. The scenario's rogue controller sent no excess traffic in these runs, through a bug that was fixed afterwards.
+
+## Runs
+
+- **One machine** (seed 105), at a load average near 60 on 32 cores: the earlier audit's faults, with drains, freezes, migrations and mode switches.
+- **Seven virtual machines** with TLS and round trips of 70 to 120 ms, which carried three clusters: one without commands (seed 101), one with
+  all of them (102), and one with drains and freezes (103). The faults, in order: a power loss, a one-way partition of 20 s, a pause of 8 s,
+  a power loss with restored disks, a clock 20 s ahead, a power loss with empty disks, 10% packet loss, and a partition of 50 s during which
+  another clock is 30 s behind.
+
+Each ran once before the first three fixes below and once after. In neither round did a client see an overloaded link, a share granted twice, an older
+plan after a restart, or a lost drain, mode or migration step. The second round has 129,312 router replies.
+
+## Findings
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| Policers dropped up to 1.6 Tbps of conforming traffic at one router. | After a restart or a clock step an owner policed at the floors, while headends still held its grants. | It keeps the shares in force, or starts with the provisioned ones. Seed 101 lost 13,633 Gb this way before, and 4 Gb after. Passing everything would not confine a rogue slice. |
+| Single replies showed rate limits up to 1.3 Tbps above the allowance. | Reading the clock caused a refit, and the reply paired its allowance with the earlier policies. | The refit reaches the data plane first. |
+| Reported policer drops ignored a change of share alone (by reading). | Only loads were compared. | Drops are compared too. |
+| `verify` reported a link at 236%, where routers measured at most 99.7%. | It left one member out of a partition, because that member's scheduled failure overlapped it. | The member follows its bundle. The same logs give 99.8%. |
+| An owner whose clock was 30 s behind assigned its links again after 2 s. No headend accepted those grants. | It took acknowledgments of its grants from before the step for those of its new one. | It ignores an acknowledgment that is later than its last revision. |
+| After a power loss, 380 grants were missing for 33 s, 12 s of them without another fault. | Probably a restarted relay that did not find its members. | Fixed meanwhile by 4769255. In the second round grants returned within 3 s of the restart. |
+
+I changed four of my checks after seeing records. The class check allows a restarted router its metering delay. A router that was on its
+safe plan may receive the frozen paths. After a clock step the bridge may last until the lease has ended on both clocks, as documented.
+A passive observer does not expect current plans during a partition.
+
+## The upgrade
+
+A cluster of 9beb04d on the same machines (seed 104) got a drain and a freeze from the old commands. Its 28 nodes were then upgraded 3 s apart,
+with a second drain halfway, and switched to dynamic shares. In two runs every router resumed its plan, the drains and the freeze held, the worst
+link was at 99.7%, and `shares dynamic` was refused while versions were mixed. `verify` read the mixed logs.
+
+While versions were mixed, 44 of 16,800 replies in each run showed policer drops of up to 7 Gbps, for under a second each. No allowance was exceeded.
+The probable cause is that old routers do not read a new controller's causal context, so the emulation counts replaced flows.
+One cycle, with three router restarts, delivered 94.7% of central.
+
+## Open
+
+- **Promise 5 is missed under these faults.** In the second round 4 to 9 of about 26 cycles on the virtual machines were below 95% of central,
+  the worst at 78%; on one machine 7 of 13, the worst at 74%.
+- **A restarted owner grants only floors while any other router is unreachable**, for up to one lease. With two routers wiped and a third
+  paused, 56% of the traffic was delivered.
+- **An owner that lost its memory still drops traffic above the provisioned shares** for a few seconds: up to 404 Gbps.
+- **`verify` can report an excess over the shares that no client saw**: after clock steps of 20 s, and when a restored router starts in an earlier share mode.
+- At a migration's commit a frozen controller once reported that it was not frozen, in one reply. No frozen path changed.
