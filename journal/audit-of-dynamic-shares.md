@@ -39,6 +39,7 @@ plan after a restart, or a lost drain, mode or migration step. The second round 
 | Reported policer drops ignored a change of share alone (by reading). | Only loads were compared. | Drops are compared too. |
 | `verify` reported a link at 236%, where routers measured at most 99.7%. | It left one member out of a partition, because that member's scheduled failure overlapped it. | The member follows its bundle. The same logs give 99.8%. |
 | An owner whose clock was 30 s behind assigned its links again after 2 s. No headend accepted those grants. | It took acknowledgments of its grants from before the step for those of its new one. | It ignores an acknowledgment that is later than its last revision. |
+| `verify` reported rate limits 29% of a link above the shares. | A restored router started in static mode, and its log did not say that it had forgotten its grants. | It says so in every mode. |
 | After a power loss, 380 grants were missing for 33 s, 12 s of them without another fault. | Probably a restarted relay that did not find its members. | Fixed meanwhile by 4769255. In the second round grants returned within 3 s of the restart. |
 
 I changed four of my checks after seeing records. The class check allows a restarted router its metering delay. A router that was on its
@@ -62,5 +63,5 @@ One cycle, with three router restarts, delivered 94.7% of central.
 - **A restarted owner grants only floors while any other router is unreachable**, for up to one lease. With two routers wiped and a third
   paused, 56% of the traffic was delivered.
 - **An owner that lost its memory still drops traffic above the provisioned shares** for a few seconds: up to 404 Gbps.
-- **`verify` can report an excess over the shares that no client saw**: after clock steps of 20 s, and when a restored router starts in an earlier share mode.
+- **`verify` can report an excess that no client saw** after clock steps of 20 s or more, which the logs' timestamps follow.
 - At a migration's commit a frozen controller once reported that it was not frozen, in one reply. No frozen path changed.

@@ -236,11 +236,14 @@ class ShareAgent:
             self._granted_units, self._policer_share, self._lease_end_s, self._has_unknown_grants
         )
         if self._conditions.mode is ShareMode.STATIC:
-            shares = RouterShares(b"", self._static_policer_share)
+            shares = RouterShares(
+                b"", self._static_policer_share, math.inf, self._has_unknown_grants
+            )
         if (
             shares.granted_units != self.shares.granted_units
             or shares.policer_share is not self.shares.policer_share
             or shares.expires_at_s != self.shares.expires_at_s
+            or shares.has_unknown_grants != self.shares.has_unknown_grants
         ):
             self.shares = shares
 

@@ -46,8 +46,9 @@ class ShareOwner:
         return self.grants[-1]
 
     def record_acknowledgments(self, acknowledged_at_s: FloatArray) -> bool:
-        """Return whether any is new."""
-        acknowledged_at_s = np.minimum(acknowledged_at_s, self.grant.revised_at_s)
+        """Return whether any is new. One after the last revision predates a backward clock step."""
+        is_known = acknowledged_at_s <= self.grant.revised_at_s
+        acknowledged_at_s = np.where(is_known, acknowledged_at_s, -math.inf)
         is_new = bool((acknowledged_at_s > self.acknowledged_at_s).any())
         self.acknowledged_at_s = np.maximum(self.acknowledged_at_s, acknowledged_at_s)
         return is_new
