@@ -32,7 +32,7 @@ BENCHMARKS = {
     "faults": Arguments("", "--workload demo --workers 1"),
     "inspection": Arguments("{run}", "{run} --repeats 1"),
     "integration": Arguments("{scenario} {deployment}", "{scenario} {deployment}"),
-    "ledger": Arguments("", ""),
+    "reservation_table": Arguments("", ""),
     "local_repair": Arguments(
         "{scenario} --deployment {deployment} --output {root}/repair",
         "{scenario} --deployment {deployment} --output {root}/repair --cycles 2",

@@ -135,7 +135,7 @@ def measure_durability(
         options = NodeOptions(directory, inventory, routers[site])
         with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
             store.save(build_initial_record(config))
-        # A restarted router answers only once its neighbours have.
+        # A restarted router responds only once its neighbours have.
         topology = deployment.network.topology
         for neighbour in topology.arc_head[topology.find_outgoing_arcs(site)]:
             group.start_node(NodeOptions(directory, inventory, routers[neighbour]))

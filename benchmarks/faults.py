@@ -189,7 +189,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     tables = {
         "isolation": FaultBenchmark.measure_isolation,
         "fallback": FaultBenchmark.measure_fallback,
-        "lost-ledgers": FaultBenchmark.measure_controller_restarts,
+        "lost-reservations": FaultBenchmark.measure_controller_restarts,
         "safe-plans": FaultBenchmark.measure_safe_plans,
         "link-failures": FaultBenchmark.measure_link_failures,
     }

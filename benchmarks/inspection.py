@@ -99,7 +99,10 @@ def measure_page(directory: Path, repeat_count: int) -> Measurements:
                 yield "map redraw, ms", [redraw_map() for _ in range(repeat_count)]
                 yield "link panel, ms", [measure_ms(partial(open_link, "#detail .members"))]
                 yield "its history, ms", [measure_ms(partial(open_link, "#link-history"))]
-                yield "first answer, KiB", [len(page.request.get(f"{url}state.json").body()) / 1024]
+                yield (
+                    "first response, KiB",
+                    [len(page.request.get(f"{url}state.json").body()) / 1024],
+                )
             finally:
                 server.kill()
 

@@ -134,7 +134,7 @@ async def measure_router(address: str, process_id: int) -> Results:
 
 
 async def measure_reader(address: str, site_count: int) -> Results:
-    """One router answers for all, on one connection per site, so it needs a longer deadline."""
+    """One router responds for all, on one connection per site, so it needs a longer deadline."""
     options = [*CHANNEL_OPTIONS.items(), ("grpc.use_local_subchannel_pool", 1)]
     async with AsyncExitStack() as stack:
         channels = [grpc.aio.insecure_channel(address, options) for _ in range(site_count)]

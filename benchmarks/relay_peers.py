@@ -24,7 +24,7 @@ def list_relays(network: Network) -> list[int]:
 
 
 class RelayPeer:
-    """Reports random grants and rates. A peer relay answers claims with a permutation of them."""
+    """Reports random grants and rates. A peer relay returns a permutation of the claims."""
 
     def __init__(
         self, context: NodeContext, network: Network, relay_site: int, class_count: int

@@ -1,6 +1,6 @@
 """Time the solver and the whole planning cycle against free solvers, each on one core.
 
-A peer's answer counts if, scaled to fit the limits as ours is, its objective is within
+A peer's solution counts if, scaled to fit the limits as ours is, its objective is within
 ``--accuracy`` of the optimum. Each peer gets the loosest tolerance and the best scaling for which
 that holds, chosen with hindsight. Our solver starts cold and must also prove the accuracy.
 """
@@ -95,7 +95,7 @@ class Comparison:
         """Return a table row, from alternating runs of the tuned peer, our solver and a cycle."""
         best = self.tune_peer(method)
         if best is None:
-            return [method, f"no accurate answer in {self.timeout_s:.0f} s"]
+            return [method, f"no accurate solution in {self.timeout_s:.0f} s"]
         solve = partial(solve_flows, self.problem, None, SolverSettings(self.accuracy))
         peer_s, own_s, cycle_s = [], [], []
         for _ in range(repeat_count):

@@ -15,7 +15,7 @@ DEMAND_COUNT = 200
 TOLERANCE_GBPS = 0.01
 
 
-def count_correct_answers(snapshot):
+def count_correct_links(snapshot):
     network = snapshot.cluster.network
     topology, names = network.topology, np.array(network.topology.site_names)
     arc_ends = zip(names[topology.arc_tail], names[topology.arc_head], strict=True)
@@ -45,4 +45,4 @@ if __name__ == "__main__":
     parser.set_defaults(live=True, cycle=None, time=None, timeout=None)
     arguments = parser.parse_args()
     cluster = inspection_options.read_cluster(arguments)
-    print(dict(count_correct_answers(inspection_options.take_snapshot(cluster, arguments))))
+    print(dict(count_correct_links(inspection_options.take_snapshot(cluster, arguments))))

@@ -152,7 +152,7 @@ def main(argv=None):
         record_path.write_bytes(pickle.dumps(record))
     audit = Audit(directory, record)
     if not audit.list_states():
-        sys.exit(f"no router of {directory.root} answered")
+        sys.exit(f"no router of {directory.root} responded")
     has_failed = print_checks(audit) > 0
     if arguments.run:
         print("\ngeltrun verify:", flush=True)

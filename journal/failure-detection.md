@@ -36,7 +36,7 @@ Replies to plans still carry the whole database.
 
 ## Together
 
-`python -m experiments.silent_region` on `backbone` (seed 101) pauses 45 router processes for 28 s.
+`python -m experiments.unresponsive_region` on `backbone` (seed 101) pauses 45 router processes for 28 s.
 Three alternating runs on an idle 32-core AMD EPYC VM; the changes were not timed apart on processes.
 
 | | Before | After |

@@ -54,7 +54,7 @@ A clone cannot be told from a restart: the original may have sent a plan to just
 | Have a quorum record each rollout's intent before it grows | Not built: the first wave could no longer grow, which delays every repair. |
 | **Store no ledger; plan inside what the reachable routers report** | Earlier instances reserve at least that much, so it is safe at once. |
 
-`python -m benchmarks.faults --tables lost-ledgers --seed 1`, with one router of each slice unreachable, in throughput
+`python -m benchmarks.faults --tables lost-reservations --seed 1`, with one router of each slice unreachable, in throughput
 relative to a run without faults:
 
 | Controllers down for | First whole cycle back | The same cycle, never down |

@@ -30,6 +30,8 @@ def test_every_experiment_imports_and_is_described():
 
 
 def test_a_failed_benchmark_fails_the_command(monkeypatch):
-    monkeypatch.setitem(BENCHMARKS, "ledger", BENCHMARKS["ledger"]._replace(quick="--unknown"))
-    with pytest.raises(SystemExit, match="failed: ledger"):
-        main(["ledger", "--quick"])
+    monkeypatch.setitem(
+        BENCHMARKS, "reservation_table", BENCHMARKS["reservation_table"]._replace(quick="--unknown")
+    )
+    with pytest.raises(SystemExit, match="failed: reservation_table"):
+        main(["reservation_table", "--quick"])

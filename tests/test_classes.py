@@ -1,4 +1,4 @@
-"""Traffic classes through the commands, on a network whose answers are known.
+"""Traffic classes through the commands, on a network whose results are known.
 
 s0 --\\                 Every site is a slice. The bundle from s2 to s3 has 100 Gbps and 10 ms.
       s2 == s3          The optional detour through s4 has 100 Gbps and 60 ms.

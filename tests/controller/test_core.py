@@ -127,7 +127,7 @@ def test_minority_falls_back_to_its_safe_plan():
     assert world.routers[2].status.kind == "safe"
 
 
-def test_reservation_table_is_rebuilt_at_once_if_every_router_answers():
+def test_reservation_table_is_rebuilt_at_once_if_every_router_responds():
     world = start_world()
     world.machines[CONTROLLER].record = None
     restart_controller(world)

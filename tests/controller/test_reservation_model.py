@@ -68,7 +68,7 @@ class ModelRouter:
             return error.refusal
         return None
 
-    def answer_request(self, request, now_s):
+    def handle_request(self, request, now_s):
         clock_s = now_s + self.clock_offset_s
         refusal = self.apply_request(request, clock_s)
         record, plan = self.record, self.record.plan
@@ -165,7 +165,7 @@ class Model:
         result = PlanningResult(PlanningInputs(cycle), "router_state", clock_s, routings, {}, None)
         instance.controller.finish_planning(result, clock_s)
 
-    def exchange_messages(self, instance):
+    def deliver_messages(self, instance):
         clock_s = self.now_s + instance.clock_offset_s
         requests = instance.controller.advance(clock_s)
         instance.messages |= {request.headend: request for request in requests}
@@ -179,7 +179,7 @@ class Model:
                 if isinstance(message, RouterReply):
                     instance.controller.receive_reply(message, clock_s)
                 else:
-                    instance.messages[site] = self.routers[site].answer_request(message, self.now_s)
+                    instance.messages[site] = self.routers[site].handle_request(message, self.now_s)
 
     def update_peak_total(self):
         """The total rises only when a lease ends, which is at the start of a cycle."""
@@ -207,7 +207,7 @@ class Model:
                 self.start_rollout(instance)
         for _ in range(self.random.choice([3, 12, 12, 12, 12])):
             for instance in instances:
-                self.exchange_messages(instance)
+                self.deliver_messages(instance)
             self.now_s += self.random.choice([0.5, 1.0])
 
 

@@ -32,7 +32,7 @@ from tests.router.loopback_cluster import (
 )
 
 ALL_SERVERS = [*(f"router-{site}" for site in range(4)), "replayer-0", "replayer-1"]
-# A router answers no call until it has heard a neighbour.
+# A router serves no call until it has heard a neighbour.
 ROUTERS = ALL_SERVERS[:3]
 READERS = ["controller-0", OBSERVER, OPERATOR]
 # By method: a node that serves it, and every caller that this node accepts.
@@ -150,7 +150,7 @@ async def test_the_links_of_an_absent_neighbour_are_down_until_it_connects(tmp_p
 
 
 @run_in_event_loop
-async def test_hellos_keep_a_link_up_and_silence_takes_it_down(tmp_path, monkeypatch):
+async def test_hellos_keep_a_link_up_and_their_absence_takes_it_down(tmp_path, monkeypatch):
     # Router 2 keeps its streams open but sends no hellos, as if its packets were dropped.
     monkeypatch.setattr(service, "MAX_LOCAL_HELLO_ARCS", 0)
     monkeypatch.setattr(NodeContext, "is_remote", lambda context, _: context.node.index != 2)

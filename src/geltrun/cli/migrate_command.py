@@ -55,7 +55,7 @@ async def _print_slices(client: OperatorClient) -> None:
     )
     rows = []
     for index, state in enumerate(controllers):
-        controller = "no answer" if state is None else "frozen" if state.is_frozen else "planning"
+        controller = "no response" if state is None else "frozen" if state.is_frozen else "planning"
         texts = [_describe_state(states.get(site)) for site in network.find_slice_sites(index)]
         rows += [(index, controller, texts.count(text), text) for text in sorted(set(texts))]
     print(tabulate(rows, ("slice", "controller", "routers", "deployment"), disable_numparse=True))
@@ -63,7 +63,7 @@ async def _print_slices(client: OperatorClient) -> None:
 
 def _describe_state(state: OperationalState | None) -> str:
     if state is None:
-        return "no answer"
+        return "no response"
     selection = state.selection
     if not selection.other_id:
         return selection.active_id

@@ -60,7 +60,7 @@ def find_drain_targets(
 def print_skipped_nodes(nodes: list[NodeId]) -> None:
     if nodes:
         print(
-            f"No answer from {', '.join(map(str, sorted(nodes)))}. When a node on another machine "
+            f"No response from {', '.join(map(str, sorted(nodes)))}. If a node on another machine "
             "returns, run `geltrun migrate prepare` to this deployment, which sends it its files."
         )
 

@@ -109,7 +109,7 @@ class Controller:
         self._update_frozen_routings(now_s)
 
     def find_next_deployment(self) -> str | None:
-        """Return the deployment to which most answering routers have moved, to restart on it."""
+        """Return the deployment to which most responding routers have moved, to restart on it."""
         if not self._migrated_sites:
             return None
         sites = {
@@ -135,7 +135,7 @@ class Controller:
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
         status, session = reply.status, self._sessions.get(reply.status.site)
-        if session is None or not session.is_answered_by(reply):
+        if session is None or not session.is_awaited_reply(reply):
             return
         allowances = reply.safe_allowance, reply.routing.allowance if reply.routing else None
         if not all(each.is_valid(len(self._config.share)) for each in allowances if each):

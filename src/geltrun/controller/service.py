@@ -270,7 +270,7 @@ async def _wait_for_event(event: asyncio.Event, deadline_s: float) -> None:
 
 def _check_sender(site: int, reported_site: int) -> None:
     if reported_site != site:
-        raise InputError(f"the address of router-{site} answered as router-{reported_site}")
+        raise InputError(f"the address of router-{site} responded as router-{reported_site}")
 
 
 def _log_failure(operation: str, error: Exception) -> None:

@@ -80,7 +80,7 @@ class RouterSession:
         if self.request is not None:
             self._send_at_s, self._retry_count = -math.inf, 0
 
-    def is_answered_by(self, reply: RouterReply) -> bool:
+    def is_awaited_reply(self, reply: RouterReply) -> bool:
         request = self.request
         if request is None or reply.election_id != request.election_id:
             return False

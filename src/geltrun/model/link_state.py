@@ -1,7 +1,7 @@
 """The link-state database that routers flood and controllers read.
 
 It keeps the greatest advertisement of each key under a total order, so merging is commutative
-and idempotent: databases that have exchanged their contents are equal, whatever the order, loss or
+and idempotent: databases that have synchronized are equal, whatever the order, loss or
 duplication of messages. An origin that has never had anything to report has no entry.
 """
 

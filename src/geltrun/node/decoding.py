@@ -1,4 +1,4 @@
-"""Answer INVALID_ARGUMENT to a request that is not a protobuf message.
+"""Respond with INVALID_ARGUMENT to a request that is not a protobuf message.
 
 gRPC decodes outside the handler, where an error becomes status UNKNOWN and a logged traceback.
 """

@@ -57,10 +57,10 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
     assert report["max_share_excess"] <= UTILIZATION_TOLERANCE, text
 
     network = read_network(output / "deployment")
-    for slice_index, silent_cycles in ((0, {2, 3, 4, 5, 6}), (1, {2, 6})):
+    for slice_index, outage_cycles in ((0, {2, 3, 4, 5, 6}), (1, {2, 6})):
         router = f"router-{network.find_slice_sites(slice_index)[0]}"
         planned_cycles = {event.cycle for event in list_events(output, router, PlanAccepted)}
-        assert not planned_cycles & silent_cycles
+        assert not planned_cycles & outage_cycles
         assert max(planned_cycles) > 7
     assert len(list_events(output, "controller-0", ControllerStarted)) == 1
     for router, expected in (("router-1", [True, True]), ("router-4", [True, False])):

@@ -60,7 +60,7 @@ def start_prometheus(cluster_directory, tmp_path):
                 process.kill()
 
 
-def test_prometheus_scrapes_every_node_and_alerts_on_a_silent_controller(tmp_path):
+def test_prometheus_scrapes_every_node_and_alerts_on_an_unresponsive_controller(tmp_path):
     require_program("prometheus")
     with start_tls_cluster(tmp_path) as directory, start_prometheus(directory, tmp_path) as query:
         wait_until(lambda: len(query("up == 1")) == len(NODES))

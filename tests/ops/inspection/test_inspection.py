@@ -1,4 +1,4 @@
-"""``geltrun status`` and ``geltrun show``, on a network whose answers are known."""
+"""``geltrun status`` and ``geltrun show``, on a network whose results are known."""
 
 import asyncio
 import os
@@ -115,7 +115,7 @@ def test_a_live_cluster_is_inspected_over_tls_while_nodes_fail(tmp_path, capsys)
         paused_nodes = ["controller-1", "router-3"]
         for node in paused_nodes:
             os.kill(read_process_ids(directory)[node], signal.SIGSTOP)
-        wait_until(lambda: read_errors() == dict.fromkeys(paused_nodes, "no answer in 2.0 s"))
+        wait_until(lambda: read_errors() == dict.fromkeys(paused_nodes, "no response in 2.0 s"))
         link = read_view(capsys, "show", directory, "link", D, C, "--timeout", 0.5)
         assert link["directions"][0]["load_gbps"] is None
 
@@ -165,11 +165,11 @@ def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
     assert 1 <= status["cycle"] < 199
 
 
-def test_a_poll_outlasts_its_timeout_while_answers_arrive(finished_run, monkeypatch):
+def test_a_poll_outlasts_its_timeout_while_responses_arrive(finished_run, monkeypatch):
     backlog = asyncio.Lock()
 
-    async def fetch_controller_state(is_silent, _):
-        if is_silent:
+    async def fetch_controller_state(is_unresponsive, _):
+        if is_unresponsive:
             await asyncio.Future()
         async with backlog:
             return await asyncio.sleep(0.1)
@@ -178,7 +178,7 @@ def test_a_poll_outlasts_its_timeout_while_answers_arrive(finished_run, monkeypa
     channels = {NodeId(Role.CONTROLLER, index): index == 0 for index in range(25)}
     poller = polling.Poller(RunDirectory(finished_run), channels, timeout_s=2.0)
     node_errors = asyncio.run(poller.poll_snapshot()).node_errors
-    assert node_errors == {NodeId(Role.CONTROLLER, 0): "no answer in 2.0 s"}
+    assert node_errors == {NodeId(Role.CONTROLLER, 0): "no response in 2.0 s"}
 
 
 def read_snapshot(directory, cycle):

@@ -286,7 +286,7 @@ def test_migrations_neither_end_nor_restore_a_freeze(world):
 
 
 def test_command_needs_three_routers_and_three_disks(world, monkeypatch):
-    assert "2 routers answer" in run_flag_command(world, FREEZE, unreachable_sites=EDGE_SITES)
+    assert "2 routers respond" in run_flag_command(world, FREEZE, unreachable_sites=EDGE_SITES)
     assert not run_flag_command(world, FREEZE, unreachable_sites=[0, 1, 2])
     monkeypatch.setattr(
         world.environment,
@@ -311,7 +311,7 @@ def test_wait_skips_a_drained_router_and_names_any_other(world):
     build_wait = partial(wait_for_routers, SITES, lambda state: True, "unfinished")
     assert not run_flag_command(world, HUB_DRAIN)
     assert not run_command(world, build_wait(), unreachable_sites=[0])
-    assert run_command(world, build_wait(), unreachable_sites=[0, 3]) == "no answer from router-3"
+    assert run_command(world, build_wait(), unreachable_sites=[0, 3]) == "no response from router-3"
 
 
 def test_migration_skips_only_a_router_that_is_drained_and_switched_off(world):
@@ -320,7 +320,7 @@ def test_migration_skips_only_a_router_that_is_drained_and_switched_off(world):
     assert "router-5" in run_steps(world, [Step.PREPARE], unreachable_sites=[5])
     stop_router(world, 4)
     stop_router(world, 5)
-    assert "no answer from router-4;" in run_steps(world, [Step.PREPARE])
+    assert "no response from router-4;" in run_steps(world, [Step.PREPARE])
     world.start_router(4)
     migrate_cluster(world)
     world.start_router(5)
@@ -353,5 +353,5 @@ def test_shares_stay_static_unless_every_router_supports_others(world, monkeypat
     assert "upgrade router-0" in switch_shares(world, ShareMode.DYNAMIC)
     assert not run_flag_command(world, HUB_DRAIN)
     stop_router(world, 0)
-    assert "no answer from router-0" in switch_shares(world, ShareMode.DYNAMIC)
+    assert "no response from router-0" in switch_shares(world, ShareMode.DYNAMIC)
     assert {state.share_mode for state in list_states(world)} == {ShareMode.STATIC}

@@ -232,7 +232,7 @@ async def read_counters(cluster):
         return await reader.read(0, 0, 60)
 
 
-def test_the_reader_scales_counters_and_omits_a_silent_router(cluster):
+def test_the_reader_scales_counters_and_omits_an_unresponsive_router(cluster):
     _, first = asyncio.run(read_counters(cluster))
     assert (first.source.tolist(), first.target.tolist()) == ([0, 3], [2, 1])
     process_id = read_process_ids(cluster.root)["router-3"]

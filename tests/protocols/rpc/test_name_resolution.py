@@ -9,7 +9,7 @@ from tests.router.loopback_cluster import run_in_event_loop
 
 
 class NameServer(asyncio.DatagramProtocol):
-    """Answers every A query with ``address``, and any other with no record (RFC 1035)."""
+    """Responds to every A query with ``address``, and any other with no record (RFC 1035)."""
 
     address = None
 

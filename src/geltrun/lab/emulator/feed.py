@@ -75,7 +75,7 @@ class TelemetryFeed:
         return [take_sample(cycle, offset_s * (cycle == last_cycle)) for cycle in cycles]
 
     def _admit_read(self, cycle: int, offset_s: float) -> float:
-        """Return the offset of the read that answers a request for ``offset_s``."""
+        """Return the offset of the read that serves a request for ``offset_s``."""
         self._latest_cycle = max(self._latest_cycle, cycle)
         offsets_s = self._read_offsets_s[cycle]
         spacing_s = min(offset_s - max(offsets_s, default=0.0), self._scenario.cycle_s - offset_s)

@@ -75,7 +75,7 @@ class _LiveReplayer:
     def get_error(self) -> str | None:
         age_s = time.time() - self._traffic.polled_at_s
         if self._error is None and age_s > STALE_POLL_COUNT * self._source.poll_s:
-            return f"Prometheus has not answered for {age_s:.0f} s"
+            return f"Prometheus has not responded for {age_s:.0f} s"
         return self._error
 
     async def read_counters(

@@ -54,7 +54,7 @@ EXPLANATIONS = {
     Cause.SAFE_PLAN: "the headend has no current plan, and is held to its safe allowance",
     Cause.OLD_PLAN: "the slice is frozen, or its controller has missed a cycle",
     Cause.ESTIMATE: "the share has room, but the plan was computed for other traffic than this",
-    Cause.UNKNOWN: "the router that measures the limiting link does not answer",
+    Cause.UNKNOWN: "the router that measures the limiting link does not respond",
     Cause.ALLOWANCE: "the rest of the slice's share is reserved for its other routers",
     Cause.RATE_LIMIT: "the paths have spare allowance, but the rate limit has not been raised",
 }

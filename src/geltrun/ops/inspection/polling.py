@@ -29,7 +29,7 @@ BASE_TIMEOUT_S = 2.0
 TIMEOUT_PER_NODE_S = 0.004
 # Staggered calls finish steadily on a busy machine. A call counts for at most BASE_TIMEOUT_S.
 MAX_NEW_CALLS = 128
-# Added to the timeout as each call's deadline, which bounds a poll whose answers keep arriving.
+# Added to the timeout as each call's deadline, which bounds a poll whose responses keep arriving.
 MAX_EXTENSION_S = 60.0
 
 # Release 0.2.0 and earlier report no version.
@@ -74,7 +74,7 @@ class Poller:
             if state.status.site != node.index or not _fits_network(state, cluster.network):
                 status = states.pop(node).status
                 node_errors[node] = (
-                    f"it answered as router-{status.site} of deployment {status.deployment_id},"
+                    f"it responded as router-{status.site} of deployment {status.deployment_id},"
                     f" which does not fit deployment {cluster.deployment_id}"
                 )
         snapshot = _build_snapshot(cluster, time_s, list(states.values()), node_errors)
@@ -102,7 +102,7 @@ class Poller:
         )
 
     async def _poll_nodes(self) -> list[Reply]:
-        """The timeout restarts at every answer, since a backlog may be this process's own."""
+        """The timeout restarts at every response, since a backlog may be this process's own."""
         calls: list[asyncio.Task[Reply]] = []
         new_calls = asyncio.Semaphore(MAX_NEW_CALLS)
 
@@ -121,7 +121,7 @@ class Poller:
                         await next_reply
             for call in calls:
                 call.cancel()
-        error = f"no answer in {self._timeout_s:.1f} s"
+        error = f"no response in {self._timeout_s:.1f} s"
         return [error if call.cancelled() else call.result() for call in calls]
 
     async def _poll_node(self, node: NodeId) -> Reply:
@@ -137,7 +137,7 @@ class Poller:
             if error.code() is grpc.StatusCode.UNIMPLEMENTED and node.role is Role.REPLAYER:
                 return None
             if error.code() is grpc.StatusCode.DEADLINE_EXCEEDED:
-                return f"no answer in {timeout_s:.1f} s"
+                return f"no response in {timeout_s:.1f} s"
             return str(error.details()).rpartition("last error: ")[2]
 
 

@@ -24,7 +24,7 @@ class SliceRow:
     routers: dict[str, int]  # by lease state, or "unreachable"
     plan_age_cycles: int | None  # of the oldest plan in force; a freeze renews only its lease
     lease_remaining_s: float | None  # until the first router falls back
-    offered_gbps: float | None  # None if no router of the slice answered
+    offered_gbps: float | None  # None if no router of the slice responded
     limited_gbps: float | None
     policer_drop_gbps: float | None
 
@@ -98,7 +98,7 @@ class ClusterStatus:
 
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
-    """Totals cover the routers that answered."""
+    """Totals cover the routers that responded."""
     network = snapshot.cluster.network
     names = network.topology.site_names
     router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}

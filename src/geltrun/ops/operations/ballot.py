@@ -116,7 +116,7 @@ class Ballot:
         if sites := self._find_missing_sites(self.states):
             exception = " that is not drained and switched off" * self._can_skip_drained_sites
             raise RunError(
-                f"no answer from {format_routers(sites)}; a step needs every router{exception}"
+                f"no response from {format_routers(sites)}; a step needs every router{exception}"
             )
         if sites := find_pending_sites(self.states):
             raise RunError(f"{failure} {format_routers(sites)}; repeat the command")
@@ -126,7 +126,7 @@ class Ballot:
         return bool(self._version and ballot and ballot.version > self._version)
 
     def _find_missing_sites(self, states: States) -> set[int]:
-        """No neighbour accepts a skipped router's traffic again before an exchange of records."""
+        """No neighbour accepts a skipped router's traffic again before LSDB synchronization."""
         unresponsive_sites = set(self._sites) - states.keys()
         if not (unresponsive_sites and self._can_skip_drained_sites):
             return unresponsive_sites

@@ -30,11 +30,11 @@ from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 RETRY_DELAY_S = 0.1
-# A node whose answer is not required is awaited for this long after the last first answer.
+# A node whose response is not required is awaited for this long after the last first response.
 PROBE_TIMEOUT_S = 2.0
 
 _REFUSAL_CODES = (grpc.StatusCode.INVALID_ARGUMENT, grpc.StatusCode.PERMISSION_DENIED)
-_NO_ANSWER_CODES = (
+_NO_RESPONSE_CODES = (
     grpc.StatusCode.UNAVAILABLE,
     grpc.StatusCode.DEADLINE_EXCEEDED,
     grpc.StatusCode.CANCELLED,
@@ -82,7 +82,7 @@ class OperatorClient:
         return await self.run_command(read_quorum(range(self.read_network().topology.site_count)))
 
     async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
-        """Return the forwarding states of the routers that answer."""
+        """Return the forwarding states of the routers that respond."""
         nodes = (NodeId(Role.ROUTER, site) for site in sites)
         calls = (
             _await_response(node, RouterClient(self._get_channel(node)).get_state(self._timeout_s))
@@ -96,7 +96,7 @@ class OperatorClient:
         return await _await_response(node, call)
 
     async def send_deployment(self, node: NodeId, deployment_id: str) -> None:
-        """Does nothing if ``node`` does not answer."""
+        """Does nothing if ``node`` does not respond."""
         directory = self.catalog.get_directory(deployment_id)
         call = send_deployment(self._get_channel(node), deployment_id, directory, self._timeout_s)
         await _await_response(node, call)
@@ -121,12 +121,12 @@ class OperatorClient:
     async def _run_round(self, current: Round) -> States:
         states: dict[int, OperationalState] = {}
         calls: dict[int, asyncio.Task[OperationalState | None]] = {}
-        started_at_s = answered_at_s = time.monotonic()
+        started_at_s = responded_at_s = time.monotonic()
         due_sites: Collection[int] = current.writes
         delay_s = 0.0
         try:
             while time.monotonic() < started_at_s + self._timeout_s and (
-                due_sites or (calls and time.monotonic() < answered_at_s + PROBE_TIMEOUT_S)
+                due_sites or (calls and time.monotonic() < responded_at_s + PROBE_TIMEOUT_S)
             ):
                 for site in set(due_sites) - calls.keys():
                     call = self._call_router(site, current.writes[site], delay_s)
@@ -134,7 +134,7 @@ class OperatorClient:
                 await asyncio.wait(calls.values(), timeout=RETRY_DELAY_S)
                 for site in [site for site, task in calls.items() if task.done()]:
                     if state := calls.pop(site).result():
-                        answered_at_s = answered_at_s if site in states else time.monotonic()
+                        responded_at_s = responded_at_s if site in states else time.monotonic()
                         states[site] = state
                 due_sites, delay_s = current.find_pending_sites(states), RETRY_DELAY_S
         finally:
@@ -163,7 +163,7 @@ class OperatorClient:
         send_request: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(path)
         call = send_request(request, timeout=self._timeout_s)
         if await _await_response(node, call) is None:
-            raise RunError(f"no answer from {node}; repeat the command")
+            raise RunError(f"no response from {node}; repeat the command")
 
     def _get_channel(self, node: NodeId) -> grpc.aio.Channel:
         if node not in self._channels:
@@ -186,11 +186,11 @@ def create_version() -> Version:
 
 
 async def _await_response(node: NodeId, call: Awaitable[Response]) -> Response | None:
-    """Return None if ``node`` does not answer."""
+    """Return None if ``node`` does not respond."""
     try:
         return await call
     except grpc.aio.AioRpcError as error:
-        if error.code() in _NO_ANSWER_CODES:
+        if error.code() in _NO_RESPONSE_CODES:
             return None
         if error.code() in _REFUSAL_CODES:
             raise InputError(f"{node} refused: {error.details()}") from error

@@ -23,14 +23,14 @@ COPY_COUNT = 3
 MAX_NAMED_ROUTERS = 5
 
 Result = TypeVar("Result")
-States = Mapping[int, OperationalState]  # by site, of the routers that answered
+States = Mapping[int, OperationalState]  # by site, of the routers that responded
 
 
 @dataclass(frozen=True)
 class Round:
     """The adapter repeats each call while its site is pending, until its timeout.
 
-    It waits only briefly for the first answer of a site that is not pending.
+    It waits only briefly for the first response of a site that is not pending.
     """
 
     writes: Mapping[int, IntentWrite]  # by site
@@ -47,7 +47,7 @@ def read_states(
 
 
 def read_quorum(sites: Collection[int]) -> Command[States]:
-    """Return the states of all routers that answer. They are enough to confirm a command."""
+    """Return the states of all routers that respond. They are enough to confirm a command."""
     required_count = min(COPY_COUNT, len(sites))
 
     def find_pending_sites(states: States) -> Collection[int]:
@@ -56,8 +56,8 @@ def read_quorum(sites: Collection[int]) -> Command[States]:
     states = yield from read_states(sites, find_pending_sites)
     if unresponsive_sites := find_pending_sites(states):
         raise RunError(
-            f"{len(states)} routers answer; expected at least {required_count}. "
-            f"No answer from {format_routers(unresponsive_sites)}"
+            f"{len(states)} routers respond; expected at least {required_count}. "
+            f"No response from {format_routers(unresponsive_sites)}"
         )
     return states
 
@@ -107,7 +107,7 @@ def write_proposals(
 def wait_for_routers(
     sites: Collection[int], is_done: Callable[[OperationalState], bool], failure: str
 ) -> Command[None]:
-    """Wait until every router ``is_done``, except for drained ones that do not answer."""
+    """Wait until every router ``is_done``, except for drained ones that do not respond."""
 
     def find_pending_sites(states: States) -> set[int]:
         unresponsive_sites = set(sites) - states.keys()
@@ -117,7 +117,10 @@ def wait_for_routers(
 
     states = yield from read_states(sites, find_pending_sites)
     pending_sites = find_pending_sites(states)
-    groups = {"no answer from": pending_sites - states.keys(), failure: pending_sites & set(states)}
+    groups = {
+        "no response from": pending_sites - states.keys(),
+        failure: pending_sites & set(states),
+    }
     if pending_sites:
         raise RunError(
             "; ".join(f"{text} {format_routers(group)}" for text, group in groups.items() if group)

@@ -90,7 +90,7 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
     elif not any(states[site].software_version for site in sites):
         raise RunError(
             f"the command has not reached controller-{slice_index}, since none of its routers "
-            "answers with a version after 0.2.0; repeat it once one does"
+            "responds with a version after 0.2.0; repeat it once one does"
         )
 
 

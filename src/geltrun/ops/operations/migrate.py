@@ -36,7 +36,7 @@ class Migration:
             [source.site_slice.tolist(), target.network.site_slice.tolist()], key=len
         )
         self._ballot = Ballot(self._common_slices, can_skip_drained_sites=True)
-        self.skipped_nodes: list[NodeId] = []  # did not answer, and so may lack the target's files
+        self.skipped_nodes: list[NodeId] = []  # did not respond, and so may lack the target's files
 
     async def apply_step(
         self, step: Step, slices: Collection[int], inventory: Inventory | None = None

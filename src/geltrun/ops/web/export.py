@@ -1,4 +1,4 @@
-"""The answers that an exported page holds, since it has no server to ask.
+"""The responses that an exported page holds, since it has no server to ask.
 
 A run has more views than a file can hold. The limits keep the most useful ones, and the page names
 the command for any other.
@@ -17,7 +17,7 @@ from geltrun.ops.web.source import Context, PageState, Query, RunSource
 
 MAX_CYCLE_COUNT = 48
 MAX_DETAIL_COUNT = 10_000
-# An answer's cost grows with the network, so its count times the site count is bounded too.
+# A response's cost grows with the network, so its count times the site count is bounded too.
 MAX_SITE_CYCLE_COUNT = 4_000
 MAX_SITE_DETAIL_COUNT = 400_000
 

@@ -28,7 +28,7 @@ POLLS_PER_CYCLE = 3
 # Of one core. They lengthen the intervals for a large cluster and for long logs.
 MAX_POLL_CPU_FRACTION = 0.25
 MAX_LOG_CPU_FRACTION = 0.1
-# A poll is overdue this long after twice its usual period. One silent node delays it by a timeout.
+# A poll is overdue this long after twice its usual period. An unresponsive node adds a timeout.
 OVERDUE_MARGIN_S = 8.0
 READ_ERRORS = InputError, RunError, OSError
 
@@ -57,7 +57,7 @@ class DirectoryFollower:
         self._source: RunSource | str = self._open_source()  # or why there is none
 
     def get_source(self) -> RunSource:
-        """Raise ``RunError`` unless a source for the directory's current run can answer."""
+        """Raise ``RunError`` unless a source for the directory's current run can respond."""
         if isinstance(self._source, str):
             raise RunError(self._source)
         if _read_change_time(self._directory.manifest_path) != self._revision.manifest_time_ns:

@@ -80,7 +80,7 @@ class LiveHistory:
             "throughput": _check_throughput(overview.status),
         }
         if not snapshot.routers:
-            return dict.fromkeys(checks, PromiseRow("unknown", "no router answers"))
+            return dict.fromkeys(checks, PromiseRow("unknown", "no router responds"))
         missing_count = overview.site_states.count("unreachable")
         passing_status = "unknown" if missing_count else "ok"
         suffix = f"; unreachable routers: {missing_count}" if missing_count else ""

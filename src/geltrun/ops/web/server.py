@@ -1,4 +1,4 @@
-"""Serves the page, and the answers to its queries."""
+"""Serves the page, and the responses to its queries."""
 
 import asyncio
 import re
@@ -43,16 +43,16 @@ class PageServer:
             query = _parse_query(request.query)
         except msgspec.ValidationError as error:
             return Response(str(error).encode(), status=HTTPStatus.BAD_REQUEST, headers=HEADERS)
-        answer = await self._answer_query(request.path, query)
-        return Response(msgspec.json.encode(answer), "application/json", headers=HEADERS)
+        response = await self._run_query(request.path, query)
+        return Response(msgspec.json.encode(response), "application/json", headers=HEADERS)
 
-    async def _answer_query(self, path: str, query: Query) -> object:
+    async def _run_query(self, path: str, query: Query) -> object:
         try:
             source = self._follower.get_source()
             future = self._executors[path].submit(HANDLERS[path], source, query)
-            answer = await asyncio.wait_for(asyncio.wrap_future(future), QUERY_TIMEOUT_S)
+            response = await asyncio.wait_for(asyncio.wrap_future(future), QUERY_TIMEOUT_S)
             if self._follower.get_source() is source:
-                return answer
+                return response
             return PageState(Phase.WAITING, "the directory changed during the query")
         except TimeoutError:
             return PageState(Phase.WAITING, "the logs are still being read")

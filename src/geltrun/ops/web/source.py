@@ -1,6 +1,6 @@
-"""Answers the page's queries about one run, from its polls and from its logs.
+"""Responds to the page's queries about one run, from its polls and from its logs.
 
-One answer holds everything that the page displays, so no page mixes two runs or two instants.
+One response holds everything that the page displays, so no page mixes two runs or two instants.
 """
 
 import math
@@ -31,7 +31,7 @@ LINK_HISTORY_BLOCK_CYCLES = 6
 class Phase(StrEnum):
     WAITING = "waiting"  # the directory holds no complete run
     LIVE = "live"
-    UNREACHABLE = "unreachable"  # no router answers, but no supervisor has logged a stop
+    UNREACHABLE = "unreachable"  # no router responds, but no supervisor has logged a stop
     STOPPED = "stopped"
     FINISHED = "finished"
 

@@ -146,6 +146,6 @@ def _check_request(request: gnmi_pb2.GetRequest | gnmi_pb2.SubscribeRequest) -> 
     if (byte_count := request.ByteSize()) > MAX_REQUEST_BYTES:
         detail = f"the request has {byte_count} bytes; the maximum is {MAX_REQUEST_BYTES}"
         raise RequestError(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
-    # Ignoring one can give a wrong answer: current values for a History request, for example.
+    # Ignoring one can give a wrong result: current values for a History request, for example.
     if request.extension:
         raise RequestError(grpc.StatusCode.UNIMPLEMENTED, "gNMI extensions are unsupported")

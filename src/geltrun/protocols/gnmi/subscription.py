@@ -71,7 +71,7 @@ class Subscription:
             case gnmi_pb2.SubscriptionList.ONCE:
                 return self._generate_snapshot()
             case gnmi_pb2.SubscriptionList.POLL:
-                return self._answer_polls(requests)
+                return self._serve_polls(requests)
             case gnmi_pb2.SubscriptionList.STREAM:
                 return self._generate_stream(requests)
         detail = f"mode is {self._request.mode}; expected STREAM, ONCE or POLL"
@@ -85,7 +85,7 @@ class Subscription:
                     yield self._build_response(state, selection.column, rows, [])
         yield gnmi_pb2.SubscribeResponse(sync_response=True)
 
-    async def _answer_polls(self, requests: AsyncIterator[gnmi_pb2.SubscribeRequest]) -> Responses:
+    async def _serve_polls(self, requests: AsyncIterator[gnmi_pb2.SubscribeRequest]) -> Responses:
         async for response in self._generate_snapshot():
             yield response
         async for request in requests:

@@ -1,4 +1,4 @@
-"""The routings that a slice's routers fall back to when their controller is silent."""
+"""The routings that a slice's routers fall back to when their controller is unresponsive."""
 
 from dataclasses import replace
 from functools import partial

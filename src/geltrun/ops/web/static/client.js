@@ -1,4 +1,4 @@
-// Gets the answers to the page's queries from the server, or from the data of an exported file.
+// Gets the responses to the page's queries from the server, or from the data of an exported file.
 
 const REFRESH_INTERVAL_MS = 1000;
 const REQUEST_TIMEOUT_MS = 30000;
@@ -39,9 +39,9 @@ class ExportClient {
     ).json();
   }
 
-  static #findAnswer(answers, { show, site }) {
+  static #findResponse(responses, { show, site }) {
     const key = JSON.stringify([show, ...site]);
-    return answers.find(([selection]) => JSON.stringify(selection) === key)?.[1];
+    return responses.find(([selection]) => JSON.stringify(selection) === key)?.[1];
   }
 
   async fetchState(route) {
@@ -50,12 +50,12 @@ class ExportClient {
     const instant = instants.find(({ query }) => query.cycle === cycle && query.time === time);
     const error = "this file does not hold that view; run `geltrun web` on the run's directory";
     if (!instant) return { phase: instants[0].state.phase, error };
-    const detail = ExportClient.#findAnswer(instant.details, route) ?? { error };
+    const detail = ExportClient.#findResponse(instant.details, route) ?? { error };
     return { ...instant.state, context: contexts[instant.state.context_id], detail };
   }
 
   async fetchLinkHistory(route) {
-    const samples = ExportClient.#findAnswer((await this.#export).link_histories, route);
+    const samples = ExportClient.#findResponse((await this.#export).link_histories, route);
     return samples ?? { error: "this file does not hold the history of that link" };
   }
 }
@@ -64,10 +64,10 @@ const client = IS_EXPORTED ? new ExportClient() : new ServerClient();
 
 /**
  * Call fetchValue until isFinal(value), and at once when key changes, but never concurrently.
- * Return the last answer as {key, value, receivedAtMs}, with hasFailed if a later call failed.
+ * Return the last response as {key, value, receivedAtMs}, with hasFailed if a later call failed.
  */
 function usePolledValue(fetchValue, key, isFinal = () => false) {
-  const [answer, setAnswer] = useState({});
+  const [response, setResponse] = useState({});
   const lastCall = useRef();
   useEffect(() => {
     let [isActive, timerId] = [true, null];
@@ -76,10 +76,10 @@ function usePolledValue(fetchValue, key, isFinal = () => false) {
       if (!isActive) return;
       await (lastCall.current = fetchValue().then(
         (value) => {
-          setAnswer({ key, value, receivedAtMs: Date.now() });
+          setResponse({ key, value, receivedAtMs: Date.now() });
           isActive &&= !isFinal(value);
         },
-        () => setAnswer((lastAnswer) => ({ ...lastAnswer, hasFailed: true })),
+        () => setResponse((lastResponse) => ({ ...lastResponse, hasFailed: true })),
       ));
       if (!IS_EXPORTED) timerId = setTimeout(pollValue, REFRESH_INTERVAL_MS);
     };
@@ -89,7 +89,7 @@ function usePolledValue(fetchValue, key, isFinal = () => false) {
       clearTimeout(timerId);
     };
   }, [key]);
-  return answer;
+  return response;
 }
 
 /** Return the seconds since startMs, and render again as they pass. */

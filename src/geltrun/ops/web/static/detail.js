@@ -3,8 +3,8 @@
 function LinkHistory({ route, status }) {
   const key = formatQuery(route);
   const isFinal = (value) => Array.isArray(value) && !isLatest(route);
-  const answer = usePolledValue(() => client.fetchLinkHistory(route), key, isFinal);
-  const samples = answer.key === key ? answer.value : { error: "reading the history" };
+  const response = usePolledValue(() => client.fetchLinkHistory(route), key, isFinal);
+  const samples = response.key === key ? response.value : { error: "reading the history" };
   if (!samples.length) return html`<p class="empty">${samples.error ?? "no history"}</p>`;
   const cycles = samples.map((sample) => sample.cycle);
   const markedCycle = cycles.findLast((cycle) => Math.floor(cycle) === status.cycle);
@@ -26,7 +26,7 @@ function LinkHistory({ route, status }) {
     </div>`;
 }
 
-/** It needs only the layout, so a router that does not answer still leads to its links. */
+/** It needs only the layout, so a router that does not respond still leads to its links. */
 function RelatedLinks({ route: { show, site: names }, layout, hasView }) {
   const [source, target] = names.map((name) => layout.site_names.indexOf(name));
   const neighbours = layout.arc_tail.filter((_, arc) => layout.arc_tail[arc ^ 1] === source);
@@ -89,12 +89,12 @@ function DetailContent({ state }) {
     }`;
 }
 
-/** route is the requested one. Until state answers its selection, the panel is empty. */
+/** route is the requested one. Until state matches its selection, the panel is empty. */
 function DetailPanel({ route, state, staleText }) {
   const heading = useRef();
   const getSelectionKey = (each) => formatQuery({ ...each, ...LATEST });
   const selectionKey = getSelectionKey(route);
-  const isAnswered = selectionKey === getSelectionKey(state.route);
+  const isLoaded = selectionKey === getSelectionKey(state.route);
   useLayoutEffect(() => {
     const opener = document.activeElement;
     return () => opener.focus();
@@ -116,8 +116,8 @@ function DetailPanel({ route, state, staleText }) {
         <button onClick=${() => changeRoute(NO_SELECTION)} aria-keyshortcuts="Escape">Close</button>
       </div>
       <div class="content" key=${selectionKey}>
-        ${isAnswered && html`<${DetailContent} state=${state} />`}
-        ${!isAnswered && html`<p class="empty">Loading.</p>`}
+        ${isLoaded && html`<${DetailContent} state=${state} />`}
+        ${!isLoaded && html`<p class="empty">Loading.</p>`}
       </div>
     </aside>`;
 }

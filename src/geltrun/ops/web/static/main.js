@@ -21,14 +21,14 @@ function describeCluster({ context: { layout }, overview: { status } }) {
 }
 
 function describeWarning(state, hasFailed, staleText) {
-  if (hasFailed) return `The web server does not answer. ${staleText}`;
+  if (hasFailed) return `The web server does not respond. ${staleText}`;
   if (staleText) return `No recent poll of the nodes has arrived. ${staleText}`;
   if (!state.overview) return state.error;
   const { origin, time } = state.overview.status;
   const logTime = origin === "logs" && formatTime(time);
   return {
     stopped: `The cluster is stopped. These figures are from its logs at ${logTime}.`,
-    unreachable: "No router answers: the cluster is stopped, or cut off from this server.",
+    unreachable: "No router responds: the cluster is stopped, or cut off from this server.",
     live: logTime && `The cluster is running, but these figures are from ${logTime}.`,
   }[state.phase];
 }
@@ -52,14 +52,14 @@ function Dashboard({ state, route, isStale }) {
 function Page() {
   const route = useRoute();
   const key = formatQuery(route);
-  // Panels take their labels from state.route, which is the route that their figures answer.
-  const answer = usePolledValue(async () => ({ ...(await client.fetchState(route)), route }), key);
-  const state = answer.value ?? { phase: "waiting" };
-  const ageS = useElapsedSeconds(answer.receivedAtMs) + state.age_s;
-  const isStale = answer.hasFailed || ageS > (state.max_age_s ?? REQUEST_TIMEOUT_MS / 1000);
+  // Panels take their labels from state.route, which is the route of their figures.
+  const response = usePolledValue(async () => ({ ...(await client.fetchState(route)), route }), key);
+  const state = response.value ?? { phase: "waiting" };
+  const ageS = useElapsedSeconds(response.receivedAtMs) + state.age_s;
+  const isStale = response.hasFailed || ageS > (state.max_age_s ?? REQUEST_TIMEOUT_MS / 1000);
   const staleText =
     isStale && state.overview ? `These figures are stale: ${formatAge(ageS)} old.` : "";
-  const warning = describeWarning(state, answer.hasFailed, staleText);
+  const warning = describeWarning(state, response.hasFailed, staleText);
   const hasDetail = Boolean(state.overview && route.show);
   return html`
     <div class="page ${isStale ? "is-stale" : ""} ${hasDetail ? "has-detail" : ""}">
@@ -67,7 +67,7 @@ function Page() {
         <h1>geltrun <span>${PAGE.name}</span></h1>
         <span id="phase" role="status"><${Badge} status=${isStale ? "stale" : state.phase} /></span>
         <p id="activity">
-          ${answer.key !== key ? "loading" : state.max_age_s && `polled ${formatAge(ageS)} ago`}
+          ${response.key !== key ? "loading" : state.max_age_s && `polled ${formatAge(ageS)} ago`}
         </p>
         ${
           state.overview &&

@@ -63,7 +63,7 @@ function HistoryPanels({ state: { history, overview, route, context } }) {
     points.length > 0 &&
     html`
     <${Panel} id="throughput" title="Throughput"
-      note=${context.report ? "by cycle" : "by cycle, of the routers that answered"}>
+      note=${context.report ? "by cycle" : "by cycle, of the routers that responded"}>
       <${ThroughputChart} points=${points} markedCycle=${markedCycle} />
     <//>
     <${Panel} id="worst-link" title="Worst link" note="by cycle">

@@ -43,7 +43,7 @@ function CycleControls({ cycle, cycleCount, route, latestLabel }) {
     </div>`;
 }
 
-/** route is the requested one, so that the slider moves before its answer arrives. */
+/** route is the requested one, so that the slider moves before its response arrives. */
 function TimelinePanel({ state, route }) {
   const {
     timeline,

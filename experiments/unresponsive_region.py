@@ -1,6 +1,6 @@
 """Pauses the easternmost quarter of the router processes, and times the others' reaction.
 
-    python -m experiments.silent_region SCENARIO --deployment DIRECTORY --cycles 3
+    python -m experiments.unresponsive_region SCENARIO --deployment DIRECTORY --cycles 3
 
 Each node has its own loopback address, so routers send hellos as they do between machines.
 See journal/failure-detection.md.
