@@ -19,6 +19,7 @@ from geltrun.model.classes import (
     get_class_name,
 )
 from geltrun.model.paths import PathSet
+from geltrun.model.topology import Topology
 
 # The weights of a computed policy sum to at most this value.
 WEIGHT_TOTAL = 2**16
@@ -81,6 +82,19 @@ class PolicyTable:
         rate_gbps = np.zeros(shape)
         rate_gbps[self.policy_class, self.endpoint] = policy_gbps
         return rate_gbps
+
+    def has_valid_paths(self, topology: Topology, headend: int) -> bool:
+        """Return whether each path is a chain of arcs from ``headend`` to its policy's endpoint.
+
+        Raise ``IndexError`` for an arc outside the topology, also for a negative one.
+        """
+        paths = self.paths
+        arc, offset = paths.arc.astype(np.uint32).astype(np.intp), paths.path_offset.astype(np.intp)
+        expected_tail = np.concatenate([[headend], topology.arc_head.take(arc)], dtype=np.int32)
+        last_site = expected_tail.take(offset[1:])
+        expected_tail[offset] = headend
+        is_chain = np.array_equal(topology.arc_tail.take(arc), expected_tail[:-1])
+        return is_chain and np.array_equal(last_site, self.endpoint.take(paths.path_demand))
 
     def compute_splits(self) -> FloatArray:
         """Return each path's fraction of its policy's traffic; 0 if no path has a weight."""

@@ -31,15 +31,9 @@ def verify_routings(
 
 def verify_paths(network: Network, headend: int, policies: PolicyTable) -> None:
     """Check that each segment list leads from ``headend`` to its endpoint within the depth."""
-    paths, topology = policies.paths, network.topology
-    arc, path_offset = paths.arc.astype(np.intp), paths.path_offset.astype(np.intp)
-    expected_tail = np.concatenate([np.array([headend], np.int32), topology.arc_head.take(arc)])
-    last_site = expected_tail.take(path_offset[1:])
-    expected_tail[path_offset] = headend
-    is_broken = topology.arc_tail.take(arc) != expected_tail[:-1]
-    if is_broken.any() or (last_site != policies.endpoint.take(paths.path_demand)).any():
+    if not policies.has_valid_paths(network.topology, headend):
         raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
-    depth = compute_row_lengths(path_offset).max(initial=0)
+    depth = compute_row_lengths(policies.paths.path_offset).max(initial=0)
     if depth > network.max_segment_depth:
         raise PlanningError(
             f"headend {headend} has a path of {depth} segments; "

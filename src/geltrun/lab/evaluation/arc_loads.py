@@ -1,8 +1,10 @@
 """Each slice's load on each arc before drops, compared with its share and with the capacity.
 
 A cycle has thousands of forwarding changes, so the totals over the slices are kept up to date by
-differences, and a change costs one pass over the arcs.
+differences, and a change visits only the (slice, arc) entries that it affects.
 """
+
+from typing import NamedTuple
 
 import numpy as np
 
@@ -11,7 +13,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.paths import PathSet
 from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.topology import compute_utilization
-from geltrun.solver.compilation import compile_in_place
+from geltrun.solver.compilation import compile_in_place, compile_inline
 
 # The rows of a flow or a load: the admitted traffic, and the traffic that fills every rate limit.
 ADMITTED, LIMIT = 0, 1
@@ -22,6 +24,20 @@ _LIMIT = 2  # of healthy slices
 _EXCESS = 3  # of that limit over the budget
 
 
+class _ChangedEntries(NamedTuple):
+    is_listed: BoolArray  # [slice, arc]
+    entry: IntArray  # [row, (slice, arc)]
+    row_count: IntArray  # [1]
+
+
+class _Sums(NamedTuple):
+    term_gbps: FloatArray  # [slice, arc, quantity]
+    total_gbps: FloatArray  # [arc, quantity]
+    peak_slice_excess_gbps: FloatArray  # [arc]
+    is_policed: BoolArray  # [slice, arc]
+    policed_arc_count: IntArray  # [slice], of live arcs
+
+
 class ArcLoads:
     def __init__(self, conditions: Conditions, share: FloatArray, has_policer: bool) -> None:
         self._conditions = conditions
@@ -29,15 +45,22 @@ class ArcLoads:
         self.share = share.copy()  # [slice, arc], of the policers
         self.held_share = share.copy()  # [slice, arc], which bounds the rate limits
         slice_count, arc_count = share.shape
-        self._all_arcs = np.arange(arc_count)
-        self._load_gbps = np.zeros((slice_count, 2, arc_count))
-        self._term_gbps = np.zeros((slice_count, arc_count, 4))
-        self._total_gbps = np.zeros((arc_count, 4))
-        self._is_policed = np.zeros(share.shape, bool)
-        self.policed_arc_count = [0] * slice_count
+        self._load_gbps = np.zeros((slice_count, arc_count, 2))
+        self._sums = _Sums(
+            np.zeros((slice_count, arc_count, 4)),
+            np.zeros((arc_count, 4)),
+            np.zeros(arc_count),
+            np.zeros(share.shape, bool),
+            np.zeros(slice_count, int),
+        )
+        self._changed = _ChangedEntries(
+            np.zeros(share.shape, bool), np.empty((share.size + 1, 2), np.uint32), np.zeros(1, int)
+        )
         self._peak_gbps = np.zeros((arc_count, 4))
-        self._peak_slice_excess_gbps = np.zeros(arc_count)
-        self._changed_arcs: dict[int, IntArray] = {}  # by slice
+        self._arc_excess_gbps = np.zeros(arc_count)
+        self._is_arc_overloaded = np.zeros(arc_count, bool)
+        self.policed_arc_count = self._sums.policed_arc_count
+        self.is_slice_changed = np.zeros(slice_count, bool)  # by the last apply_changes
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
         self.is_overloaded = False  # whether any arc drops traffic that its policer has passed
 
@@ -45,43 +68,37 @@ class ArcLoads:
         self, slice_index: int, paths: PathSet, flow_gbps: FloatArray, sign: float
     ) -> None:
         """``flow_gbps`` is [ADMITTED or LIMIT, path]."""
-        _add_flows(paths.path_offset, paths.arc, flow_gbps, sign, self._load_gbps[slice_index])
-        self._changed_arcs[slice_index] = self._all_arcs
+        hops = paths.path_offset, paths.arc
+        _add_flows(slice_index, *hops, flow_gbps, sign, self._load_gbps, self._changed)
 
     def set_share(self, arcs: IntArray, share: FloatArray, held_share: FloatArray) -> None:
-        is_changed = (self.share[:, arcs] != share) | (self.held_share[:, arcs] != held_share)
-        for index in np.flatnonzero(is_changed.any(axis=1)).tolist():
-            self._changed_arcs[index] = self._all_arcs if index in self._changed_arcs else arcs
-        self.share[:, arcs], self.held_share[:, arcs] = share, held_share
+        shape = len(self.share), len(arcs)
+        if not share.shape == held_share.shape == shape:
+            raise ValueError(f"share has shape {share.shape}, expected {shape}")
+        _set_shares(arcs, share, self.share, self._changed)
+        _set_shares(arcs, held_share, self.held_share, self._changed)
 
-    def apply_changes(self) -> list[int]:
-        """Record the peaks of the new state, and return the slices that it changes."""
-        conditions, changed_arcs, self._changed_arcs = self._conditions, self._changed_arcs, {}
-        for index, arcs in changed_arcs.items():
-            self.policed_arc_count[index] += _update_slice(
-                arcs,
-                self._load_gbps[index],
-                self.share[index],
-                self.held_share[index],
-                conditions.capacity_gbps,
-                self._has_policer,
-                bool(conditions.is_rogue[index]),
-                self._is_policed[index],
-                self._term_gbps[index],
-                self._total_gbps,
-                self._peak_slice_excess_gbps,
-            )
-        self.excess_gbps, self.is_overloaded = _record_peaks(
-            self._total_gbps, conditions.capacity_gbps, conditions.is_first_second, self._peak_gbps
-        )
-        return list(changed_arcs)
+    def apply_changes(self) -> None:
+        """Update the totals, and record the peaks of the new state."""
+        conditions, capacity_gbps = self._conditions, self._conditions.capacity_gbps
+        _update_sums(
+            self._changed, self._load_gbps, self.share, self.held_share, capacity_gbps,
+            self._has_policer, conditions.is_rogue, self._sums, self.is_slice_changed,
+        )  # fmt: skip
+        has_overload_changed = _record_peaks(
+            self._changed, self._sums.total_gbps, capacity_gbps, conditions.is_first_second,
+            self._peak_gbps, self._arc_excess_gbps, self._is_arc_overloaded,
+        )  # fmt: skip
+        if has_overload_changed:
+            self.excess_gbps = float(self._arc_excess_gbps.sum())
+            self.is_overloaded = bool(self._is_arc_overloaded.any())
 
     def compute_peak_utilization(self) -> FloatArray:
         """Return each arc's peak load before drops, except for those of a rogue slice's policer."""
         return compute_utilization(self._peak_gbps[:, _COUNTED], self._conditions.capacity_gbps)
 
     def compute_max_share_excess(self) -> float:
-        return self._compute_max_fraction(self._peak_slice_excess_gbps)
+        return self._compute_max_fraction(self._sums.peak_slice_excess_gbps)
 
     def compute_max_total_excess(self) -> float:
         """Return the overload that demand could cause if the other slices filled their shares."""
@@ -94,66 +111,104 @@ class ArcLoads:
         return float(fraction[~self._conditions.is_first_second].max(initial=0.0))
 
 
+@compile_inline
+def _list_entry(changed: _ChangedEntries, row_count: int, slice_index: int, arc: int) -> int:
+    """Return the new row count. The write is unconditional, because a branch would mispredict."""
+    row, is_new = np.uint64(row_count), not changed.is_listed[slice_index, arc]
+    changed.entry[row, 0], changed.entry[row, 1] = slice_index, arc
+    changed.is_listed[slice_index, arc] = True
+    return row_count + is_new
+
+
 @compile_in_place
 def _add_flows(
-    path_offset: IntArray, arc: IntArray, flow_gbps: FloatArray, sign: float, load_gbps: FloatArray
+    slice_index: int,
+    path_offset: IntArray,
+    hop_arc: IntArray,
+    flow_gbps: FloatArray,
+    sign: float,
+    load_gbps: FloatArray,
+    changed: _ChangedEntries,
 ) -> None:
+    row_count = changed.row_count[0]
     for path in range(len(path_offset) - 1):
         admitted_gbps, limit_gbps = sign * flow_gbps[ADMITTED, path], sign * flow_gbps[LIMIT, path]
-        if admitted_gbps != 0 or limit_gbps != 0:
-            for hop in range(path_offset[path], path_offset[path + 1]):
-                load_gbps[ADMITTED, arc[hop]] += admitted_gbps
-                load_gbps[LIMIT, arc[hop]] += limit_gbps
+        for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
+            arc = int(np.uint32(hop_arc[hop]))
+            load_gbps[slice_index, arc, ADMITTED] += admitted_gbps
+            load_gbps[slice_index, arc, LIMIT] += limit_gbps
+            row_count = _list_entry(changed, row_count, slice_index, arc)
+    changed.row_count[0] = row_count
 
 
 @compile_in_place
-def _update_slice(
-    arcs: IntArray,
+def _set_shares(
+    arcs: IntArray, new_share: FloatArray, share: FloatArray, changed: _ChangedEntries
+) -> None:
+    for index in range(len(share)):
+        for column, arc in enumerate(arcs):
+            if share[index, arc] != new_share[index, column]:
+                share[index, arc] = new_share[index, column]
+                changed.row_count[0] = _list_entry(changed, changed.row_count[0], index, arc)
+
+
+@compile_in_place
+def _update_sums(
+    changed: _ChangedEntries,
     load_gbps: FloatArray,
     share: FloatArray,
     held_share: FloatArray,
     capacity_gbps: FloatArray,
     has_policer: bool,
-    is_rogue: bool,
-    is_policed: BoolArray,
-    term_gbps: FloatArray,
-    total_gbps: FloatArray,
-    peak_excess_gbps: FloatArray,
-) -> int:
-    """Return the change in the number of live arcs that police the slice."""
-    count_change = 0
-    for arc in arcs:
-        admitted_gbps, budget_gbps = load_gbps[ADMITTED, arc], share[arc] * capacity_gbps[arc]
+    is_rogue: BoolArray,
+    sums: _Sums,
+    is_slice_changed: BoolArray,
+) -> None:
+    for index in range(len(share)):
+        is_slice_changed[index] = False
+    for row in range(changed.row_count[0]):
+        index, arc = changed.entry[row, 0], changed.entry[row, 1]
+        is_slice_changed[index] = True
+        admitted_gbps = load_gbps[index, arc, ADMITTED]
+        budget_gbps = share[index, arc] * capacity_gbps[arc]
         tolerance_gbps = POLICER_TOLERANCE * capacity_gbps[arc]
         exceeds_budget = has_policer and admitted_gbps - budget_gbps > tolerance_gbps > 0
-        count_change += int(exceeds_budget) - int(is_policed[arc])
-        is_policed[arc] = exceeds_budget
+        sums.policed_arc_count[index] += int(exceeds_budget) - int(sums.is_policed[index, arc])
+        sums.is_policed[index, arc] = exceeds_budget
         policed_gbps = budget_gbps if exceeds_budget else admitted_gbps
-        limit_gbps = load_gbps[LIMIT, arc] if has_policer and not is_rogue else 0.0
-        excess_gbps = limit_gbps - held_share[arc] * capacity_gbps[arc]
+        limit_gbps = load_gbps[index, arc, LIMIT] if has_policer and not is_rogue[index] else 0.0
+        excess_gbps = limit_gbps - held_share[index, arc] * capacity_gbps[arc]
         excess_gbps = excess_gbps if excess_gbps > tolerance_gbps else 0.0
-        peak_excess_gbps[arc] = max(peak_excess_gbps[arc], excess_gbps)
-        terms = policed_gbps if is_rogue else admitted_gbps, policed_gbps, limit_gbps, excess_gbps
+        sums.peak_slice_excess_gbps[arc] = max(sums.peak_slice_excess_gbps[arc], excess_gbps)
+        counted_gbps = policed_gbps if is_rogue[index] else admitted_gbps
+        terms = counted_gbps, policed_gbps, limit_gbps, excess_gbps
         for quantity in range(4):
-            total_gbps[arc, quantity] += terms[quantity] - term_gbps[arc, quantity]
-            term_gbps[arc, quantity] = terms[quantity]
-    return count_change
+            sums.total_gbps[arc, quantity] += terms[quantity] - sums.term_gbps[index, arc, quantity]
+            sums.term_gbps[index, arc, quantity] = terms[quantity]
 
 
 @compile_in_place
 def _record_peaks(
+    changed: _ChangedEntries,
     total_gbps: FloatArray,
     capacity_gbps: FloatArray,
     is_first_second: BoolArray,
     peak_gbps: FloatArray,
-) -> tuple[float, bool]:
-    excess_gbps, is_overloaded = 0.0, False
-    for arc in range(len(capacity_gbps)):
+    excess_gbps: FloatArray,
+    is_overloaded: BoolArray,
+) -> bool:
+    """Empty ``changed``. Return whether one of the last two arrays has a new value."""
+    has_new_value = False
+    for row in range(changed.row_count[0]):
+        arc = changed.entry[row, 1]
+        changed.is_listed[changed.entry[row, 0], arc] = False
         if capacity_gbps[arc] > 0:
             for quantity in range(4):
                 peak_gbps[arc, quantity] = max(peak_gbps[arc, quantity], total_gbps[arc, quantity])
-            if total_gbps[arc, _POLICED] > capacity_gbps[arc] * (1 + POLICER_TOLERANCE):
-                is_overloaded = True
-            if total_gbps[arc, _COUNTED] > capacity_gbps[arc] and not is_first_second[arc]:
-                excess_gbps += total_gbps[arc, _COUNTED] - capacity_gbps[arc]
-    return excess_gbps, is_overloaded
+            excess = total_gbps[arc, _COUNTED] - capacity_gbps[arc]
+            excess = excess if excess > 0 and not is_first_second[arc] else 0.0
+            has_drops = total_gbps[arc, _POLICED] > capacity_gbps[arc] * (1 + POLICER_TOLERANCE)
+            if excess != excess_gbps[arc] or has_drops != is_overloaded[arc]:
+                excess_gbps[arc], is_overloaded[arc], has_new_value = excess, has_drops, True
+    changed.row_count[0] = 0
+    return has_new_value

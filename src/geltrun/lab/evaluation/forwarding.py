@@ -38,26 +38,30 @@ class Flows(Protocol):
     ) -> float: ...
 
 
-class PathFlows:
-    def __init__(
-        self, slice_index: int, paths: PathSet, flow_gbps: FloatArray, classes: FlowClasses
-    ) -> None:
-        self.slice_index = slice_index
-        self._paths = paths
-        self._flow_gbps = flow_gbps  # [path]
-        self._classes = classes
-        self.output = np.zeros((2 if classes is NO_FLOW_CLASSES else 3, paths.demand_count))
+class PathFlows(NamedTuple):
+    slice_index: int  # in the arguments of forward_traffic
+    paths: PathSet
+    flow_gbps: FloatArray  # [path]
+    classes: FlowClasses
+    output: FloatArray  # [row, demand]
+
+    @classmethod
+    def from_paths(
+        cls, slice_index: int, paths: PathSet, flow_gbps: FloatArray, classes: FlowClasses
+    ) -> "PathFlows":
+        output = np.zeros((2 if classes is NO_FLOW_CLASSES else 3, paths.demand_count))
+        return cls(slice_index, paths, flow_gbps, classes, output)
 
     def forward_traffic(
         self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
     ) -> float:
         """Set the output, add to ``arriving_gbps``, and return the delivered Gbps."""
         return _forward_flows(
-            self._paths.demand_offset,
-            self._paths.path_offset,
-            self._paths.arc,
-            self._flow_gbps,
-            *self._classes,
+            self.paths.demand_offset,
+            self.paths.path_offset,
+            self.paths.arc,
+            self.flow_gbps,
+            *self.classes,
             pass_fraction[self.slice_index],
             latency_ms,
             arriving_gbps[self.slice_index],
@@ -82,13 +86,14 @@ def _forward_flows(
     for demand in range(len(demand_offset) - 1):
         delivered_gbps = delay_gbps_ms = above_bound_gbps = 0.0
         queue = traffic_class[demand] if has_classes else 0
-        for path in range(demand_offset[demand], demand_offset[demand + 1]):
+        for path in range(np.uint32(demand_offset[demand]), np.uint32(demand_offset[demand + 1])):
             rate_gbps, path_latency_ms = flow_gbps[path], 0.0
             if rate_gbps > 0:
-                for hop in range(path_offset[path], path_offset[path + 1]):
-                    arriving_gbps[queue, arc[hop]] += rate_gbps
-                    rate_gbps *= pass_fraction[queue, arc[hop]]
-                    path_latency_ms += latency_ms[arc[hop]]
+                for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
+                    index = np.uint32(arc[hop])
+                    arriving_gbps[queue, index] += rate_gbps
+                    rate_gbps *= pass_fraction[queue, index]
+                    path_latency_ms += latency_ms[index]
                 delivered_gbps += rate_gbps
                 delay_gbps_ms += rate_gbps * path_latency_ms
                 if has_classes and path_latency_ms > max_latency_ms[demand]:
@@ -130,7 +135,7 @@ def compute_deliveries(
     if traffic_class is not NO_CLASSES:
         classes = FlowClasses(traffic_class, np.full(paths.demand_count, np.inf))
         class_count = CLASS_COUNT
-    flows = PathFlows(0, paths, flow_gbps, classes)
+    flows = PathFlows.from_paths(0, paths, flow_gbps, classes)
     settle_unpoliced_traffic(flows, capacity_gbps, class_count)
     return np.asarray(flows.output[DELIVERED])
 

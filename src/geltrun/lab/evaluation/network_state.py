@@ -1,8 +1,6 @@
 """Link loads and deliveries for fixed demand and conditions, updated one headend at a time."""
 
-import itertools
 from collections.abc import Sequence
-from dataclasses import dataclass
 from functools import cached_property
 from typing import NamedTuple
 
@@ -23,10 +21,11 @@ from geltrun.lab.evaluation.forwarding import (
 )
 from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.traffic import Demands
-from geltrun.solver.compilation import compile_in_place
+from geltrun.solver.compilation import compile_in_place, compile_kernel
 from geltrun.solver.paths import compute_distances
 
 LATENCY_TOLERANCE_MS = 1e-6
@@ -53,12 +52,11 @@ class _PairMapping(NamedTuple):
     offered_gbps: FloatArray  # [policy]
 
 
-@dataclass(frozen=True, eq=False)
-class _Headend:
+class _Headend(NamedTuple):
     table: PolicyTable
     mapping: _PairMapping
     flow_gbps: FloatArray  # [ADMITTED or LIMIT, path]
-    flows: PathFlows
+    flows: PathFlows  # on the paths of the table that have a weight
 
 
 class NetworkState:
@@ -78,54 +76,61 @@ class NetworkState:
         self._demands = demands
         self._pair_offset = np.searchsorted(demands.source, np.arange(len(tables) + 1)).tolist()
         self._is_live = conditions.capacity_gbps > 0
-        self._is_healthy_site = ~conditions.is_rogue[environment.network.site_slice] * 1.0
+        self._site_slice = environment.network.site_slice.tolist()
+        is_healthy = ~conditions.is_rogue[self._site_slice]
+        self._site_weight = np.column_stack([np.ones(len(tables)), is_healthy])
         self._max_limit_gbps = float(conditions.capacity_gbps.sum())
         self._headends: dict[int, _Headend] = {}
         self._changed_sites: set[int] = set()
         shape = len(share), CLASS_COUNT if demands.has_classes else 1, share.shape[1]
         self._pass_fraction = np.ones(shape) * self._is_live
         self._congested_slices: set[int] = set()  # whose traffic a live link may drop
-        self._arriving_gbps = np.zeros(shape)  # 0 for the other slices
+        self._was_overloaded = False
+        self._slice_drop_gbps = np.zeros((2, len(share)))  # by its policers, and by all live links
         self._unused_gbps = np.zeros(shape)
-        self._site_admitted_gbps = np.zeros(len(tables))
-        self.site_drop_gbps = np.zeros(len(tables))  # by source, of admitted traffic
+        self._site_gbps = np.zeros((2, len(tables)))
+        self._site_admitted_gbps, self.site_drop_gbps = self._site_gbps  # by source
         self._elapsed_s = 0.0
         self._counted_until_s = [0.0] * len(tables)  # by source, in _pair_totals
         self._pair_totals = np.zeros((3 if demands.has_classes else 2, len(demands.source)))
-        self._policy_totals: dict[int, FloatArray] = {}  # by source, not yet in _pair_totals
         for site, table in enumerate(tables):
             self.set_table(site, table)
 
     def set_table(self, site: int, table: PolicyTable) -> None:
         table = NO_POLICIES if self.conditions.is_down[site] else table
-        slice_index = int(self._environment.network.site_slice[site])
+        slice_index = self._site_slice[site]
         if previous := self._headends.get(site):
             self._count_deliveries(site)
-            self.loads.add_flows(slice_index, previous.table.paths, previous.flow_gbps, -1.0)
-        if previous and previous.table.endpoint is table.endpoint:
+            self.loads.add_flows(slice_index, previous.flows.paths, previous.flow_gbps, -1.0)
+        if previous and _has_equal_policy_keys(previous.table, table):
             mapping = previous.mapping
         else:
-            self._flush_policy_totals(site)
             mapping = self._map_pairs(site, table)
-        flow_gbps = np.empty((2, table.paths.path_count))
-        self._site_admitted_gbps[site] = _split_traffic(
+        self._site_admitted_gbps[site], flow_gbps, *arrays = _split_traffic(
             table.paths.demand_offset,
+            table.paths.path_offset,
+            table.paths.arc,
             table.weight,
             table.rate_limit_gbps,
             mapping.offered_gbps,
             self._max_limit_gbps,
-            flow_gbps,
         )
-        self.loads.add_flows(slice_index, table.paths, flow_gbps, 1.0)
-        flows = PathFlows(
-            slice_index, table.paths, flow_gbps[ADMITTED], self._classify_flows(site, table)
-        )
+        paths, classes = PathSet(*arrays), self._classify_flows(site, table)
+        self.loads.add_flows(slice_index, paths, flow_gbps, 1.0)
+        flows = PathFlows.from_paths(slice_index, paths, flow_gbps[ADMITTED], classes)
         self._headends[site] = _Headend(table, mapping, flow_gbps, flows)
         self._changed_sites.add(site)
 
     def advance_time(self, duration_s: float, tolerance: float) -> Rates:
         """Apply the tables and shares set since the last call, and hold them for ``duration_s``."""
-        self._update_deliveries(self.loads.apply_changes(), tolerance)
+        self.loads.apply_changes()
+        self._update_pass_fractions(tolerance)
+        for site in self._changed_sites:
+            delivered_gbps = self._headends[site].flows.forward_traffic(
+                self._pass_fraction, self.conditions.latency_ms, self._unused_gbps
+            )
+            self.site_drop_gbps[site] = self._site_admitted_gbps[site] - delivered_gbps
+        self._changed_sites.clear()
         self._elapsed_s += duration_s
         return self._compute_rates()
 
@@ -133,7 +138,6 @@ class NetworkState:
         """Return each pair's ``PathFlows.output``, integrated over the time so far."""
         for site in self._headends:
             self._count_deliveries(site)
-            self._flush_policy_totals(site)
         return self._pair_totals
 
     def compute_arriving_load(self) -> FloatArray:
@@ -176,76 +180,67 @@ class NetworkState:
     def _count_deliveries(self, site: int) -> None:
         if duration_s := self._elapsed_s - self._counted_until_s[site]:
             self._counted_until_s[site] = self._elapsed_s
-            totals = self._headends[site].flows.output * duration_s
-            self._policy_totals[site] = totals + self._policy_totals.get(site, 0.0)
+            _, (pair, policy, fraction, _), _, flows = self._headends[site]
+            _add_deliveries(flows.output, pair, policy, fraction, duration_s, self._pair_totals)
 
-    def _flush_policy_totals(self, site: int) -> None:
-        if (totals := self._policy_totals.pop(site, None)) is not None:
-            mapping = self._headends[site].mapping
-            self._pair_totals[:, mapping.pair] += totals[:, mapping.policy] * mapping.fraction
-
-    def _update_deliveries(self, changed_slices: list[int], tolerance: float) -> None:
+    def _update_pass_fractions(self, tolerance: float) -> None:
         """Policers drop each slice's traffic separately. Only an overload couples the slices."""
-        loads, slices = self.loads, range(len(self._pass_fraction))
-        congested = set(itertools.compress(slices, loads.policed_arc_count))
-        unsettled = congested.intersection(changed_slices)
+        loads, slice_count = self.loads, len(self._pass_fraction)
+        congested = set(loads.policed_arc_count.nonzero()[0].tolist())
         if loads.is_overloaded:
-            congested = set(slices)
-        if loads.is_overloaded or len(self._congested_slices) == len(slices):
-            unsettled = congested
+            congested = set(range(slice_count))
+            self._settle_slices(0, slice_count, tolerance)
+        for index in () if loads.is_overloaded else congested:
+            if self._was_overloaded or loads.is_slice_changed[index]:
+                self._settle_slices(index, index + 1, tolerance)
         for index in self._congested_slices - congested:
-            self._pass_fraction[index], self._arriving_gbps[index] = self._is_live, 0.0
-        for index in unsettled | (self._congested_slices - congested):
-            for site in self._environment.network.find_slice_sites(index):
-                self._count_deliveries(site)
-                self._changed_sites.add(site)
-        self._congested_slices = congested
-        flows = {site: self._headends[site].flows for site in sorted(self._changed_sites)}
-        self._changed_sites.clear()
-        if unsettled:
-            self._settle_slices(sorted(unsettled), list(flows.values()), tolerance)
-        latency_ms = self.conditions.latency_ms
-        for site, item in flows.items():
-            delivered_gbps = item.forward_traffic(
-                self._pass_fraction, latency_ms, self._unused_gbps
-            )
-            self.site_drop_gbps[site] = self._site_admitted_gbps[site] - delivered_gbps
+            self._invalidate_flows(index)
+            self._pass_fraction[index], self._slice_drop_gbps[:, index] = self._is_live, 0.0
+        self._congested_slices, self._was_overloaded = congested, loads.is_overloaded
 
-    def _settle_slices(self, slices: list[int], flows: list[PathFlows], tolerance: float) -> None:
-        flows = [item for item in flows if item.slice_index in slices]
-        pass_fraction = self._pass_fraction.copy()
-        arriving_gbps = settle_traffic(
-            flows, self.conditions.latency_ms, pass_fraction, self._compute_pass_fraction, tolerance
-        )
-        self._pass_fraction[slices] = pass_fraction[slices]
-        self._arriving_gbps[slices] = arriving_gbps[slices]
+    def _invalidate_flows(self, slice_index: int) -> list[PathFlows]:
+        """Count the slice's deliveries so far, and return the flows whose output will change."""
+        sites = self._environment.network.find_slice_sites(slice_index)
+        for site in sites:
+            self._count_deliveries(site)
+        self._changed_sites.update(sites)
+        return [self._headends[site].flows for site in sites]
 
-    def _police_arrivals(self, arriving_gbps: FloatArray) -> FloatArray:
-        if not self._environment.has_policer:
-            return arriving_gbps
-        return police_load(arriving_gbps, self.loads.share, self.conditions.capacity_gbps)
+    def _settle_slices(self, start: int, stop: int, tolerance: float) -> None:
+        conditions, share = self.conditions, self.loads.share[start:stop]
 
-    def _compute_pass_fraction(self, arriving_gbps: FloatArray) -> FloatArray:
-        policed_gbps = self._police_arrivals(arriving_gbps.sum(axis=1))
-        queued_gbps = limit_by_priority(arriving_gbps.swapaxes(0, 1), policed_gbps)
-        passed_gbps = schedule_by_priority(queued_gbps, self.conditions.capacity_gbps)
-        return compute_pass_fraction(arriving_gbps, passed_gbps.swapaxes(0, 1)) * self._is_live
+        def police_arrivals(arriving_gbps: FloatArray) -> FloatArray:
+            if not self._environment.has_policer:
+                return arriving_gbps
+            return police_load(arriving_gbps, share, conditions.capacity_gbps)
+
+        def apply_links(arriving_gbps: FloatArray) -> FloatArray:
+            policed_gbps = police_arrivals(arriving_gbps.sum(axis=1))
+            passed_gbps = limit_by_priority(arriving_gbps.swapaxes(0, 1), policed_gbps)
+            if self.loads.is_overloaded:
+                passed_gbps = schedule_by_priority(passed_gbps, conditions.capacity_gbps)
+            return compute_pass_fraction(arriving_gbps, passed_gbps.swapaxes(0, 1)) * self._is_live
+
+        flows = [
+            PathFlows(index - start, *item[1:])
+            for index in range(start, stop)
+            for item in self._invalidate_flows(index)
+        ]
+        fraction = self._pass_fraction[start:stop]
+        class_gbps = settle_traffic(flows, conditions.latency_ms, fraction, apply_links, tolerance)
+        load_gbps, is_counted = class_gbps.sum(axis=1), self._is_live & ~conditions.is_first_second
+        drop_gbps = load_gbps - police_arrivals(load_gbps), np.sum(class_gbps * (1 - fraction), 1)
+        self._slice_drop_gbps[:, start:stop] = np.array(drop_gbps) @ is_counted
 
     def _compute_rates(self) -> Rates:
-        admitted_gbps = float(self._site_admitted_gbps.sum())
-        rates = Rates(
-            admitted_gbps,
-            delivered=admitted_gbps - float(self.site_drop_gbps.sum()),
-            excess=self.loads.excess_gbps,
-            healthy_drop=float(self.site_drop_gbps @ self._is_healthy_site),
-        )
+        totals = self._site_gbps.dot(self._site_weight).tolist()
+        (admitted_gbps, _), (drop_gbps, healthy_drop_gbps) = totals
+        excess_gbps = self.loads.excess_gbps
+        rates = Rates(admitted_gbps, admitted_gbps - drop_gbps, excess_gbps, healthy_drop_gbps)
         if not self._congested_slices:
             return rates
-        arriving_gbps, is_rogue = self._arriving_gbps.sum(axis=1), self.conditions.is_rogue
-        is_counted = self._is_live & ~self.conditions.is_first_second
-        policer_drop_gbps = (arriving_gbps - self._police_arrivals(arriving_gbps)) @ is_counted
-        drop_gbps = self._arriving_gbps * (1 - self._pass_fraction)
-        congestion_drop_gbps = drop_gbps.sum(axis=1) @ is_counted
+        policer_drop_gbps, congestion_drop_gbps = self._slice_drop_gbps
+        is_rogue = self.conditions.is_rogue
         return rates._replace(
             healthy_policer_drop=policer_drop_gbps[~is_rogue].sum(),
             rogue_policer_drop=policer_drop_gbps[is_rogue].sum(),
@@ -253,26 +248,66 @@ class NetworkState:
         )
 
 
+def _has_equal_policy_keys(first: PolicyTable, second: PolicyTable) -> bool:
+    return (
+        first.endpoint.tobytes() == second.endpoint.tobytes()
+        and first.has_classes == second.has_classes
+        and (not first.has_classes or np.array_equal(first.policy_class, second.policy_class))
+    )
+
+
 @compile_in_place
+def _add_deliveries(
+    output: FloatArray,
+    pair: IntArray,
+    policy: IntArray,
+    fraction: FloatArray,
+    duration_s: float,
+    pair_totals: FloatArray,
+) -> None:
+    for row in range(len(pair_totals)):
+        for entry in range(len(pair)):
+            total = output[row, np.uint32(policy[entry])] * duration_s
+            pair_totals[row, np.uint32(pair[entry])] += total * fraction[entry]
+
+
+@compile_kernel
 def _split_traffic(
     policy_offset: IntArray,
+    path_offset: IntArray,
+    arc: IntArray,
     weight: IntArray,
     rate_limit_gbps: FloatArray,
     offered_gbps: FloatArray,
     max_limit_gbps: float,
-    flow_gbps: FloatArray,
-) -> float:
-    """Set ``flow_gbps[ADMITTED or LIMIT, path]``, and return the admitted total."""
-    total_gbps = 0.0
+) -> tuple[float, FloatArray, IntArray, IntArray, IntArray]:
+    """Return the admitted total, ``flow_gbps[ADMITTED or LIMIT, path]`` and a PathSet's arrays.
+
+    The result has only the paths with a weight, which are about a quarter of a table's.
+    """
+    used, rank = np.empty(len(weight), np.uint32), np.empty(len(weight) + 1, np.uint32)
+    rank[0] = used_count = 0
+    for path in range(len(weight)):
+        used[np.uint32(used_count)] = path
+        rank[path + 1] = used_count = used_count + (weight[path] != 0)
+    used_offset = np.empty(len(policy_offset), np.int32)
+    hop_offset, used_arc = np.empty(used_count + 1, np.int32), np.empty(len(arc), np.int32)
+    flow_gbps, total_gbps = np.empty((2, used_count)), 0.0
+    used_offset[0] = hop_offset[0] = hop_count = 0
     for policy in range(len(rate_limit_gbps)):
-        total_weight = 0.0
-        for path in range(policy_offset[policy], policy_offset[policy + 1]):
-            total_weight += weight[path]
+        start, end = rank[policy_offset[policy]], rank[policy_offset[policy + 1]]
+        used_offset[policy + 1], total_weight = end, 0.0
+        for index in range(start, end):
+            total_weight += weight[used[index]]
         admitted_gbps = min(offered_gbps[policy], rate_limit_gbps[policy])
         limit_gbps = min(rate_limit_gbps[policy], max_limit_gbps)
-        for path in range(policy_offset[policy], policy_offset[policy + 1]):
-            split = weight[path] / max(total_weight, 1.0)
-            flow_gbps[ADMITTED, path] = admitted_gbps * split
-            flow_gbps[LIMIT, path] = limit_gbps * split
+        for index in range(start, end):
+            path, split = used[index], weight[used[index]] / max(total_weight, 1.0)
+            flow_gbps[ADMITTED, index] = admitted_gbps * split
+            flow_gbps[LIMIT, index] = limit_gbps * split
             total_gbps += admitted_gbps * split
-    return total_gbps
+            for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
+                used_arc[np.uint32(hop_count)] = arc[hop]
+                hop_count += 1
+            hop_offset[index + 1] = hop_count
+    return total_gbps, flow_gbps, used_offset, hop_offset, used_arc[:hop_count]

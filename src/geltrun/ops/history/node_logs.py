@@ -1,8 +1,9 @@
 """What the nodes' logs say happened, without the bulk of their policy tables and measurements."""
 
+import hashlib
 import math
 from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from typing import TypeVar
 
 import numpy as np
@@ -15,7 +16,11 @@ from geltrun.model.topology import Topology
 
 
 def _compute_table_digest(policies: PolicyTable, paths_digest: str) -> str:
-    return compute_digest((replace(policies, paths=NO_POLICIES.paths), paths_digest))
+    digest = hashlib.sha256(paths_digest.encode())
+    classes = (policies.policy_class,) if policies.has_classes else ()
+    for array in policies.endpoint, policies.rate_limit_gbps, policies.weight, *classes:
+        digest.update(array.tobytes())
+    return digest.hexdigest()[:16]
 
 
 EMPTY_DIGEST = _compute_table_digest(NO_POLICIES, compute_digest(NO_POLICIES.paths))
@@ -89,7 +94,7 @@ def summarize_router_log(
         elif isinstance(event, ForwardingChanged):
             if event.policies.paths is not policies.paths:  # A refit shares its paths.
                 paths_digest = compute_digest(event.policies.paths)
-                has_valid_paths = _has_valid_paths(event.policies, topology, site)
+                has_valid_paths = event.policies.has_valid_paths(topology, site)
             lease_state, policies = get_lease_state(event, lease_state), event.policies
             event = ForwardingState(
                 event.time_s,
@@ -129,15 +134,4 @@ def _compute_drain_use(
     return (
         {arc: float(load_gbps[arc]) for arc in topology.link_arcs[links].ravel().tolist()},
         transit_sites.intersection(intent.drained_sites),
-    )
-
-
-def _has_valid_paths(policies: PolicyTable, topology: Topology, headend: int) -> bool:
-    """Return whether every path is a chain of arcs from ``headend`` to its policy's endpoint."""
-    paths = policies.paths
-    head = topology.arc_head[paths.arc]
-    expected_tail = np.roll(head, 1)
-    expected_tail[paths.path_offset[:-1]] = headend
-    return np.array_equal(topology.arc_tail[paths.arc], expected_tail) and np.array_equal(
-        head[paths.path_offset[1:] - 1], policies.endpoint[paths.path_demand]
     )
