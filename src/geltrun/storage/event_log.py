@@ -22,9 +22,7 @@ import struct
 import threading
 import zlib
 from collections.abc import Collection, Generator, Iterator
-from dataclasses import replace
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
 import zstandard
@@ -49,6 +47,7 @@ PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
 HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
 _SKIPPED_HEADER = struct.Struct("<3s5xId?4xI")  # PREFIX and HEADER without the checksums
 KEYFRAME_INTERVAL = 64
+_STORING_LEVEL = -(1 << 17)  # zstd's fastest level, which in effect copies its input
 MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 
 logger = logging.getLogger(__name__)
@@ -62,18 +61,19 @@ class _Refit(msgspec.Struct, frozen=True):
     weight: IntArray
 
     def build_event(self, policies: PolicyTable) -> ForwardingChanged:
-        policies = replace(policies, rate_limit_gbps=self.rate_limit_gbps, weight=self.weight)
+        arrays = policies.endpoint, self.rate_limit_gbps, policies.paths, self.weight
+        policies = PolicyTable(*arrays, policies.traffic_class)
         return ForwardingChanged(self.time_s, self.kind, self.version, policies)
 
 
-class _Base(NamedTuple):
+class _Base(msgspec.Struct, frozen=True):
     """The last event of one type, against which the next is compressed."""
 
     content: bytes = b""
     checksum: int = 0
 
 
-class _Record(NamedTuple):
+class _Record(msgspec.Struct):
     type_id: int
     time_s: float
     is_keyframe: bool
@@ -81,17 +81,35 @@ class _Record(NamedTuple):
     checksum: int
     frame: slice
     follows_damage: bool
+    is_omitted: bool = False  # it is read only as the next record's dictionary
 
 
 def _compute_type_id(event_type: type) -> int:
     return zlib.crc32(event_type.__name__.encode())
 
 
-_TABLE_ID, _REFIT_ID = map(_compute_type_id, (ForwardingChanged, _Refit))
+_TABLE_ID, _REFIT_ID, _GAP_ID = map(_compute_type_id, (ForwardingChanged, _Refit, LogGap))
 
 
 def _build_dictionary(base: _Base) -> zstandard.ZstdCompressionDict:
     return zstandard.ZstdCompressionDict(base.content, zstandard.DICT_TYPE_RAWCONTENT)
+
+
+class _FrameReader:
+    """Passes a dictionary as a preceding frame: a decompressor per dictionary would cost 13 us."""
+
+    def __init__(self) -> None:
+        self._compressor = zstandard.ZstdCompressor(_STORING_LEVEL)
+        self._decompressor = zstandard.ZstdDecompressor()
+
+    def decompress_frame(self, frame: bytes, base: _Base) -> bytes:
+        if not base.content:
+            return self._decompressor.decompress(frame)
+        base_frame = self._compressor.compress(base.content)
+        try:
+            return self._decompressor.decompress_content_dict_chain([base_frame, frame])
+        except ValueError as error:
+            raise zstandard.ZstdError(error) from error
 
 
 class EventLogWriter:
@@ -287,7 +305,12 @@ def _select_records(
             chains[type_id].append(offset)
         offset = end
     old_offsets = sorted(itertools.chain(*chains.values()))
-    yield from filter(None, (_parse_record(content, each, False) for each in old_offsets))
+    old_records = list(filter(None, (_parse_record(content, each, False) for each in old_offsets)))
+    last_records = {record.type_id: record for record in old_records}
+    for record in old_records:
+        is_last = record is last_records[record.type_id]
+        record.is_omitted = not is_last and record.type_id != _GAP_ID
+    yield from old_records
     yield from _scan_records(content, offset)
 
 
@@ -296,7 +319,7 @@ def _decode_records(
 ) -> Generator[Event, None, float]:
     """``time_s`` is that of the file's first record. Return that of the last."""
     bases: dict[int, _Base] = {}
-    policies = NO_POLICIES
+    policies, reader = NO_POLICIES, _FrameReader()
     for record in records:
         if record.follows_damage:
             yield LogGap(record.time_s, time_s)
@@ -308,9 +331,10 @@ def _decode_records(
         if base is None or not (record.is_keyframe or base.checksum == record.base_checksum):
             yield LogGap(record.time_s, record.time_s)
             continue
-        decompressor = zstandard.ZstdDecompressor(dict_data=_build_dictionary(base))
-        encoded_event = decompressor.decompress(content[record.frame])
+        encoded_event = reader.decompress_frame(content[record.frame], base)
         bases[record.type_id] = _Base(encoded_event, record.checksum)
+        if record.is_omitted:
+            continue
         if record.type_id == _REFIT_ID:
             yield decode_value(encoded_event, _Refit).build_event(policies)
             continue

@@ -1,5 +1,6 @@
 """The files of one event log: ``NAME.events``, then ``NAME.events.1``, ``NAME.events.2``, ..."""
 
+import os
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -25,8 +26,14 @@ def get_segment_path(path: Path, index: int) -> Path:
 
 def list_segment_indexes(path: Path) -> list[int]:
     """Return 0 and the indexes of the later segments that exist, in ascending order."""
-    names = (each.name.removeprefix(f"{path.name}.") for each in path.parent.glob(f"{path.name}.*"))
-    return sorted({0, *(int(name) for name in names if name.isdecimal())})
+    prefix = f"{path.name}."
+    try:
+        # A reader lists one directory once per node.
+        names = os.listdir(path.parent)  # noqa: PTH208 (a Path per file takes much longer)
+    except (FileNotFoundError, NotADirectoryError, PermissionError):
+        return [0]
+    suffixes = (name.removeprefix(prefix) for name in names if name.startswith(prefix))
+    return sorted({0, *(int(suffix) for suffix in suffixes if suffix.isdecimal())})
 
 
 def delete_old_segments(path: Path, newest_index: int) -> None:

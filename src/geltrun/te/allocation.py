@@ -71,6 +71,8 @@ def allocate_flows(
     settings: PlannerSettings,
 ) -> Allocation:
     """``previous`` is the warm start, and the anchor of the churn penalty."""
+    if previous is not None:
+        finder.reuse_shortest_paths(previous.finder)
     deviation = settings.deviation_factor * traffic.log_deviation
     is_warm = previous is not None and len(previous.class_flow_gbps) == len(traffic.class_gbps)
     old = previous.solutions if previous and is_warm else (None, None)

@@ -39,7 +39,8 @@ class PathFinder:
     def reuse_shortest_paths(self, other: "PathFinder") -> None:
         """Fill the cache of ``shortest_paths`` from ``other`` if the search has equal inputs."""
         if (
-            self.network is other.network
+            self.network.topology is other.network.topology
+            and self.network.max_segment_depth == other.network.max_segment_depth
             and self.drained_sites == other.drained_sites
             and np.array_equal(self.capacity_gbps > 0, other.capacity_gbps > 0)
             and np.array_equal(self.demands.source, other.demands.source)

@@ -47,8 +47,6 @@ def route_slice(
     """
     traffic = complete_estimate(estimate, sites, network)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
-    if previous is not None:
-        finder.reuse_shortest_paths(previous.finder)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
     allocation = allocate_flows(finder, traffic, budget_gbps, curvature, previous, settings)

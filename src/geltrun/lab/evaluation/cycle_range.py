@@ -89,6 +89,7 @@ class CycleRange:
     selections: list[StateSelection]  # [site]
     breakdown_cycles: Collection[int]
     timeline_cycles: Collection[int]
+    warm_length: int  # the baselines start cold after each this many cycles
     has_baselines: bool
     has_trace: bool
     has_measurements: bool
@@ -106,7 +107,7 @@ class CycleRange:
         estimates = {}
         if self.has_statistics or self.has_baselines:
             estimates = read_estimates(directory, environment, self.cycles, self.traffic)
-        baselines, replays = Baselines(environment), {}
+        replays = {}
         for cycle, changes in zip(self.cycles, cycle_changes, strict=True):
             if self.has_trace:
                 initial = [] if cycle else list_initial_changes(earlier_changes, configuration)
@@ -122,6 +123,8 @@ class CycleRange:
                 result.update_cycle(cycle, estimate_disagreement=disagreement)
             rates = None
             if self.has_baselines:
+                if (cycle - self.cycles.start) % self.warm_length == 0:
+                    baselines = Baselines(environment)
                 replans = list(estimates[cycle].list_replans(traffic, environment.settings))
                 rates = baselines.compute_rates(traffic, replans)
                 self._add_baselines(result, cycle, rates, replays[cycle])

@@ -54,8 +54,8 @@ from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.parallel import create_parallel
 
-# With baselines, ranges do not depend on the number of workers, so neither do the warm starts.
-RANGE_COUNT = 48
+# The baselines start cold this often, so their warm starts do not depend on the number of workers.
+COLD_START_COUNT = 48
 MAX_RANGE_PAIR_CYCLES = 250_000
 # Below this many pairs times cycles, starting workers costs more than it saves.
 MIN_PARALLEL_PAIR_CYCLES = 50_000
@@ -271,9 +271,10 @@ class _Evaluation:
         }
         row_count = self.scenario.rows_per_cycle
         max_length = max(MAX_RANGE_PAIR_CYCLES // max(len(traffic.source), 1), 1)
+        warm_length = min(math.ceil(cycle_count / COLD_START_COUNT), max_length)
         # Each range decodes the logs from their last keyframes, so fewer ranges cost less.
-        range_count = RANGE_COUNT if self.options.has_baselines else self.worker_count
-        length = min(math.ceil(cycle_count / range_count), max_length)
+        length = min(math.ceil(cycle_count / self.worker_count), max_length)
+        length = max(length // warm_length, 1) * warm_length
         timelines = [_Timeline(history, site) for site in history.states]
         timeline_cycles = list_timeline_cycles(environment, history.end_s)
         jobs = []
@@ -289,6 +290,7 @@ class _Evaluation:
                 [timeline.select_states(cycles) for timeline in timelines],
                 breakdown_cycles,
                 timeline_cycles,
+                warm_length,
                 has_baselines=self.options.has_baselines,
                 has_trace=has_trace,
                 has_statistics=self.options.has_statistics,

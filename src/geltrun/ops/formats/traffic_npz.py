@@ -135,9 +135,9 @@ def _parse_names(
     limits.check_traffic_size(path, 1, len(names))
     if names.dtype.kind == "S":
         names = np.char.decode(names, "utf-8", "replace")
-    index = np.array(
-        [name_index.get(normalize_cell(name), -1) for name in names.tolist()], np.int32
-    )
+    cells = names.tolist()
+    cell_index = {cell: name_index.get(normalize_cell(cell), -1) for cell in set(cells)}
+    index = np.array([cell_index[cell] for cell in cells], np.int32)
     if (index < 0).any():
         pair = index.argmin()
         raise InputError(f"{path}: {key}[{pair}] is {str(names[pair])!r}; expected {expected}")

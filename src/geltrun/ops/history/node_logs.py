@@ -2,9 +2,11 @@
 
 import hashlib
 import math
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
-from typing import TypeVar
+from functools import cached_property
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -62,7 +64,15 @@ class NodeLog:
     events: list[Event] = field(default_factory=list)  # in written order, on the node's clock
 
     def select_events(self, event_type: type[SelectedEvent]) -> list[SelectedEvent]:
-        return [event for event in self.events if isinstance(event, event_type)]
+        """``events`` must not change after the first call."""
+        return list(self._events_by_type.get(event_type, ()))
+
+    @cached_property
+    def _events_by_type(self) -> dict[type, list[Any]]:
+        by_type: dict[type, list[Event]] = defaultdict(list)
+        for event in self.events:
+            by_type[type(event)].append(event)
+        return by_type
 
 
 @dataclass(frozen=True)
