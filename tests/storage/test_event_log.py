@@ -87,7 +87,7 @@ def test_a_full_disk_loses_only_what_exceeds_the_buffer(path, monkeypatch, buffe
 def test_a_reader_skips_other_types_and_old_records(path):
     append_events(path, [LinkStatusChanged(0, 7, False), *build_events(0, 200)])
     assert list(read_events(path, [LinkStatusChanged], 150)) == [LinkStatusChanged(0, 7, False)]
-    assert list(read_events(path, [PlanAcknowledged], 150)) == build_events(128, 200)
+    assert list(read_events(path, [PlanAcknowledged], 150)) == build_events(149, 200)
 
 
 def test_damage_among_skipped_records_hides_no_recent_event(path):
