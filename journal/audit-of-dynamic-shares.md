@@ -17,7 +17,7 @@ shifts by 30%. Operators use the command line.
 | A confirmed share mode or migration step holds | every router that admits traffic has it |
 
 Not checked: site drains, circuit changes, the latency bound, default against bulk, and states shorter than two polls. No bug was planted
-to test the new checks. The scenario's rogue controller sent no excess traffic in these runs, through a bug that was fixed afterwards.
+to test the new checks. The scenario's rogue controller sent no excess traffic in the first two rounds, through a bug that was fixed afterwards.
 
 ## Runs
 
@@ -45,6 +45,10 @@ plan after a restart, or a lost drain, mode or migration step. The second round 
 I changed four of my checks after seeing records. The class check allows a restarted router its metering delay. A router that was on its
 safe plan may receive the frozen paths. After a clock step the bridge may last until the lease has ended on both clocks, as documented.
 A passive observer does not expect current plans during a partition.
+
+After the last fix, the audit on one machine was repeated on seed 106, for 20 cycles, with owners' checkpoints and a working rogue controller. Its 39,073 replies
+show no violation of promises 1 to 4, and no policer drop of a healthy slice. One of 12 cycles was below 95% of central, at 91.1%. The check of frozen paths
+flagged one reply: a site that was cut off since before the freeze got its first plan after the heal. The virtual machines were not run again.
 
 ## The upgrade
 
