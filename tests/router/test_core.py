@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
-from geltrun.model.codec import compute_digest
+from geltrun.model.codec import compute_digest, encode_value
 from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
@@ -14,6 +14,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.router.core import PendingWrite, Router, build_initial_record
 from geltrun.router.intent import FLOODING_TIME_S
+from geltrun.router.lease import RouterRecord
 from tests.intent_writes import build_write
 
 CONFIG = build_contended_network(2, False)[1].build_router_config(2)
@@ -145,6 +146,17 @@ def test_router_without_a_store_is_empty_for_one_lease():
     assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)
     router.advance(1500.0)
     assert router.get_status().kind is ForwardingKind.SAFE
+
+
+def test_clock_step_after_a_restart_does_not_end_the_empty_lease():
+    record = encode_value(RouterRecord(CONFIG.site, empty_until_s=1500.0))
+    router = start_router(record, now_s=310.0)
+    for step_s, now_s in (0.0, 310.0), (5000.0, 5320.0), (0.0, 6499.0), (0.0, 6500.0):
+        if step_s:
+            router.record_clock_step(step_s)
+        for neighbour in 0, 1:
+            router.receive_response(neighbour, LinkStateUpdate(), now_s)
+        assert router.policies.rate_limit_gbps.any() == (now_s == 6500.0)
 
 
 def build_planned_record():

@@ -131,7 +131,10 @@ class Recovery:
 
     def _accept_record(self, now_s: float) -> None:
         """The record is the latest one, but may itself have been written during a quarantine."""
-        self.state, self.ends_at_s = StoreState.QUARANTINED, self.record.quarantined_until_s
+        # Unlike empty_until_s, ends_at_s follows the steps of the clock.
+        self.state = StoreState.QUARANTINED
+        empty_until_s = self.record.empty_until_s or -math.inf
+        self.ends_at_s = max(self.record.quarantined_until_s, empty_until_s)
         self.record = replace(self.record, is_verified=True)
         self.advance(now_s)
 
