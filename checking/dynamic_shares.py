@@ -22,7 +22,7 @@ from checking.contended_network import (
 )
 from checking.fuzzing import SETTINGS, StartFault
 from checking.invariants import TOLERANCE, CheckedWorld
-from checking.operator import MigratingDeployment, OperatedWorld, OperatorSchedule
+from checking.operator import MigratingDeployment, OperatedWorld, OperatorSchedule, select_trusted
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.arrays import FloatArray
@@ -77,7 +77,8 @@ class DynamicShareWorld(OperatedWorld):
             if mode is not ShareMode.STATIC:
                 policed = owner.core.shares.policer_share.sum(axis=0)
                 self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
-        modes = {each.core.get_share_conditions().mode for each in self._list_forwarding_routers()}
+        routers = select_trusted(self._list_forwarding_routers())
+        modes = {each.core.get_share_conditions().mode for each in routers}
         self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
 
     def _find_senders(self, site: int) -> list[int]:

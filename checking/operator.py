@@ -221,7 +221,7 @@ class OperatedWorld(CheckedWorld):
             allowance = self.get_allowance(router)
             total[router.slice_index, allowance.arc] += allowance.fraction
         self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
-        for router in _select_trusted(routers):
+        for router in select_trusted(routers):
             arcs = self._topology.find_outgoing_arcs(router.node.index)
             excess = total[:, arcs] - router.core.shares.policer_share
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
@@ -237,11 +237,11 @@ class OperatedWorld(CheckedWorld):
             self._checked_down_links = down_links
             self._check_share(0)
         if has_distant_modes(self.routers.values()):
-            routers = _select_trusted(self._list_forwarding_routers())
+            routers = select_trusted(self._list_forwarding_routers())
             self._check_invariant(not has_distant_modes(routers), "mode")
 
 
-def _select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
+def select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
     """A router that is catching up may have an old policer and mode, but its allowance counts."""
     return [router for router in routers if router.core.is_trusted]
 
