@@ -7,7 +7,15 @@ import pytest
 
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import ForwardingChanged, LinkStatusChanged, LogGap, PlanAcknowledged
+from geltrun.model.events import (
+    ForwardingChanged,
+    IntentChanged,
+    LinkStatusChanged,
+    LogGap,
+    MigrationStepApplied,
+    PlanAcknowledged,
+    SharesChanged,
+)
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.storage import event_log
@@ -187,3 +195,24 @@ def test_retention_bounds_the_log_and_keeps_the_events_of_the_run(tmp_path):
     events = list(read_events(path))
     start = int(events[501].time_s)
     assert events == [*build_events(0, 500), LogGap(start, 499), *build_events(start, 3000)]
+
+
+def test_the_state_outlives_the_segment_that_recorded_it(path):
+    def build_state(time_s):
+        return [
+            IntentChanged(time_s, (4,), (), (1,)),
+            LinkStatusChanged(time_s, 2, is_up=False),
+            LinkStatusChanged(time_s, 3, is_up=True),
+            MigrationStepApplied(time_s, "new"),
+            SharesChanged(time_s, np.eye(2)),
+        ]
+
+    writer = EventLogWriter(path, Retention(permanent_until_s=99, max_bytes=32_000))
+    for event in [*build_events(0, 150), *build_state(150.0), *build_events(150, 300)]:
+        writer.append(event)
+    assert len(list(read_events(path))) == 305, "no event repeats while the log is whole"
+    for event in build_events(300, 3000):
+        writer.append(event)
+    gap, *state = read_events(path, set(map(type, build_state(0.0))))
+    assert gap.since_s < 150 < gap.time_s
+    assert encode_value(state) == encode_value(build_state(gap.time_s))

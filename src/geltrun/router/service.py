@@ -10,6 +10,8 @@ import grpc
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.events import LinkStatusChanged, MigrationStepApplied
+from geltrun.model.link_state import select_own_links
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import Call, NodeContext
@@ -49,6 +51,7 @@ from geltrun.router.migration import build_forwarding_config
 from geltrun.router.operations_service import OperationsService, read_usable_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
+from geltrun.storage.log_checkpoint import LoggedState
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
 from geltrun.storage.write_marker import MarkedStore
@@ -57,6 +60,15 @@ from geltrun.storage.write_marker import MarkedStore
 
 # For this long after its start, a router that is still synchronizing holds a read of its state.
 STATE_HOLD_S = 1.5
+
+
+def _record_initial_state(state: LoggedState, config: RouterConfig) -> None:
+    """A starting router logs no event for its deployments, nor for the links that are up."""
+    other_id = config.other.deployment_id if config.other else ""
+    state.record_event(MigrationStepApplied(0.0, config.deployment_id, other_id))
+    topology = config.network.topology
+    for link in select_own_links(topology, config.site, range(topology.link_count)):
+        state.record_event(LinkStatusChanged(0.0, link, is_up=True))
 
 
 async def serve_router(
@@ -72,6 +84,7 @@ async def serve_router(
             catalog.write_selection(context.node, selection)
         return next_config
 
+    _record_initial_state(context.event_log.state, build_forwarding_config(config))
     store = MarkedStore(SqliteStore(context.store_path), context.store_path)
     data_plane = build_data_plane(context, build_forwarding_config(config))
     share_sender = ShareSender(context)

@@ -21,7 +21,7 @@ import os
 import struct
 import threading
 import zlib
-from collections.abc import Collection, Generator, Iterator
+from collections.abc import Collection, Generator, Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -33,6 +33,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import Event, ForwardingChanged, LogGap
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.storage.files import sync_path
+from geltrun.storage.log_checkpoint import Checkpoint, LoggedState
 from geltrun.storage.log_segments import (
     Retention,
     delete_old_segments,
@@ -126,6 +127,7 @@ class EventLogWriter:
         self._bases: dict[type, tuple[_Base, int]] = {}
         self._policies = NO_POLICIES  # of the last whole ForwardingChanged
         self._gap: LogGap | None = None
+        self.state = LoggedState()
         self._is_failing = False
         self._flush_buffer()
 
@@ -138,6 +140,8 @@ class EventLogWriter:
                 self._bases.clear()
             elif self._is_segment_complete(event.time_s):
                 self._start_segment()
+                self._buffer_event(self.state.build_checkpoint(event.time_s))
+            self.state.record_event(event)
             if len(self._buffer) < MAX_BUFFERED_BYTES:
                 self._buffer_gap()
                 self._buffer_event(self._omit_paths(event))
@@ -195,7 +199,7 @@ class EventLogWriter:
             return _Refit(event.time_s, event.kind, event.version, limit_gbps, policies.weight)
         return event
 
-    def _buffer_event(self, event: Event | _Refit) -> None:
+    def _buffer_event(self, event: Event | _Refit | Checkpoint) -> None:
         base, event_count = self._bases.get(type(event), (_Base(), 0))
         is_keyframe = event_count % KEYFRAME_INTERVAL == 0
         content = encode_value(event)
@@ -271,13 +275,21 @@ def _read_segment(
             raise InputError(f"{path} has format version {magic[-1]}, expected {FORMAT_VERSION}")
         if (first_record := next(_scan_records(content, 0), None)) is None:
             return None
-        if gap_since_s is not None:
-            yield LogGap(first_record.time_s, gap_since_s)
         try:
+            if gap_since_s is not None:
+                yield LogGap(first_record.time_s, gap_since_s)
+                state = _decode_checkpoint(content, first_record)
+                yield from (event for event in state if type(event) in types.values())
             records = _select_records(content, types, since_s)
             return (yield from _decode_records(content, records, types, first_record.time_s))
         except (msgspec.DecodeError, zstandard.ZstdError) as error:
             raise InputError(f"{path} has an undecodable record: {error}") from error
+
+
+def _decode_checkpoint(content: mmap.mmap, record: _Record) -> Sequence[Event]:
+    if record.type_id != _compute_type_id(Checkpoint):
+        return []
+    return decode_value(zstandard.decompress(content[record.frame]), Checkpoint).list_events()
 
 
 def _list_subclasses(parent: type[Event]) -> list[type[Event]]:

@@ -12,6 +12,8 @@ from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
+from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.snapshot import Cluster
 from tests.bottleneck_network import start_tls_cluster
 from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
@@ -64,6 +66,9 @@ def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
     checks = check_run(run.write_directory(), EvaluationOptions())
     assert [each.cycle for each in checks.cycles] == [0, 1, 1002, 1003, 1004]
     assert checks.promises["overload"].status == "violated"
+    recording = Recording(Cluster.from_directory(run.directory))
+    assert recording.read_snapshot(50_000).routers.keys() == {2, 3}
+    assert recording.read_snapshot(100_400).routers.keys() == {0, 1, 2, 3}
 
 
 @pytest.mark.parametrize(

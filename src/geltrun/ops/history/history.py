@@ -63,7 +63,9 @@ class History:
         """``networks`` is by deployment ID, and starts with the run's first deployment."""
         network, error_s = find_largest_network(networks), manifest.settings.clock_error_s
         end_s = _find_end(manifest, logs, read_at_s)
-        gap_starts_s = [gap.since_s for gap in _list_deleted_periods(manifest, logs)]
+        gap_starts_s = [
+            gap.since_s for gap in _list_deleted_periods(manifest, logs.by_writer.values())
+        ]
         cycle_count = manifest.settings.get_cycle(min([end_s, *gap_starts_s]) + TIME_TOLERANCE_S)
         manifest = replace(manifest, cycle_count=cycle_count)
         logs = _mark_truncated_logs(network, end_s, logs)
@@ -110,7 +112,7 @@ class History:
     def later_cycles(self) -> range:
         """The cycles after those that retention deleted, and an incomplete last one."""
         get_cycle = self.manifest.settings.get_cycle
-        gaps = _list_deleted_periods(self.manifest, self.logs)
+        gaps = _list_deleted_periods(self.manifest, self.logs.by_writer.values())
         start = max([self.manifest.cycle_count, *(get_cycle(gap.time_s) + 2 for gap in gaps)])
         return range(start, self.started_cycle_count)
 
@@ -130,6 +132,14 @@ class History:
             for event in self.logs.get_controller_log(slice_index).select_events(ControllerIdle)
             if event.has_routers and not event.has_reads
         ]
+
+    @cached_property
+    def deleted_periods(self) -> dict[int, list[LogGap]]:
+        """By site, of its router's log."""
+        return {
+            site: _list_deleted_periods(self.manifest, [self.logs.get_router_log(site)])
+            for site in range(self.network.topology.site_count)
+        }
 
     def find_router_faults(self, site: int) -> list[FaultInterval]:
         return [
@@ -189,12 +199,12 @@ def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
     return max(min(max(times_s), bound_s), settings.epoch_s)
 
 
-def _list_deleted_periods(manifest: RunManifest, logs: NodeLogs) -> list[LogGap]:
+def _list_deleted_periods(manifest: RunManifest, logs: Iterable[NodeLog]) -> list[LogGap]:
     """Return the gaps of over a cycle past ``manifest.cycle_count``, where retention applies."""
     settings = manifest.settings
     return [
         gap
-        for log in logs.by_writer.values()
+        for log in logs
         for gap in NodeLog(log.events[:-1]).select_events(LogGap)
         if gap.time_s > settings.get_cycle_start(manifest.cycle_count)
         and settings.epoch_s <= gap.since_s < gap.time_s - settings.cycle_s

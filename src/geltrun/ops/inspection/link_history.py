@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 from functools import lru_cache
 
-from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.recording import NO_RECORDS, Recording
 from geltrun.ops.inspection.snapshot import Snapshot
 
 MAX_SAMPLE_COUNT = 48
@@ -47,4 +47,5 @@ def _read_link_snapshots(recording: Recording, until_s: float) -> list[Snapshot]
     step_s = settings.cycle_s / min(row_count, MAX_SAMPLES_PER_CYCLE)
     times_s = [until_s - step_s * index for index in reversed(range(MAX_SAMPLE_COUNT))]
     times_s = [time_s for time_s in times_s if time_s >= settings.epoch_s]
-    return recording.read_snapshots(times_s, has_routers=False)
+    snapshots = recording.read_snapshots(times_s, has_routers=False)
+    return [each for each in snapshots if NO_RECORDS not in each.node_errors.values()]

@@ -31,6 +31,7 @@ from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import read_events
 from geltrun.storage.selection import DeploymentCatalog
 
+NO_RECORDS = "log_gap"  # the error of a router whose log of that time was deleted
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
 
 
@@ -131,6 +132,9 @@ class Recording:
         is_down |= np.isin(np.arange(topology.link_count), failed_links)
         down_links = frozenset(np.flatnonzero(is_down).tolist())
         intent = find_intent(history.intent_changes, time_s)
+        for site in range(topology.site_count):
+            if any(gap.since_s < time_s < gap.time_s for gap in history.deleted_periods[site]):
+                node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
         return Snapshot(
             cluster,
             time_s,

@@ -1,0 +1,44 @@
+"""The first record of a log segment: the state that earlier segments established.
+
+Routers log only changes, so deleting old segments would otherwise lose a drain that is in force.
+"""
+
+import msgspec
+
+from geltrun.model.events import (
+    Event,
+    IntentChanged,
+    LinkLoadChanged,
+    LinkStatusChanged,
+    MigrationStepApplied,
+    RouterStarted,
+    SharesChanged,
+)
+
+StateEvent = (
+    IntentChanged | LinkLoadChanged | LinkStatusChanged | MigrationStepApplied | SharesChanged
+)
+
+
+class Checkpoint(msgspec.Struct, frozen=True):
+    time_s: float
+    events: tuple[StateEvent, ...]
+
+    def list_events(self) -> list[StateEvent]:
+        return [msgspec.structs.replace(event, time_s=self.time_s) for event in self.events]
+
+
+class LoggedState:
+    def __init__(self) -> None:
+        self._events: dict[type | int, StateEvent] = {}  # a link's status is keyed by the link
+
+    def record_event(self, event: Event) -> None:
+        if isinstance(event, LinkStatusChanged):
+            self._events[event.link] = event
+        elif isinstance(event, StateEvent):
+            self._events[type(event)] = event
+        elif isinstance(event, RouterStarted):
+            self.record_event(IntentChanged(event.time_s, (), (), ()))
+
+    def build_checkpoint(self, time_s: float) -> Checkpoint:
+        return Checkpoint(time_s, tuple(self._events.values()))
