@@ -92,6 +92,13 @@ groups:
         annotations:
           summary: Slice {{ $labels.slice }} loses traffic to its shares on underused links.
 
+      - alert: GeltrunGrantsLapsed
+        expr: count by (job, slice) (geltrun_router_ungranted_arcs > 0)
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: Slice {{ $labels.slice }} has {{ $value }} routers without grants on live links.
+
       - alert: GeltrunLinkOverloaded
         expr: geltrun_link_utilization_ratio > 1.001
         for: 30s

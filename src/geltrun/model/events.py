@@ -10,6 +10,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import Refusal
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind
+from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import Demands
 
 # Why a controller planned, in order of precedence. "telemetry" is the read at a cycle's start.
@@ -106,6 +107,11 @@ class SharesChanged(Event, frozen=True):
 
     share: FloatArray  # [slice, outgoing arc], fractions of live capacity
     has_unknown_grants: bool = False  # see RouterShares
+
+
+class GrantsChanged(Event, frozen=True):
+    mode: ShareMode
+    ungranted_arc_count: int  # live, undrained and reachable; the headend uses the floor on them
 
 
 class ControllerStarted(Event, frozen=True):

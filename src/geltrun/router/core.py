@@ -45,6 +45,7 @@ from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.agent import ShareConditions
+from geltrun.router.shares.monitor import GrantMonitor
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_plan
 
@@ -91,6 +92,7 @@ class Router:
         self.forwarding_config = migration.build_forwarding_config(config)
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_policer_share: FloatArray = np.zeros(0)
+        self._grant_monitor = GrantMonitor(log)
         self._logged_down_links: frozenset[int] = frozenset()
         self._must_erase = False
         self._step_s = 0.0  # of the clock, since the last write began
@@ -203,6 +205,7 @@ class Router:
                 )
             self.shares, self._logged_policer_share = shares, shares.policer_share
             self.forwarding.set_granted_units(shares.granted_units, shares.expires_at_s)
+        self._grant_monitor.log_changes(self.get_share_conditions(), shares.granted_units, now_s)
 
     def get_share_conditions(self) -> ShareConditions:
         database, intent = self._database, self._database.intent

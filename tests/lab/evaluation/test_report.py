@@ -14,6 +14,7 @@ from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
+from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.storage.deployment import write_deployment
 from tests.recorded_runs import LINKS, SAFE_TABLES, RecordedRun, build_table
@@ -179,7 +180,18 @@ def test_each_lost_gigabit_has_one_cause(tmp_path):
     run.install_plan(0, 150, 42)
     lost_gbps = run.compute_report(breakdown_cycle_count=1).loss_breakdown.lost_gbps
     expected = {"capacity": 20, "share": 60, "paths": 20, "estimate": 6, "lag": 2, "rollout": 6}
-    assert lost_gbps == approx({"unservable": 0, "outage": 0, **expected}, abs=0.2)
+    assert lost_gbps == approx({"unservable": 0, "grants": 0, "outage": 0, **expected}, abs=0.2)
+
+
+@pytest.mark.parametrize(("renewed_at_s", "cause"), [(150, "grants"), (50, "estimate")])
+def test_a_headend_at_the_floor_loses_traffic_to_lapsed_grants(tmp_path, renewed_at_s, cause):
+    run = RecordedRun(tmp_path, [[40, 0]])
+    run.log_estimate(0, 0, [39, 0])
+    run.log_router(0, events.GrantsChanged(0, ShareMode.DYNAMIC, 3))
+    run.install_plan(0, 0, 5)
+    run.log_router(0, events.GrantsChanged(renewed_at_s, ShareMode.DYNAMIC, 0))
+    lost_gbps = run.compute_report().loss_breakdown.lost_gbps
+    assert lost_gbps == approx(dict.fromkeys(lost_gbps, 0) | {cause: 35}, abs=0.1)
 
 
 def test_self_demand_is_offered_and_unservable(tmp_path):

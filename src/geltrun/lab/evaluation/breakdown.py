@@ -27,7 +27,17 @@ from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import SolverSettings
 from geltrun.solver.throughput import build_throughput_problem, maximize_throughput
 
-CAUSES = "unservable", "capacity", "share", "paths", "estimate", "lag", "outage", "rollout"
+CAUSES = (
+    "unservable",
+    "capacity",
+    "share",
+    "paths",
+    "estimate",
+    "lag",
+    "grants",
+    "outage",
+    "rollout",
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -54,6 +64,7 @@ class LossAnalysis:
         loss = dict.fromkeys(CAUSES, 0.0)
         usable_gbps = environment.compute_usable_conditions(settled_at_s).capacity_gbps
         drained_sites = environment.get_drains(settled_at_s).sites
+        ungranted_sites = environment.list_ungranted_sites(settled_at_s)
         for sites, budget_gbps in self._list_budgets(usable_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, sites))
             settled = float(settled_gbps[pairs].sum())
@@ -61,7 +72,9 @@ class LossAnalysis:
             installed = self._solve_installed_paths(sites, offered_gbps, budget_gbps)
             installed = max(installed, settled)
             loss["paths"] += max(any_paths - installed, 0.0)
-            fractions = self._apportion_loss(pairs, settled_gbps, conditions.is_rogue)
+            fractions = self._apportion_loss(
+                pairs, settled_gbps, conditions.is_rogue, ungranted_sites
+            )
             for cause, fraction in fractions.items():
                 loss[cause] += fraction * (installed - settled)
         loss["share"] = optimum_gbps - float(settled_gbps.sum()) - sum(loss.values())
@@ -106,7 +119,11 @@ class LossAnalysis:
         return float(solve_flows(problem, None, SolverSettings(GAP_TOLERANCE)).flow_gbps.sum())
 
     def _apportion_loss(
-        self, pairs: IntArray, settled_gbps: FloatArray, is_rogue: BoolArray
+        self,
+        pairs: IntArray,
+        settled_gbps: FloatArray,
+        is_rogue: BoolArray,
+        ungranted_sites: list[int],
     ) -> dict[str, float]:
         """Return the fractions of the loss that a plan made with true demand would avoid.
 
@@ -117,6 +134,7 @@ class LossAnalysis:
         observed_gbps = self.observed_demands.rate_gbps[pairs]
         pair_slice = self.environment.network.site_slice[self.demands.source[pairs]]
         is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
+        is_granted = ~np.isin(self.demands.source[pairs], ungranted_sites)
         estimate_gbps = np.zeros(len(pairs))
         for slice_index, estimate in self.estimates.items():
             is_own = pair_slice == slice_index
@@ -126,7 +144,8 @@ class LossAnalysis:
         weight = np.maximum(true_gbps - settled_gbps[pairs], 0.0) + EPSILON_GBPS
         weight /= weight.sum()
         return {
-            "estimate": float(weight @ (is_planned * (1 - lag_fraction))),
-            "lag": float(weight @ (is_planned * lag_fraction)),
+            "estimate": float(weight @ (is_planned * is_granted * (1 - lag_fraction))),
+            "lag": float(weight @ (is_planned * is_granted * lag_fraction)),
+            "grants": float(weight @ (is_planned & ~is_granted)),
             "outage": float(weight @ ~is_planned),
         }

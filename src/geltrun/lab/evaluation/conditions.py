@@ -2,6 +2,7 @@
 
 import dataclasses
 import math
+from bisect import bisect_right
 from collections.abc import Collection
 from dataclasses import dataclass
 
@@ -9,7 +10,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.events import PlanSent
+from geltrun.model.events import GrantsChanged, PlanSent
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
@@ -41,6 +42,7 @@ class Environment:
     drains: list[LoggedIntent]
     end_s: float = math.inf  # of the logs
     capacity_changes: list[CapacityChange] = dataclasses.field(default_factory=list)
+    grant_changes: dict[int, list[GrantsChanged]] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -58,6 +60,10 @@ class Environment:
             drains,
             history.end_s,
             history.capacity_changes,
+            {
+                site: history.logs.get_router_log(site).select_events(GrantsChanged)
+                for site in history.states
+            },
         )
 
     @property
@@ -84,6 +90,15 @@ class Environment:
 
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)
+
+    def list_ungranted_sites(self, time_s: float) -> list[int]:
+        """Return the headends that hold no grant for some usable arc at ``time_s``."""
+        return [
+            site
+            for site, changes in self.grant_changes.items()
+            if (count := bisect_right(changes, time_s, key=lambda each: each.time_s))
+            and changes[count - 1].ungranted_arc_count
+        ]
 
     def compute_usable_conditions(self, time_s: float) -> Conditions:
         """Return the conditions with no capacity on the links that are drained at ``time_s``."""

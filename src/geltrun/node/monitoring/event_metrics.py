@@ -10,6 +10,7 @@ import numpy as np
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import Refusal
+from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.node.monitoring.logs import log_event
@@ -24,6 +25,7 @@ class MonitoredEventLog(EventLogWriter):
         self._refusal_counts: Counter[Refusal] = Counter()
         self._estimated_gbps: float | None = None
         self._rollout: events.RolloutFinished | None = None
+        self._grants: events.GrantsChanged | None = None
         self._load: events.LinkLoadChanged | None = None
         self._policed_gigabits: FloatArray = np.zeros(1)  # [slice], until the time of _load
 
@@ -40,6 +42,8 @@ class MonitoredEventLog(EventLogWriter):
             case events.LinkLoadChanged():
                 self._policed_gigabits = self._compute_policed_gigabits(event.time_s)
                 self._load = event
+            case events.GrantsChanged():
+                self._grants = event
             case events.DemandEstimated():
                 self._estimated_gbps = float(event.demands.rate_gbps.sum())
             case events.RolloutFinished():
@@ -48,6 +52,10 @@ class MonitoredEventLog(EventLogWriter):
     def collect_samples(self) -> Iterator[Sample]:
         yield from label_samples(Metric.EVENTS_TOTAL, self._event_counts.items())
         yield from label_samples(Metric.ROUTER_REFUSED_PLANS_TOTAL, self._refusal_counts.items())
+        if self._grants:
+            modes = ((mode.value, mode is self._grants.mode) for mode in ShareMode)
+            yield from label_samples(Metric.ROUTER_SHARE_MODE, modes)
+            yield Sample(Metric.ROUTER_UNGRANTED_ARCS, self._grants.ungranted_arc_count)
         if self._load:
             byte_counts = enumerate(self._compute_policed_gigabits(time.time()) * BYTES_PER_GIGABIT)
             yield from label_samples(Metric.ROUTER_POLICER_DROPPED_BYTES_TOTAL, byte_counts)

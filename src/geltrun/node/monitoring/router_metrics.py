@@ -54,7 +54,8 @@ def _collect_link_samples(config: RouterConfig, state: RouterState) -> Iterator[
         (Metric.LINK_DROPPED_BYTES_TOTAL, state.dropped_byte_count),
     ):
         yield from label_samples(metric, zip(neighbours, values, strict=True))
-    budget_gbps = config.policer_share * capacity_gbps
+    share = config.policer_share if state.policer_share is None else state.policer_share
+    budget_gbps = share * capacity_gbps
     is_exhausted = state.slice_load_gbps > EXHAUSTED_SHARE_USE * budget_gbps
     is_exhausted &= (capacity_gbps > 0) & (utilization < UNDERUSED_UTILIZATION)
     yield from label_samples(Metric.ROUTER_EXHAUSTED_SHARES, enumerate(is_exhausted.sum(axis=1)))

@@ -1,0 +1,61 @@
+"""The metrics of dynamic shares, from the events and the state of simulated routers."""
+
+import numpy as np
+
+from geltrun.model.events import GrantsChanged
+from geltrun.model.messages import RouterState
+from geltrun.node.metrics import Metric
+from geltrun.node.monitoring.event_metrics import MonitoredEventLog
+from geltrun.node.monitoring.router_metrics import collect_router_samples
+from tests.router.shares.test_reactions import Ring
+
+
+def select_values(samples, metric):
+    return [sample.value for sample in samples if sample.metric is metric]
+
+
+def list_grant_events(ring):
+    return [e for name, e in ring.events if name == "router-2" and isinstance(e, GrantsChanged)]
+
+
+def test_lapsed_grants_are_exported_until_they_are_renewed(tmp_path):
+    ring = Ring(lambda _, message: message.sender == 5 and message.sent_at_s < 200)
+    log = MonitoredEventLog(tmp_path / "router-2.events")
+    for time_s, expected_count in (10, 0), (199, 2), (290, 0):
+        ring.run_until(time_s)
+        log.append(list_grant_events(ring)[-1])
+        samples = list(log.collect_samples())
+        assert select_values(samples, Metric.ROUTER_UNGRANTED_ARCS) == [expected_count]
+        assert select_values(samples, Metric.ROUTER_SHARE_MODE) == [0, 0, 1]
+
+
+def test_the_arcs_of_a_stopped_router_do_not_count_as_ungranted():
+    ring = Ring()
+    ring.run_until(10)
+    ring.world.stop_router(5)
+    ring.run_until(200)
+    assert not ring.get_granted_share(2).all()
+    assert [event.ungranted_arc_count for event in list_grant_events(ring)] == [0]
+
+
+def test_exhaustion_is_relative_to_the_share_in_force():
+    core = Ring().world.routers[2].core
+    state = RouterState(
+        core.get_status(),
+        core.policies,
+        core.allowance,
+        0.0,
+        offered_gbps=np.zeros(6),
+        offered_byte_count=np.zeros(6),
+        admitted_byte_count=np.zeros(6),
+        outgoing_arc=core.config.network.topology.find_outgoing_arcs(2),
+        capacity_gbps=np.full(2, 100.0),
+        slice_load_gbps=np.array([[5.0, 5.0], [70.0, 70.0]]),
+        policer_drop_gbps=np.zeros((2, 2)),
+        sent_byte_count=np.zeros(2),
+        dropped_byte_count=np.zeros(2),
+        delivered_gbps=0.0,
+        policer_share=np.array([[0.05, 0.05], [0.95, 0.95]]),
+    )
+    samples = collect_router_samples(core.config, state)
+    assert select_values(samples, Metric.ROUTER_EXHAUSTED_SHARES) == [2, 0]
