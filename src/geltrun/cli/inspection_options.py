@@ -11,7 +11,7 @@ from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.polling import open_poller
-from geltrun.ops.inspection.recording import Recording
+from geltrun.ops.inspection.recording import NO_RECORDS, Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.tables import format_view
 from geltrun.ops.inspection.times import TIME_FORMATS
@@ -119,7 +119,11 @@ def take_snapshot(
     if is_live(cluster, arguments):
         return asyncio.run(poll_once())
     recording = Recording(cluster)
-    return recording.read_snapshot(choose_time(recording, arguments))
+    snapshot = recording.read_snapshot(choose_time(recording, arguments))
+    if not snapshot.routers and NO_RECORDS in snapshot.node_errors.values():
+        time_text = recording.calendar.format_time(snapshot.time_s)
+        raise InputError(f"no router's log has records of {time_text}; see `geltrun events`")
+    return snapshot
 
 
 def print_view(view: object, arguments: argparse.Namespace) -> None:

@@ -14,6 +14,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.ops.inspection.timeline import list_timeline
 from tests.bottleneck_network import start_tls_cluster
 from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
@@ -62,6 +63,7 @@ def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
     install_plans(run, 1, 50)
     for site in 0, 1:
         run.log_router(site, events.LogGap(100_001, since_s=210))
+        run.log_router(site, events.MigrationStepApplied(100_001, "test"))
     install_plans(run, 100_301, 53)
     checks = check_run(run.write_directory(), EvaluationOptions())
     assert [each.cycle for each in checks.cycles] == [0, 1, 1002, 1003, 1004]
@@ -69,6 +71,7 @@ def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
     recording = Recording(Cluster.from_directory(run.directory))
     assert recording.read_snapshot(50_000).routers.keys() == {2, 3}
     assert recording.read_snapshot(100_400).routers.keys() == {0, 1, 2, 3}
+    assert not {entry.kind for entry in list_timeline(recording)} & {"fallback", "migration"}
 
 
 @pytest.mark.parametrize(

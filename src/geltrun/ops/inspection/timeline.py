@@ -109,7 +109,9 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
         log = history.logs.get_router_log(site)
         plans = log.select_events(events.PlanAccepted)
         renewed_at_s = [*(plan.time_s for plan in plans[1:]), math.inf]
-        for plan, end_s in zip(plans, renewed_at_s, strict=False):
+        gaps = history.deleted_periods[site]
+        for plan, next_at_s in zip(plans, renewed_at_s, strict=False):
+            end_s = min([next_at_s, *(gap.since_s for gap in gaps if gap.time_s > plan.time_s)])
             if plan.safe_at_s < end_s:
                 yield build_interval("fallback", "lease expired", plan.safe_at_s, end_s), site
         for start_s, end_s in outages:
@@ -117,6 +119,8 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
         for refusal in log.select_events(events.PlanRefused):
             yield build_instant("plan_refused", refusal.refusal, refusal), site
         for step in log.select_events(events.MigrationStepApplied):
+            if any(gap.time_s == step.time_s for gap in gaps):  # A checkpoint has repeated it.
+                continue
             yield build_instant("migration", f"step on deployment {step.deployment_id}", step), site
         for delay in log.select_events(events.TimerDelayed):
             yield (
