@@ -80,6 +80,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 ## Audits
 
 - [An independent audit of the promises](promise-audit.md)
+- [An audit of dynamic shares, classes and replicated commands](audit-of-dynamic-shares.md)
 - [Where traffic goes while routers fail](losses-under-faults.md)
 - [Auditing a run on 196 machines](real-machines.md)
 - [Repeating the run on 1,000 machines](thousand-machines.md)
@@ -87,3 +88,4 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Auditing inputs, outputs and specifications](input-audit.md)
 - [Reading the code against its specifications](specification-audit.md)
 - [Design review](design-review.md)
+- [A second reading of the changed tests](review-of-changed-tests.md)
