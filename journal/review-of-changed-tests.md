@@ -1,6 +1,6 @@
 # A second reading of the changed tests
 
-The redesign for 0.3.0 changed or deleted lines in 43 existing test and checker files. Someone who wrote none of them read each change,
+The redesign for 0.3.0 changed or deleted lines in 42 existing test and checker files. Someone who wrote none of them read each change,
 and ran the old assertion where it still had a meaning.
 
 ## Made strict again
