@@ -149,3 +149,16 @@ def test_simulate_keeps_the_safety_promises_under_every_kind_of_event(demo, tmp_
     assert status == ExitStatus.SUCCESS
     with np.load(output / "trace" / "cycle-00007.npz") as trace:
         assert "safe" in trace["change_kind"]
+
+
+def test_a_controller_killed_at_its_start_is_reported_down_for_the_whole_run(demo, tmp_path):
+    scenario, deployment = demo
+    faults = (Fault(FaultKind.CONTROLLER_KILL, 0, 0),)
+    write_scenario(replace(scenario, faults=faults), tmp_path / "scenario")
+    write_deployment(deployment, tmp_path / "deployment")
+    output = tmp_path / "output"
+    options = ["--deployment", tmp_path / "deployment", "--output", output, "--cycles", 2]
+    main([str(word) for word in ["simulate", tmp_path / "scenario", *options]])
+    report = json.loads((output / "report.json").read_text())
+    assert [fault["end_cycle"] for fault in report["faults"]] == [None]
+    assert report["excluded_cycle_count"] == 2

@@ -292,13 +292,12 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
         times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
         return dataclasses.replace(fault, end_s=min([fault.end_s, *times_s]))
     # On the node's clock, a fast restart can precede the supervisor's record of the crash.
-    earliest_s = min(fault.start_s, fault.end_s - skew_s)
     starts = [
         event
         for event in log.events
         if isinstance(event, ControllerStarted)
         or (isinstance(event, RouterStarted) and not event.is_erasure)
-        if event.time_s >= earliest_s
+        if event.time_s > fault.start_s or event.time_s >= fault.end_s - skew_s
     ]
     if not starts:
         return fault
