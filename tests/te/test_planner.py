@@ -222,3 +222,21 @@ def test_one_step_follows_a_large_change_of_budgets_and_demand(seed):
         planner.compute_routings(*inputs, DEMO_SITES).diagnostics["planned_gbps"] for _ in range(8)
     )
     assert first_gbps > 0.997 * settled_gbps
+
+
+def test_a_replan_has_the_shortest_paths_of_its_own_failures_and_drains():
+    estimate = build_estimate({(0, 3): 1})
+    planner = Planner(build_config(LADDER, estimate), Mode.BUDGETED)
+    for down_links, drained_sites, expected_sites in [
+        ([], [], [3]),
+        ([], [], [3]),
+        ([0], [], [1, 3]),
+        ([0], [1], [2, 4, 3]),
+        ([0], [], [1, 3]),
+        ([], [], [3]),
+    ]:
+        budget = LADDER.compute_arc_capacity(down_links), np.ones(LADDER.arc_count)
+        result = planner.compute_routings(estimate, *budget, [0], frozenset(drained_sites))
+        policies = result.routings[0].policies
+        paths = policies.paths.select_demands(np.flatnonzero(policies.endpoint == 3))
+        assert list(LADDER.arc_head[paths.arc[: paths.path_offset[1]]]) == expected_sites
