@@ -10,6 +10,7 @@ from geltrun.storage.deployment import read_network
 
 GELTRUN = [sys.executable, "-m", "geltrun"]
 HOLD_CYCLES = 3
+CIRCUIT_CAPACITY_GBPS = {"circuit resize --capacity-gbps=10": 10.0, "circuit retire": 0.0}
 
 
 class Operator:
@@ -53,10 +54,16 @@ class Operator:
             await self.repeat_command(f"un{name}", target)
             await asyncio.sleep(HOLD_CYCLES * self._cycle_s)
 
-    async def alternate_deployments(self, other_directory):
-        """Migrate with dynamic shares, and back with static ones, forever."""
+    async def alternate_deployments(self, other_directory, links, generator):
+        """Migrate with dynamic shares, and back with static ones, forever.
+
+        Each migration restores a circuit that was resized or retired before it.
+        """
         targets = (other_directory, "static"), (self._directory.deployment_directory, "dynamic")
         for deployment_directory, share_mode in itertools.cycle(targets):
+            name = generator.choice(list(CIRCUIT_CAPACITY_GBPS))
+            await self.repeat_command(name, generator.choice(links))
+            await asyncio.sleep(self._cycle_s / 2)
             for step in ("prepare", "commit", "finish"):
                 await self.repeat_command(f"migrate {step} --to", str(deployment_directory))
                 await asyncio.sleep(self._cycle_s / 4)
@@ -64,10 +71,14 @@ class Operator:
             await asyncio.sleep(self._cycle_s / 2)
 
     async def send_commands(self, slices, generator, other_directory=None, on_drain=None):
-        """Drain links, freeze ``slices`` and migrate to ``other_directory``, until cancelled."""
-        links = range(read_network(self._directory.deployment_directory).topology.link_count)
-        await asyncio.gather(
+        """Drain links and sites, freeze ``slices`` and migrate to ``other_directory``, forever."""
+        topology = read_network(self._directory.deployment_directory).topology
+        links = range(topology.link_count)
+        operators = [
             self.alternate_commands("freeze --slice", slices, generator),
             self.alternate_commands("drain --link", links, generator, on_drain),
-            *([self.alternate_deployments(other_directory)] if other_directory else []),
-        )
+            self.alternate_commands("drain --site", topology.site_names, generator),
+        ]
+        if other_directory:
+            operators.append(self.alternate_deployments(other_directory, links, generator))
+        await asyncio.gather(*operators)
