@@ -162,6 +162,7 @@ class Sequencer:
             is_first_start,
             self._router.shares.policer_share,
             None if self._is_clock_doubted else self._share_checkpoint,
+            self.share_agent.last_grant if self.share_agent else None,
         )
 
     def _advance_shares(self, now_s: float) -> None:

@@ -147,6 +147,20 @@ def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_resta
     assert shares.policer_share == pytest.approx(expected)
 
 
+@pytest.mark.parametrize("step_s", [20.0, -30.0])
+def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_s):
+    ring = Ring(lambda receiver, message: receiver == 5 and message.sent_at_s > 103)
+    ring.run_until(103)
+    arcs = TOPOLOGY.find_outgoing_arcs(2)
+    expected = [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)]
+    ring.world.routers[2].step_clock(step_s)
+    ring.run_until(106)
+    ring.world.routers[2].step_clock(-step_s)
+    for time_s in range(107, 145):
+        ring.run_until(time_s)
+        assert [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)] == expected, time_s
+
+
 def test_a_router_without_share_messages_holds_its_slice_back_for_one_lease_only():
     def is_lost(receiver, message):
         return 5 in (receiver, message.sender) and message.sent_at_s > STEP_AT_S

@@ -76,11 +76,13 @@ class ShareAgent:
         is_first_start: bool,
         policer_share: FloatArray | None = None,
         checkpoint: ShareCheckpoint | None = None,
+        last_grant: Grant | None = None,
     ) -> None:
         """At the start of cycle 0, every owner implicitly grants the provisioned shares.
 
         Without a recent ``checkpoint``, a later agent does not know which grants the headends hold.
         Until they hold none, it keeps ``policer_share``; the default is the provisioned shares.
+        Meanwhile it repeats the previous agent's ``last_grant``, or else grants nothing.
         """
         timing = ShareTiming.from_settings(settings)
         start_at_s = settings.epoch_s if is_first_start else timing.compute_restart_bound(now_s)
@@ -88,6 +90,7 @@ class ShareAgent:
         self._site, self._slice_index = config.site, config.slice_index
         self._conditions = conditions
         self._timing = timing
+        self._first_release_at_s = settings.epoch_s + timing.lease_s + timing.clock_margin_s
         self._relay: Relay | None = None
         self._relay_index = 0  # into the candidates
         self._claim: FloatArray | None = None
@@ -108,8 +111,8 @@ class ShareAgent:
             )
             earlier_grant = Grant.build_unknown(self._floor.shape, start_at_s)
         if conditions.mode is not ShareMode.DYNAMIC:
-            self._policer_share = self._provisioned_share
-        self._owner = ShareOwner(earlier_grant, timing)
+            self._policer_share, last_grant = self._provisioned_share, None
+        self._owner = ShareOwner(earlier_grant, timing, last_grant)
         self._target = self._provisioned_share
         self._has_unknown_grants = not is_first_start
         self._expire_grants(start_at_s)
@@ -123,6 +126,12 @@ class ShareAgent:
         issued_at_s = checkpoint.own_grants[-1].issued_at_s if checkpoint else -math.inf
         if checkpoint and issued_at_s > max(now_s - timing.lease_s, settings.epoch_s):
             self._resume_checkpoint(checkpoint, now_s)
+
+    @property
+    def last_grant(self) -> Grant | None:
+        """None during the first lease: on a wrong clock, a restart can look like a first start."""
+        grant = self._owner.last_grant
+        return grant if grant and grant.issued_at_s > self._first_release_at_s else None
 
     @property
     def is_settled(self) -> bool:
@@ -220,6 +229,8 @@ class ShareAgent:
         self._held = GrantTable(topology, 1, self._timing, checkpoint.required_at_s)
         self._held.merge_grants(checkpoint.held_grants, math.inf)
         self._owner.grants = list(checkpoint.own_grants)
+        is_issued = np.isfinite(self._owner.grant.share).all()
+        self._owner.last_grant = self._owner.grant if is_issued else None
         self._owner.acknowledged_at_s = checkpoint.acknowledged_at_s
         self._owner.resize_arcs(len(self._arcs))
         self._target = resize_with_zeros(checkpoint.target, len(self._arcs))

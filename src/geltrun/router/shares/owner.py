@@ -9,6 +9,8 @@ slice have acknowledged a later revision. A new grant exceeds the reservations o
 none of them covers. So capacity moves in two phases: one slice shrinks, and then another grows.
 
 An owner that has lost its memory treats its earlier grants as one that reserves everything.
+So does one whose clock has stepped, since it cannot time their leases. Until that reservation ends
+it repeats its last grant, which raises no slice's largest share.
 """
 
 import math
@@ -35,9 +37,15 @@ class Grant:
 
 
 class ShareOwner:
-    def __init__(self, earlier_grant: Grant, timing: ShareTiming) -> None:
-        """``earlier_grant`` bounds the times and shares of every grant before this start."""
+    def __init__(
+        self, earlier_grant: Grant, timing: ShareTiming, last_grant: Grant | None = None
+    ) -> None:
+        """``earlier_grant`` bounds the times and shares of every grant before this start.
+
+        ``last_grant`` is the last of those, if it is known.
+        """
         self._timing = timing
+        self.last_grant = last_grant
         self.grants = [earlier_grant]
         self.acknowledged_at_s = np.full(len(earlier_grant.share), -math.inf)  # [slice]
 
@@ -59,8 +67,10 @@ class ShareOwner:
         ``now_s`` must be later than the last grant.
         """
         reserved = self._compute_reservations(now_s)
-        if np.isinf(reserved).any():
+        if is_unknown := np.isinf(reserved).any():
             share = reserved = np.zeros_like(target)
+            if self.last_grant:
+                share = resize_with_zeros(self.last_grant.share, target.shape[1])
         else:
             share = np.minimum(raise_shares(reserved, target), target)
         is_reduced = bool((share < self.grant.share).any())
@@ -71,8 +81,9 @@ class ShareOwner:
             for grant in self.grants
             if grant.revised_at_s >= oldest_held_at_s and now_s < self._get_release_time(grant)
         ]
-        self.grants.append(Grant(revised_at_s, now_s, share))
-        return np.maximum(reserved, share)
+        self.last_grant = Grant(revised_at_s, now_s, share)
+        self.grants.append(self.last_grant)
+        return reserved if is_unknown else np.maximum(reserved, share)
 
     def get_next_release_time(self) -> float:
         """Return when a superseded grant's reservation ends without acknowledgments."""
