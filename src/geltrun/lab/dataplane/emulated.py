@@ -14,7 +14,7 @@ from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
-from geltrun.model.flows import FlowUpdate, SiteConditions
+from geltrun.model.flows import CONTEXT_ENTRY, FlowUpdate, SiteConditions
 from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
@@ -29,7 +29,6 @@ from geltrun.router.data_plane import DataPlane, DataPlaneListener
 # ruff: noqa: N802 (gRPC dictates the method names)
 
 MAX_SCHEDULED_CONDITIONS = 8
-CONTEXT_ENTRY = np.dtype([("site", "<u4"), ("generation", "<i8")])
 
 
 class EmulatedDataPlane(DataPlane):
