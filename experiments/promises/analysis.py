@@ -56,6 +56,30 @@ class Audit:
                 if len(call.reply.live_neighbours) < degree[node.index]
             ]
         )
+        self.partitioned_at_s = np.sort(list(self._list_partition_times()))
+
+    def _list_partition_times(self):
+        """Yield when a router had lost a neighbour that responded to the observer."""
+        outage_cycles = {(node, self.settings.get_cycle(end_s)) for node, _, end_s in self.outages}
+        for node, calls in self.record.intent_polls.items():
+            neighbours = set(self.topology.arc_head[self.topology.arc_tail == node.index].tolist())
+            for _, time_s, state in calls:
+                if state and state.software_version:
+                    cycle = self.settings.get_cycle(time_s)
+                    for site in neighbours - state.live_neighbours:
+                        if (NodeId(Role.ROUTER, site), cycle) not in outage_cycles:
+                            yield time_s
+
+    def is_partitioned(self, time_s, duration_s):
+        return has_recent_time(self.partitioned_at_s, time_s, duration_s)
+
+    def is_migrating(self, start_s, end_s):
+        """Return whether a migration may have been open between ``start_s`` and ``end_s``."""
+        for step in reversed(self.record.commands):
+            if step.name.startswith(("migrate", "circuit")) and step.start_s < end_s:
+                is_last = step.name.startswith(("migrate finish", "circuit")) and not step.error
+                return not (is_last and step.end_s < start_s)
+        return len(self.deployments) > 1 and not self.record.commands
 
     def has_wrong_clock(self, call):
         error_s = 2 * self.settings.clock_error_s
@@ -63,15 +87,11 @@ class Audit:
 
     def is_connected(self, time_s, duration_s):
         """Return whether every node and bundle was up for ``duration_s`` before ``time_s``."""
-        period_s = time_s - duration_s, time_s + HOLD_TIME_S
-        first, last = np.searchsorted(self.disturbed_at_s, period_s)
-        return first == last
+        return not has_recent_time(self.disturbed_at_s, time_s, duration_s)
 
     def compute_usable_share(self, site, state):
         """After a migration, this is an upper bound."""
-        share = self.max_share[self.site_slice[site]]
-        units = state.status.granted_units
-        return np.maximum(decode_share(units), FLOOR_FRACTION * share) if units else share
+        return apply_grants(self.max_share[self.site_slice[site]], state.status.granted_units)
 
     def list_simultaneous_values(self, compute_value):
         """Yield (time, site, values[site, arc]) whenever ``site`` certainly has a new value."""
@@ -114,8 +134,19 @@ class Audit:
         )
 
 
+def has_recent_time(sorted_times_s, time_s, duration_s):
+    first, last = np.searchsorted(sorted_times_s, (time_s - duration_s, time_s + HOLD_TIME_S))
+    return first != last
+
+
 def decode_share(granted_units):
     return np.frombuffer(granted_units, "<u2") / (2**16 - 1)
+
+
+def apply_grants(provisioned_share, granted_units):
+    if not granted_units:
+        return provisioned_share
+    return np.maximum(decode_share(granted_units), FLOOR_FRACTION * provisioned_share)
 
 
 def find_down_links(state):
@@ -136,10 +167,17 @@ def list_paths(policies):
 
 
 @cache
-def compute_excess_gbps(topology, policies, allowance, unusable_links):
+def compute_limit_gbps(topology, policies):
+    """Return each arc's load if traffic fills every rate limit."""
     load_gbps = np.zeros(topology.arc_count)
     for _, arcs, limit_gbps in list_paths(policies):
         load_gbps[arcs] += limit_gbps
+    return load_gbps
+
+
+@cache
+def compute_excess_gbps(topology, policies, allowance, unusable_links):
+    load_gbps = compute_limit_gbps(topology, policies)
     capacity_gbps = topology.compute_arc_capacity(unusable_links)
     return (load_gbps - allowance.to_dense(topology.arc_count) * capacity_gbps).max()
 

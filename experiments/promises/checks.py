@@ -13,6 +13,7 @@ from experiments.promises.analysis import (
     MAX_STALL_S,
     STORE_LOSSES,
     TOLERANCE,
+    apply_grants,
     compute_excess_gbps,
     compute_optimum_gbps,
     compute_path_hash,
@@ -20,8 +21,8 @@ from experiments.promises.analysis import (
     find_down_links,
     list_paths,
 )
+from experiments.promises.recording import POLL_TIMEOUT_S
 from geltrun.model.node import NodeId, Role
-from geltrun.te.shares.settings import FLOOR_FRACTION
 
 
 def check_healthy_slices(audit):
@@ -35,7 +36,7 @@ def check_healthy_slices(audit):
     for site, time_s, state in audit.list_states():
         slice_index, cycle = audit.site_slice[site], settings.get_cycle(state.time_s)
         is_faulty = audit.has_scheduled_fault("controller", slice_index, time_s)
-        is_faulty |= audit.record.is_passive and not audit.is_connected(time_s, settings.cycle_s)
+        is_faulty |= audit.record.is_passive and audit.is_partitioned(time_s, settings.cycle_s)
         if cycle >= 1 and cycle not in unhealthy_cycles[slice_index] and not is_faulty:
             age = cycle + LEASE_CYCLES - settings.get_cycle(state.status.safe_at_s + 1e-3)
             is_held = state.status.kind == "plan" and age <= 1
@@ -87,20 +88,22 @@ def check_plan_identity(audit):
 
 
 def check_plan_allowances(audit):
-    """2, 4: without migrations, a version or the safe plan is one fraction of the slice's share"""
-    fractions, deployment = {}, audit.deployment
+    """2, 4: outside migrations, a version or the safe plan is one fraction of the slice's share"""
+    fractions, deployments = {}, {each.deployment_id: each for each in audit.deployments}
 
     def compute_fraction(allowance, share):
         return allowance.to_dense(len(share)) / np.maximum(share, 1e-30)
 
-    for site, safe in enumerate(deployment.safe_routings):
-        share = deployment.share[audit.site_slice[site]]
-        fractions[site, "safe"] = compute_fraction(safe.allowance, share)
+    for deployment_id, deployment in deployments.items():
+        for site, safe in enumerate(deployment.safe_routings):
+            share = deployment.share[audit.site_slice[site]]
+            fractions[site, "safe", deployment_id] = compute_fraction(safe.allowance, share)
     for site, time_s, state in audit.list_states():
-        kind = state.status.kind
-        if len(audit.deployments) == 1 and kind in ("plan", "safe") and len(state.allowance.arc):
-            key = site, (state.status.version if kind == "plan" else "safe")
-            fraction = compute_fraction(state.allowance, audit.compute_usable_share(site, state))
+        status, is_migrating = state.status, audit.is_migrating(time_s - POLL_TIMEOUT_S, time_s)
+        if status.kind in ("plan", "safe") and len(state.allowance.arc) and not is_migrating:
+            key = site, (status.version if status.kind == "plan" else "safe"), status.deployment_id
+            share = deployments[status.deployment_id].share[audit.site_slice[site]]
+            fraction = compute_fraction(state.allowance, apply_grants(share, status.granted_units))
             is_held = np.allclose(fractions.setdefault(key, fraction), fraction, rtol=1e-9)
             yield is_held, time_s, f"router-{site} changed the allowance of version {key[1]}"
 
@@ -181,8 +184,7 @@ def check_share_transfers(audit):
     min_share = np.min([each.share for each in audit.deployments], axis=0)
 
     def compute_share(site, state):
-        share, units = min_share[audit.site_slice[site]], state.status.granted_units
-        share = np.maximum(decode_share(units), FLOOR_FRACTION * share) if units else share
+        share = apply_grants(min_share[audit.site_slice[site]], state.status.granted_units)
         return share * bool(len(state.allowance.arc))
 
     for time_s, _, share in audit.list_simultaneous_values(compute_share):
@@ -254,6 +256,8 @@ def check_leases(audit):
         end_s = status.bridge_at_s if status.kind == "plan" else status.safe_at_s
         if status.kind == "safe":
             is_held &= clock_s >= end_s
+        elif status.kind == "plan":
+            is_held &= max(clock_s, time_s - POLL_TIMEOUT_S) <= end_s + settings.clock_error_s
         else:
             is_held &= min(clock_s, time_s) <= end_s + settings.clock_error_s
         yield is_held, time_s, f"router-{site} is in {status.kind} {clock_s - end_s:+.2f} s"

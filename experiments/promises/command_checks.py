@@ -1,20 +1,23 @@
 """What a confirmed command promises, in the form of ``checks``."""
 
 import math
+import re
 from pathlib import Path
 
 from experiments.promises.analysis import (
     MAX_STALL_S,
     TOLERANCE,
     compute_excess_gbps,
+    compute_limit_gbps,
     compute_path_hash,
 )
+from experiments.promises.commands import CIRCUIT_CAPACITY_GBPS
 from geltrun.model.node import NodeId, Role
 
 
-def list_command_periods(audit, name, has_targets=True):
-    """Yield each confirmed command with ``name``, and when the next one for its target was sent."""
-    commands = [command for command in audit.record.commands if name in command.name]
+def list_command_periods(audit, pattern, has_targets=True):
+    """Yield each confirmed command that matches, and when the next one for its target was sent."""
+    commands = [command for command in audit.record.commands if re.search(pattern, command.name)]
     for index, command in enumerate(commands):
         later = commands[index + 1 :]
         later = (each for each in later if not has_targets or each.target == command.target)
@@ -45,13 +48,18 @@ def check_freezes(audit):
 
 
 def check_frozen_paths(audit):
-    """From one cycle after a confirmed freeze, a router that keeps its plan keeps its paths"""
+    """A cycle after a confirmed freeze, paths change only if both copies of a plan are lost"""
     for command, end_s in list_command_periods(audit, "freeze"):
         start_s, paths = command.end_s + audit.settings.cycle_s, {}
+        controller = NodeId(Role.CONTROLLER, command.target)
+        has_restarted = any(
+            node == controller and command.start_s < time_s < end_s
+            for node, _, time_s in audit.outages
+        )
         for site, time_s, state in list_period_replies(audit.record.polls, start_s, end_s):
             if command.name.startswith("un") or audit.site_slice[site] != command.target:
                 continue
-            if state.status.kind in ("safe", "empty"):
+            if state.status.kind in ("safe", "empty") and has_restarted:
                 paths.pop(site, None)
             elif state.status.kind == "plan":
                 path_hash = compute_path_hash(state.policies)
@@ -61,7 +69,7 @@ def check_frozen_paths(audit):
 
 def check_drains(audit):
     """After a confirmed drain no rate limit depends on the link"""
-    for command, end_s in list_command_periods(audit, "drain"):
+    for command, end_s in list_command_periods(audit, "drain --link"):
         links = frozenset([command.target])
         for site, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
             if command.name.startswith("drain"):
@@ -70,19 +78,52 @@ def check_drains(audit):
                 yield excess <= TOLERANCE, time_s, description
 
 
+def check_site_drains(audit):
+    """After a confirmed drain no rate limit crosses the site"""
+    topology = audit.topology
+    for command, end_s in list_command_periods(audit, "drain --site"):
+        drained_site = topology.site_names.index(command.target)
+        for site, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
+            if command.name.startswith("drain") and site != drained_site:
+                limit_gbps = compute_limit_gbps(topology, state.policies)
+                is_held = not limit_gbps[topology.arc_tail == drained_site].any()
+                yield (
+                    is_held,
+                    time_s,
+                    f"router-{site} crosses site {drained_site}",
+                )
+
+
+def check_circuits(audit):
+    """After a confirmed circuit change, rate limits fit the allowance of the new capacity"""
+    topology = audit.topology
+    for command, end_s in list_command_periods(audit, "circuit|migrate", has_targets=False):
+        if command.name not in CIRCUIT_CAPACITY_GBPS:
+            continue
+        capacity_gbps = topology.compute_arc_capacity([command.target]).copy()
+        capacity_gbps[topology.link_arcs[command.target]] += CIRCUIT_CAPACITY_GBPS[command.name]
+        for site, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
+            budget_gbps = state.allowance.to_dense(topology.arc_count) * capacity_gbps
+            excess_gbps = (compute_limit_gbps(topology, state.policies) - budget_gbps).max()
+            yield excess_gbps <= TOLERANCE, time_s, f"router-{site} is {excess_gbps:.3f} Gbps over"
+
+
 def check_stored_commands(audit):
     """In a connected cluster, every router stores each drain and freeze that this version wrote"""
     polls, cycle_s = audit.record.intent_polls, audit.settings.cycle_s
     replies = list_period_replies(polls, 0, math.inf)
     upgraded_at_s = min(time_s for _, time_s, state in replies if state.software_version)
-    for name, kind in ("drain", "link_drain"), ("freeze", "freeze"):
+    kinds = {"drain --link": "link_drain", "drain --site": "site_drain", "freeze": "freeze"}
+    site_indexes = {name: index for index, name in enumerate(audit.topology.site_names)}
+    for name, kind in kinds.items():
         for command, end_s in list_command_periods(audit, name):
+            key = kind, site_indexes.get(command.target, command.target)
             for site, time_s, state in list_period_replies(polls, command.end_s + 1, end_s):
                 is_faulty = audit.has_fault([NodeId(Role.ROUTER, site)], time_s - cycle_s, time_s)
                 is_upgraded = command.start_s > upgraded_at_s - cycle_s and state.software_version
                 if is_upgraded and not is_faulty and audit.is_connected(time_s, cycle_s):
                     keys = [record.key for record in state.records if record.is_set]
-                    is_held = ((kind, command.target) in keys) == command.name.startswith(name)
+                    is_held = (key in keys) == command.name.startswith(name)
                     yield is_held, time_s, f"router-{site} lacks {command.name} {command.target}"
 
 
@@ -97,8 +138,8 @@ def check_share_modes(audit):
 
 def check_migrations(audit):
     """Every router that admits traffic has the deployment of a confirmed commit or finish"""
-    for command, end_s in list_command_periods(audit, "migrate", has_targets=False):
-        is_initial = Path(command.target).name == "deployment"
+    for command, end_s in list_command_periods(audit, "circuit|migrate", has_targets=False):
+        is_initial = Path(str(command.target)).name == "deployment"
         for site, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
             if len(state.allowance.arc) and "prepare" not in command.name:
                 deployment_id = state.status.deployment_id

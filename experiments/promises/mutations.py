@@ -1,0 +1,140 @@
+"""Plants bugs in a saved record, to show that the checks can fail.
+
+    python -m experiments.promises.mutations CLUSTER_DIRECTORY
+
+Each mutation changes the replies of one node. The exit status is 1 if a check with cases misses its
+mutation at every node.
+"""
+
+import copy
+import pickle
+import sys
+from dataclasses import replace
+from functools import cache
+from pathlib import Path
+
+import numpy as np
+
+from experiments.promise_audit import RECORD_NAME
+from experiments.promises import checks, command_checks
+from experiments.promises.analysis import Audit
+from geltrun.model.node import Role
+from geltrun.storage.run_directory import RunDirectory
+
+
+def replace_status(state, **fields):
+    return replace(state, status=replace(state.status, **fields))
+
+
+def scale_grants(state, factor):
+    units = np.minimum(np.frombuffer(state.status.granted_units, "<u2") * factor, 2**16 - 1)
+    return replace_status(state, granted_units=units.astype("<u2").tobytes())
+
+
+def raise_grants(state, _first):
+    return scale_grants(state, 1.001)
+
+
+def drop_grants(state, _first):
+    return scale_grants(state, 0)
+
+
+def ignore_dynamic_mode(state, _first):
+    return replace_status(state, granted_units=b"")
+
+
+def raise_allowance(state, _first):
+    allowance = state.allowance
+    return replace(state, allowance=replace(allowance, fraction=allowance.fraction * 1.01))
+
+
+def raise_allowance_intermittently(state, first):
+    return raise_allowance(state, first) if state.time_s % 2 < 1 else state
+
+
+@cache
+def halve_interactive_limits(policies):
+    factor = np.where(policies.policy_class == 0, 0.5, 1.0)
+    return replace(policies, rate_limit_gbps=policies.rate_limit_gbps * factor)
+
+
+def limit_interactive_traffic(state, _first):
+    return replace(state, policies=halve_interactive_limits(state.policies))
+
+
+def keep_plan_on_slow_clock(state, _first):
+    if state.status.kind not in ("bridge", "safe") or not state.status.version:
+        return state
+    return replace(replace_status(state, kind="plan"), time_s=state.time_s - 30)
+
+
+def keep_first_policies(state, first):
+    return replace(state, policies=first.policies, allowance=first.allowance)
+
+
+def change_paths_at_renewals(state, first):
+    return keep_first_policies(state, first) if state.status.bridge_at_s % 20 < 10 else state
+
+
+def keep_first_deployment(state, first):
+    return replace_status(state, deployment_id=first.status.deployment_id)
+
+
+def ignore_freezes(state, _first):
+    return replace(state, is_frozen=False)
+
+
+def drop_site_drains(state, _first):
+    return replace(state, records=[r for r in state.records if r.key.kind != "site_drain"])
+
+
+# The check, the mutation of a reply given the node's first one, and optionally where it applies.
+MUTATIONS = [
+    (checks.check_healthy_slices, lambda state, _: replace_status(state, kind="safe")),
+    (checks.check_plan_allowances, raise_allowance_intermittently),
+    (checks.check_shares, raise_allowance),
+    (checks.check_share_transfers, raise_grants),
+    (checks.check_total_allowances, raise_allowance),
+    (checks.check_grant_renewals, drop_grants),
+    (checks.check_class_priority, limit_interactive_traffic),
+    (checks.check_leases, keep_plan_on_slow_clock),
+    (command_checks.check_freezes, ignore_freezes, Role.CONTROLLER),
+    (command_checks.check_frozen_paths, change_paths_at_renewals),
+    (command_checks.check_drains, keep_first_policies),
+    (command_checks.check_site_drains, keep_first_policies),
+    (command_checks.check_circuits, keep_first_policies),
+    (command_checks.check_stored_commands, drop_site_drains, Role.ROUTER, "intent_polls"),
+    (command_checks.check_share_modes, ignore_dynamic_mode),
+    (command_checks.check_migrations, keep_first_deployment),
+]
+
+
+def run_mutation(audit, check, mutate_reply, role=Role.ROUTER, field_name="polls"):
+    """Return "detected" if the check fails more often at some node, "missed" or "no cases"."""
+    if not (verdicts := [case[0] for case in check(audit)]):
+        return "no cases"
+    polls = getattr(audit.record, field_name)
+    for node in (node for node in polls if node.role is role):
+        calls = [call for call in polls[node] if call.reply]
+        calls = [call._replace(reply=mutate_reply(call.reply, calls[0].reply)) for call in calls]
+        mutant = copy.copy(audit)
+        mutant.record = replace(audit.record, **{field_name: polls | {node: calls}})
+        if role is Role.ROUTER and field_name == "polls":
+            mutant.replies = audit.replies | {node.index: calls}
+        if sum(not case[0] for case in check(mutant)) > verdicts.count(False):
+            return "detected"
+    return "missed"
+
+
+def main():
+    directory = RunDirectory(Path(sys.argv[1]))
+    audit = Audit(directory, pickle.loads((directory.root / RECORD_NAME).read_bytes()))
+    results = []
+    for check, *mutation in MUTATIONS:
+        results.append(run_mutation(audit, check, *mutation))
+        print(f"{check.__name__}: {results[-1]}", flush=True)
+    return int("missed" in results)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
