@@ -84,6 +84,8 @@ def _list_successors(state: State) -> Iterator[tuple[str, State]]:
                 yield f"deliver {number} to slice {index}", _deliver_grant(state, grant, index)
     for index in range(len(state.clock_offsets_s)):
         yield f"restart node {index}", _restart_node(state, index)
+    if last_grant := state.owner.last_grant:
+        yield "step the owner's clock", _restart_node(state, len(state.tables), last_grant)
     for delay_s in 2 * TIMING.clock_margin_s, TIMING.lease_s:
         yield f"wait {delay_s} s", replace(state, now_s=state.now_s + delay_s)
 
@@ -113,12 +115,13 @@ def _deliver_grant(state: State, grant: Grant, index: int) -> State:
     )
 
 
-def _restart_node(state: State, index: int) -> State:
+def _restart_node(state: State, index: int, last_grant: Grant | None = None) -> State:
     offset_s = -state.clock_offsets_s[index]
     state = replace(state, clock_offsets_s=_replace_item(state.clock_offsets_s, index, offset_s))
     bound_at_s = TIMING.compute_restart_bound(state.now_s + offset_s)
     if index == len(state.tables):
-        return replace(state, owner=ShareOwner(Grant.build_unknown((2, 1), bound_at_s), TIMING))
+        unknown = Grant.build_unknown((2, 1), bound_at_s)
+        return replace(state, owner=ShareOwner(unknown, TIMING, last_grant))
     table = GrantTable(TOPOLOGY, 1, TIMING, bound_at_s)
     return replace(state, tables=_replace_item(state.tables, index, table))
 
