@@ -93,6 +93,12 @@ class TimerDelayed(Event, frozen=True):
     due_at_s: float
 
 
+class ClockStepped(Event, frozen=True):
+    """A router's clock stepped. ``time_s`` is on the new clock."""
+
+    step_s: float
+
+
 class LinkLoadChanged(Event, frozen=True):
     """A router process's own measurement of its outgoing arcs."""
 

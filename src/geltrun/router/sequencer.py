@@ -89,6 +89,7 @@ class Sequencer:
         """Return the node clock, after reporting any step or pause to the router."""
         if step_s := self._clock_monitor.detect_step(reading):
             logger.error("the clock stepped by %+.3f s", step_s)
+            self._log(events.ClockStepped(reading.now_s, step_s))
             self._router.record_clock_step(step_s)
             self._share_checkpoint = None  # its leases cannot be timed on this clock
             if self.share_agent:

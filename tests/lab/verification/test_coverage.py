@@ -95,6 +95,30 @@ def test_a_restarted_owners_grants_hold_until_it_assigns_again_or_their_lease_en
     assert run.compute_report().promises["overload"].status == expected_status
 
 
+@pytest.mark.parametrize("step_s", [20.0, -30.0])
+@pytest.mark.parametrize(("grown_at_s", "expected_status"), [(82, "held"), (78, "violated")])
+def test_a_reversed_clock_step_neither_adds_nor_hides_an_excess(
+    tmp_path, step_s, grown_at_s, expected_status
+):
+    def log_shares(time_s, share, has_unknown_grants=False):
+        shares = np.tile((share, 1 - share), (3, 1)).T
+        run.log_router(2, events.SharesChanged(time_s, shares, has_unknown_grants))
+
+    run = RecordedRun(tmp_path, [[1, 1]] * 2, clock_error_s=0.2)
+    run.install_plan(0, 2, 50)
+    log_shares(80, 0.6)
+    run.change_table(0, grown_at_s, build_table(60, (0, 2, 3)))
+    for site in 0, 2:
+        run.log_router(site, events.ClockStepped(90 + step_s, step_s))
+    log_shares(90 + step_s, 0.6, has_unknown_grants=True)
+    run.change_table(0, 90 + step_s, build_table(55, (0, 2, 3)))
+    for site in 0, 2:
+        run.log_router(site, events.ClockStepped(93, -step_s))
+    log_shares(96, 0.7)
+    run.install_plan(0, 98, 70)
+    assert run.compute_report().promises["overload"].status == expected_status
+
+
 def test_one_wrong_clock_does_not_extend_a_run_by_years(tmp_path):
     run = build_cluster_run(tmp_path, 2, 200)
     run.log_router(0, events.RecordSaved(1e9))

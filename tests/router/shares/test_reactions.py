@@ -10,7 +10,7 @@ from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.world import World
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import RolloutFinished
+from geltrun.model.events import ClockStepped, RolloutFinished
 from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -159,6 +159,8 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
     for time_s in range(107, 145):
         ring.run_until(time_s)
         assert [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)] == expected, time_s
+    steps_s = [event.step_s for _, event in ring.events if isinstance(event, ClockStepped)]
+    assert steps_s == pytest.approx([step_s, -step_s])
 
 
 def test_a_router_without_share_messages_holds_its_slice_back_for_one_lease_only():

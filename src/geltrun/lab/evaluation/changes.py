@@ -4,15 +4,17 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
+from pathlib import Path
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
-from geltrun.model.events import ForwardingChanged, SharesChanged
+from geltrun.model.events import ClockStepped, ForwardingChanged, PlanAccepted, SharesChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, PolicyTable
+from geltrun.ops.history.clocks import undo_clock_steps
 from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
@@ -78,19 +80,36 @@ def read_changes(
         since_s = min(
             logged_at_s[0], start_s - environment.skew_s - _get_grant_lifetime(environment)
         )
-        for event in read_events(path, [ForwardingChanged, SharesChanged], since_s):
+        has_clock_step = False
+        for event in read_events(path, [ForwardingChanged, SharesChanged, ClockStepped], since_s):
+            has_clock_step |= isinstance(event, ClockStepped)
             if isinstance(event, ForwardingChanged) and event.time_s in selected_times_s:
                 tables[event.time_s].append(event.policies)
             elif event.time_s > end_s + environment.skew_s and len(tables) == len(selected_times_s):
                 break
             elif isinstance(event, SharesChanged):
                 shares.append(event)
+        if has_clock_step:
+            shares = _read_corrected_shares(path, environment, end_s + environment.skew_s)
         # The first state is the last of those that were logged at its time.
         policies = [tables[time_s].pop() for time_s in reversed(logged_at_s)]
         changes.append(TableChange(-math.inf, site, states[0], policies.pop()))
         changes += [TableChange(state.time_s, site, state, policies.pop()) for state in states[1:]]
         changes += _list_share_changes(environment, site, shares)
     return sorted(changes, key=lambda change: change.time_s)
+
+
+def _read_corrected_shares(
+    path: Path, environment: Environment, end_s: float
+) -> list[SharesChanged]:
+    """Read the whole log, because a step's reversal can be in another range of cycles."""
+    events = list(read_events(path, [SharesChanged, ClockStepped, PlanAccepted]))
+    times_s = undo_clock_steps(events, environment.settings.clock_error_s)
+    return [
+        SharesChanged(time_s, event.share, event.has_unknown_grants)
+        for time_s, event in zip(times_s, events, strict=True)
+        if isinstance(event, SharesChanged) and time_s <= end_s
+    ]
 
 
 def _list_share_changes(

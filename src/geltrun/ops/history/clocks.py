@@ -12,11 +12,12 @@ As with Lamport clocks, a record is delayed to the latest timestamp among those 
 
 import itertools
 import math
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import msgspec
 
-from geltrun.model.events import Event, PlanAccepted, PlanAcknowledged, PlanSent
+from geltrun.model.events import ClockStepped, Event, PlanAccepted, PlanAcknowledged, PlanSent
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 PlanKey = tuple[int, int]  # election ID, version
@@ -73,10 +74,31 @@ class _RouterClock:
         return self._now_s
 
 
+def undo_clock_steps(events: Sequence[Event], clock_error_s: float) -> list[float]:
+    """Return the time of each event of one log, without the steps that the next step reversed.
+
+    A router accepts a plan only on a confirmed clock, so a step before one was a correction.
+    """
+    times_s = [event.time_s for event in events]
+    step_index, step_s = 0, math.inf
+    for index, event in enumerate(events):
+        if isinstance(event, PlanAccepted):
+            step_s = math.inf
+        if not isinstance(event, ClockStepped):
+            continue
+        if abs(step_s + event.step_s) <= clock_error_s:
+            times_s[step_index:index] = [time_s - step_s for time_s in times_s[step_index:index]]
+            step_s = math.inf
+        else:
+            step_index, step_s = index, event.step_s
+    return times_s
+
+
 def _list_timed_events(log: NodeLog, clock_error_s: float) -> list[tuple[float, Event]]:
     """Cap the timestamps of a clock that was far ahead and stepped back; they would delay all."""
-    later_times_s = itertools.accumulate((event.time_s for event in reversed(log.events)), min)
+    times_s = undo_clock_steps(log.events, clock_error_s)
+    later_times_s = reversed(list(itertools.accumulate(reversed(times_s), min)))
     return [
-        (min(event.time_s, later_s + 2 * clock_error_s), event)
-        for event, later_s in zip(log.events, reversed(list(later_times_s)), strict=True)
+        (min(time_s, later_s + 2 * clock_error_s), event)
+        for event, time_s, later_s in zip(log.events, times_s, later_times_s, strict=True)
     ]
