@@ -271,7 +271,7 @@ def test_a_partition_takes_a_member_before_its_scheduled_failure(tmp_path):
     assert {each.target for each in failures if each.covers_time(50)} == {2, 3}
 
 
-def test_a_silent_controller_was_paused_only_if_it_resumes(tmp_path):
+def test_an_unresponsive_controller_was_paused_only_if_it_resumes(tmp_path):
     run = RecordedRun(tmp_path, [[50, 50]] * 4, is_simulated=False)
     for cycle in (0, 2):
         run.log_estimate(0, cycle, [50, 50])
