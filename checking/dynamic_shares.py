@@ -82,14 +82,16 @@ class DynamicShareWorld(OperatedWorld):
         self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
 
     def _find_senders(self, site: int) -> list[int]:
-        """Return the routers from which each hop up to ``site`` accepts traffic."""
+        """Return the routers with a path to ``site`` over links that both ends have up."""
         senders = [site]
         for receiver in senders:
             synchronizer = self.routers[receiver].synchronizer
             senders.extend(
                 each
                 for each, links in synchronizer.bundles.items()
-                if each in self.routers and each not in senders and links - synchronizer.down_links
+                if each in self.routers
+                and each not in senders
+                and links - synchronizer.down_links - self.routers[each].synchronizer.down_links
             )
         return senders
 

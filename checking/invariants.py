@@ -16,6 +16,7 @@ liveness    Once the faults have ended, every router soon holds a full lease of 
 No router and no schedule is exempt. A paused router's last policies count until they expire in its
 data plane, and its second for a repair starts when it resumes. A router with a wrong clock or an
 unverified store may fall back late, but only while it holds no more than its bridge.
+A failure that only paused routers could flood counts from one second after their hold time.
 """
 
 import math
@@ -29,20 +30,23 @@ import numpy as np
 
 from geltrun.controller.core import BuildController
 from geltrun.lab.simulation.environment import Environment
-from geltrun.lab.simulation.processes import RouterProcess
+from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.lab.simulation.world import World
 from geltrun.model import events
+from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.router.clock import MAX_READING_INTERVAL_S
+from geltrun.router.lease import RouterRecord
 from geltrun.router.liveness import HOLD_TIME_S
 
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
+PAUSE_DETECTION_S = HOLD_TIME_S + MAX_READING_INTERVAL_S
 MAX_PLANS_PER_CYCLE = 60
 _NO_PAUSE = (-math.inf, -math.inf)
 
@@ -60,6 +64,13 @@ class _RouterFacts:
     election_id: int = 0
     accepted_version: int = 0
     acknowledged_version: int = 0
+
+
+@dataclass
+class _Pause:
+    site: int
+    start_s: float
+    end_s: float = math.inf
 
 
 class CheckedWorld(World):
@@ -83,6 +94,9 @@ class CheckedWorld(World):
         self._accepted_plans: dict[int, list[events.PlanAccepted]] = defaultdict(list)  # by site
         self._acknowledged_indexes: dict[int, int] = {}  # by site, into its accepted plans
         self._pauses_s: dict[int, tuple[float, float]] = {}  # by site, the last (start, end)
+        self._pause_history: list[_Pause] = []
+        # By site, each plan on disk at its writer's crash, after how many accepted plans.
+        self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
         self._failed_at_s: dict[int, float] = {}  # by link
         self._topology = deployment.network.topology
@@ -133,9 +147,17 @@ class CheckedWorld(World):
         self._pauses_s[site] = pause_s = start_s, math.inf if is_paused else now_s
         self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_paused)
         router.set_paused(is_paused)
-        hold_time_s = HOLD_TIME_S + MAX_READING_INTERVAL_S
-        self.scheduler.call_later(hold_time_s * is_paused, update_liveness)
-        self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
+        delay_s = PAUSE_DETECTION_S * is_paused
+        self.scheduler.call_later(delay_s, update_liveness)
+        self.scheduler.call_later(delay_s + REPAIR_DEADLINE_S, self._checked_states.clear)
+
+    def crash_process(self, process: Process) -> None:
+        """A router can crash after a plan has reached its disk, and before it logs that plan."""
+        if isinstance(process, RouterProcess) and process.machine.record:
+            site, plan = process.node.index, decode_value(process.machine.record, RouterRecord).plan
+            if plan and plan.boot_nonce == process.status.boot_nonce:
+                self._stored_plans[site].append((plan, len(self._accepted_plans[site])))
+        super().crash_process(process)
 
     def stop_router(self, site: int) -> None:
         if self._pauses_s.pop(site, _NO_PAUSE)[1] == math.inf:
@@ -186,11 +208,20 @@ class CheckedWorld(World):
             case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
+                if event.kind is FaultKind.ROUTER_PAUSE:
+                    self._record_pause(event.target, event.is_active)
                 if event.kind is FaultKind.LINK_DOWN:
                     self._failed_at_s[event.target] = self.scheduler.now_s
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
             case events.RouterStarted() | events.PlanAccepted() | events.FenceAccepted():
                 self._check_router_event(NodeId.from_name(writer), event)
+
+    def _record_pause(self, site: int, is_paused: bool) -> None:
+        for pause in self._pause_history:
+            if pause.site == site:
+                pause.end_s = min(pause.end_s, self.scheduler.now_s)
+        if is_paused:
+            self._pause_history.append(_Pause(site, self.scheduler.now_s))
 
     def _check_router_event(
         self, node: NodeId, event: events.RouterStarted | events.PlanAccepted | events.FenceAccepted
@@ -235,10 +266,16 @@ class CheckedWorld(World):
     def _check_recovery(self, router: RouterProcess) -> None:
         site = router.node.index
         if site in self._acknowledged_indexes and router.core.allowance.fraction.any():
-            plans = self._accepted_plans[site][self._acknowledged_indexes[site] :]
-            has_ended = self.scheduler.now_s >= plans[0].safe_at_s - self.settings.clock_error_s
-            is_current = router.status.version >= min(plan.version for plan in plans)
-            self._check_invariant(has_ended or is_current, "recovery", router.status, plans[0])
+            status, index = router.status, self._acknowledged_indexes[site]
+            plans = self._accepted_plans[site][index:]
+            ends_at_s = plans[0].safe_at_s - self.settings.clock_error_s
+            has_ended = self.scheduler.now_s >= ends_at_s - TOLERANCE
+            is_current = status.version >= min(plan.version for plan in plans) or any(
+                status.version == plan.version and status.election_id >= plan.election_id
+                for plan, accepted_count in self._stored_plans[site]
+                if accepted_count > index
+            )
+            self._check_invariant(has_ended or is_current, "recovery", status, plans[0])
 
     def _check_lease(self, router: RouterProcess) -> float:
         """Return the time until which the check holds without a step of the router."""
@@ -271,6 +308,25 @@ class CheckedWorld(World):
             detail = f"{holders} hold {total[arc]:.4f} of arc {arc}; the share is {share[arc]:.4f}"
             raise InvariantError("share", self.scheduler.now_s, detail)
 
+    def _is_flooding_blocked(self, router: RouterProcess, link: int, since_s: float) -> bool:
+        """Return whether pauses, one undetected at ``since_s``, hide the failure of ``link``."""
+        site = router.node.index
+        pauses = [pause for pause in self._pause_history if pause.end_s > since_s]
+        is_undetected = any(
+            -REPAIR_DEADLINE_S <= since_s - pause.start_s < PAUSE_DETECTION_S - TOLERANCE
+            for pause in pauses
+            if pause.site != site
+        )
+        if not is_undetected or link in router.synchronizer.database.link_state.down_links:
+            return False
+        topology, paused_sites = self._topology, {pause.site for pause in pauses}
+        is_adjacent = np.array(self.link_layer.find_adjacent_arcs())
+        reachable_sites = list({site} - paused_sites)
+        for each in reachable_sites:
+            neighbours = set(topology.arc_head[is_adjacent & (topology.arc_tail == each)].tolist())
+            reachable_sites.extend(neighbours.difference(paused_sites, reachable_sites))
+        return {topology.link_source[link], topology.link_target[link]}.isdisjoint(reachable_sites)
+
     def _check_limits(self, router: RouterProcess) -> None:
         policies, allowance = router.core.policies, router.core.allowance
         if router.status.kind is ForwardingKind.SAFE:
@@ -284,7 +340,10 @@ class CheckedWorld(World):
         if pause_end_s > settled_at_s:
             settled_at_s = pause_start_s - REPAIR_DEADLINE_S
         failed_links = [
-            link for link in self.link_layer.failed_links if self._failed_at_s[link] <= settled_at_s
+            link
+            for link in self.link_layer.failed_links
+            if self._failed_at_s[link] <= settled_at_s
+            and not self._is_flooding_blocked(router, link, settled_at_s)
         ]
         capacity_gbps = self._topology.compute_arc_capacity(failed_links)
         flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
