@@ -59,3 +59,22 @@ wrong. With a dedicated fault that divides the routers between two instances, th
 `geltrun verify` was also run on schedules without a planted bug. With equal clocks it agreed with the
 invariants on 299 of 300. With clocks 1 s off it reported a violation in 13 of 100: logs carry node
 time, so an offset can move a repair out of a link failure's first second.
+
+## False alarms of the large campaign
+
+Twelve schedules violated `capacity`, `limits` or `recovery`. Their traces show four errors of the
+checker. The product's code did not change, so each seed still draws the same schedule.
+
+| Invariant | Seeds | Cause | Correction |
+| --- | --- | --- | --- |
+| capacity (140%) | `--shares` 4387 | A migration skipped a drained, paused router. Its neighbours had its links down, and so sent it nothing, but the checker read only the paused router's stale view. | A hop needs a link that both ends have up, as in the data plane. |
+| limits | `--operator` 1349, 1631, 15641, 17255, 23568, 36273, 55077; `--shares` 21275 | A link failed when both its ends, or a router on every flooding path, had been paused for less than the hold time. No message could reach the headend. | Only then, the failure counts from 1 s after the hold time. |
+| recovery | `--operator` 50884; `--shares` 18437 | After a disk loss, a new leader's plan had a lower version than the lost one. The router stored it and crashed before logging it, so the checker took it for a rollback. | A plan stored after the acknowledged one is current. |
+| recovery | `--shares` 34691 | Two opposite clock steps left a rounding error of 5e-13 s, on a clock at the limit of the tolerance. | A tolerance of 1e-9 s. |
+
+The `limits` case is also a real limit of the product: the rest of the bundle can be overloaded until
+the pause is detected, for up to 3.5 s. Meeting 1 s would need a hold time below 1 s, at which a router
+that is briefly short of CPU would lose all its links. That was not built or measured.
+
+`tests/lab/simulation/test_invariants.py` scripts each correct execution, and beside it a faulty one
+that the corrected invariant must still detect.
