@@ -151,7 +151,7 @@ def step_clock_after_disk_loss():
     world.stop_controller(world.controllers[0][0])
     world.environment.draw_clock_offset = lambda _: SETTINGS.clock_error_s
     restart_with_record(world, None)
-    for step_s in 4089.4, -4089.4:
+    for step_s in 4050.4, -4050.4:
         world.routers[SITE].step_clock(step_s)
     return world
 
