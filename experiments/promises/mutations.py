@@ -84,8 +84,8 @@ def ignore_freezes(state, _first):
     return replace(state, is_frozen=False)
 
 
-def drop_site_drains(state, _first):
-    return replace(state, records=[r for r in state.records if r.key.kind != "site_drain"])
+def drop_drains(state, _first):
+    return replace(state, records=[r for r in state.records if "drain" not in r.key.kind])
 
 
 # The check, the mutation of a reply given the node's first one, and optionally where it applies.
@@ -103,7 +103,7 @@ MUTATIONS = [
     (command_checks.check_drains, keep_first_policies),
     (command_checks.check_site_drains, keep_first_policies),
     (command_checks.check_circuits, keep_first_policies),
-    (command_checks.check_stored_commands, drop_site_drains, Role.ROUTER, "intent_polls"),
+    (command_checks.check_stored_commands, drop_drains, Role.ROUTER, "intent_polls"),
     (command_checks.check_share_modes, ignore_dynamic_mode),
     (command_checks.check_migrations, keep_first_deployment),
 ]

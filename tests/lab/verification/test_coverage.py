@@ -89,6 +89,7 @@ def test_a_restarted_owners_grants_hold_until_it_assigns_again_or_their_lease_en
     run = RecordedRun(tmp_path, [[1, 1]] * 2)
     for time_s, shares in (1, (0.7, 0.3)), (99, (0.05, 0.05)), (assigned_at_s, (0.5, 0.5)):
         run.log_router(2, events.SharesChanged(time_s, np.tile(shares, (3, 1)).T, time_s == 99))
+    run.install_plan(1, 0.5, 5)  # so that 71 Gbps exceeds the share, but not the capacity
     run.install_plan(0, 2, 70)
     run.install_plan(0, 101, limit_gbps)
     run.install_plan(0, shrunk_at_s, 5)
