@@ -78,3 +78,15 @@ that is briefly short of CPU would lose all its links. That was not built or mea
 
 `tests/lab/simulation/test_invariants.py` scripts each correct execution, and beside it a faulty one
 that the corrected invariant must still detect.
+
+## A real overload in the next 500 schedules
+
+`--shares` 700247 loaded a link to 140%. Under static shares the owners keep granting, and a migration
+does not wait for them, since no headend uses a grant. A switch to dynamic shares 2 s after a migration
+made one headend use a grant of the old deployment (0.9), while another still used its new static share
+(0.9). The switch now waits until every owner has granted the provisioned shares, as the switch back
+already did. An owner can grant those only after the larger grants have been released.
+
+Two alternatives were not built. Capping grants at the provisioned share during the transition would
+leave the new deployment's floors unreserved. Waiting in every migration would make static shares
+depend on the share protocol, for which they are the fallback.

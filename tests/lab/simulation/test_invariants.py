@@ -5,7 +5,7 @@ from dataclasses import replace
 import pytest
 
 from checking.contended_network import build_adversarial_controller, build_contended_network
-from checking.dynamic_shares import DynamicShareWorld
+from checking.dynamic_shares import SHARE_SETTINGS, DynamicShareWorld
 from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedWorld, InvariantError
 from checking.operator import MigratingDeployment, migrate_slices, set_flag
@@ -15,6 +15,8 @@ from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.model.messages import Fence
 from geltrun.model.migration import Step
 from geltrun.model.scenario import FaultKind
+from geltrun.model.shares import ShareMode
+from geltrun.ops.operations.ballot import change_share_mode
 from geltrun.router.intent import IntentReplica
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery
@@ -24,11 +26,17 @@ SITE, HUBS = 2, (0, 1)
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-def start_world(world_type=CheckedWorld):
+def start_world(world_type=CheckedWorld, settings=SETTINGS, **options):
     scenario, first = build_contended_network(1, is_saturated=False)
     deployment = MigratingDeployment.from_deployment(first)
     world = world_type(
-        scenario, deployment, SETTINGS, [0, 1], Environment(), build_adversarial_controller
+        scenario,
+        deployment,
+        settings,
+        [0, 1],
+        Environment(),
+        build_adversarial_controller,
+        **options,
     )
     world.start_nodes()
     world.run_until(10)
@@ -92,6 +100,28 @@ def test_a_skipped_router_that_resumes_on_its_old_deployment_violates_capacity(m
     monkeypatch.setattr(IntentReplica, "follow_selection", lambda _, config, now_s: config)
     with pytest.raises(InvariantError, match="capacity"):
         world.run_until(50)
+
+
+def test_no_grant_of_the_previous_deployment_is_used_after_a_switch_to_dynamic_shares():
+    def run_command(command):
+        outcomes = world.start_command(command, {})
+        world.finish_commands()
+        return outcomes[0]
+
+    settings = replace(SHARE_SETTINGS, share_mode=ShareMode.STATIC)
+    world = start_world(DynamicShareWorld, settings, has_share_agents=True)
+    for (controller,) in list(world.controllers.values()):
+        world.stop_controller(controller)
+    world.run_until(85)  # No plan delays the end of a migration.
+    assert not run_command(migrate_slices(world.deployment, Step, "reversed", [0, 1], Version(1)))
+    world.run_until(100)
+    world.environment.draw_share_delays = lambda *_: ()
+    assert not run_command(migrate_slices(world.deployment, Step, "contended", [0, 1], Version(1)))
+    site_slice = world.deployment.network.site_slice.tolist()
+    run_command(change_share_mode(site_slice, ShareMode.DYNAMIC, Version(2)))
+    del world.environment.draw_share_delays
+    world.run_until(world.scheduler.now_s + SETTINGS.cycle_s)
+    assert not run_command(change_share_mode(site_slice, ShareMode.DYNAMIC, Version(3)))
 
 
 def restart_with_record(world, record):

@@ -144,7 +144,7 @@ def apply_migration_step(
         for index, selection in enumerate(ballot.selections)
     )
     if selections != ballot.selections:
-        if step is Step.COMMIT:
+        if step is Step.COMMIT and ballot.share_mode is not ShareMode.STATIC:
             yield from ballot.wait_until_shares_settle()
         yield from ballot.write_step(selections, ballot.share_mode)
 
@@ -193,6 +193,7 @@ def change_share_mode(
         if any(selection.other_id for selection in ballot.selections):
             raise InputError(f"cannot switch to {target_mode} shares: finish the migration first")
         mode = target_mode if ballot.share_mode is ShareMode.TRANSITION else ShareMode.TRANSITION
-        if mode is ShareMode.STATIC:
+        # After a migration under static shares, headends can hold grants of the old deployment.
+        if ShareMode.STATIC in (mode, ballot.share_mode):
             yield from ballot.wait_until_shares_settle()
         yield from ballot.write_step(ballot.selections, mode)

@@ -139,7 +139,7 @@ class ShareAgent:
         share, mode = self._owner.grant.share, self._conditions.mode
         assumed = self._floor if mode is ShareMode.DYNAMIC else self._provisioned_share
         is_granted = np.isfinite(share) & (share >= assumed * (1 - _SHARE_TOLERANCE))
-        return mode is ShareMode.STATIC or bool(is_granted.all())
+        return bool(is_granted.all())
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         """Take the noisy rates offered to each site, by class if there are any; NaN if lost."""
