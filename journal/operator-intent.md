@@ -32,6 +32,26 @@ write already supersedes the racing step. The test removes both.
 
 The simulation does not destroy the last of three or more copies of a record, which no design could survive.
 
+## Controllers that diverged from their routers
+
+The first large fault campaign violated `confirmed` 41 times. In each case the routers agreed, and a controller did not. The checker was right.
+
+**39 times, only a controller still had a record** (`--operator` seeds 3785 and 8853). A router reported an unconfirmed command, and every
+router's copy was then lost. The controller applied it indefinitely: one slice avoided a link that was not drained, or used one that was
+(seed 12082), or a standby instance disagreed with the leader about a freeze. The options:
+
+- **Reporting only saved records** does not cover a lost disk. Not built.
+- **Writing the record back** would let a controller write the operator's intent, and revive a failed command at any later time. Not built.
+- **Discarding the record** was chosen. Every router that reported it must have restarted, and have replied without it while connected to
+  most sites. Without that last condition, a slice that is restored inside a partition would end a confirmed freeze.
+
+That change alone fixed those 39 seeds and neither of the others. It does not alter a schedule before a record is discarded.
+A record still stays while the only router that reported it is down. Repeating the failed command, as its error advises, supersedes it.
+
+**Twice, a confirmed unfreeze never took effect** (`--migrations` seed 3444, `--operator` seed 12572). The instance was frozen with no
+routing to renew, so it sent no request, and the pushed statuses were lost. A controller now requests a router's status after one cycle
+without any request to it.
+
 ## Concurrent drains
 
 Two drains could each pass the check against cutting off a site, and together cut it off. A ballot would order them, but it needs every

@@ -24,6 +24,7 @@ from geltrun.controller.planning_job import (
     PlanningResult,
     RoutingPlanner,
 )
+from geltrun.controller.reported_intent import ReportedIntent
 from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
@@ -82,6 +83,7 @@ class Controller:
         self._estimated_cycle, self._read_at_s = -1, now_s
         self._logged_estimate: DemandEstimate | None = None
         self._database = LinkStateDatabase(config.network.topology)
+        self._reported_intent = ReportedIntent(config.network.topology)
         self._planner = planner or Planner(config, settings.mode)
         self._scheduler = PlanningScheduler(config, settings, self._planner)
         self._rollout: Rollout | None = None
@@ -98,7 +100,7 @@ class Controller:
         record = decode_value(content, ControllerRecord) if content else ControllerRecord("")
         has_store = record.deployment_id == config.deployment_id
         log(events.ControllerStarted(now_s, has_store))
-        self.is_frozen = has_store and record.is_frozen
+        self.is_frozen = self._is_frozen_by_store = has_store and record.is_frozen
         if record.is_frozen and not has_store:
             store.save(build_initial_record(config))  # or a migration back would restore the freeze
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
@@ -142,7 +144,8 @@ class Controller:
             logger.error("ignored a reply of router-%d: an allowance is out of range", status.site)
             return
         self._merge_status(status, now_s)
-        if status.site in self._restarted_sites:
+        has_discarded = self._reported_intent.discard_earlier_boots(status, session.sent.time_s)
+        if has_discarded or status.site in self._restarted_sites:
             self._rebuild_database(status, now_s)
         self._awaited_sites.discard(status.site)
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
@@ -228,13 +231,18 @@ class Controller:
         self._migrated_sites.pop(status.site, None)
         if status.deployment_id != self._config.deployment_id:
             self._migrated_sites[status.site] = status.deployment_id
+        self._reported_intent.record_status(status, now_s)
         if self._database.merge_advertisements(status.advertisements):
-            self._scheduler.set_link_state(self._database.link_state, now_s)
-            self._update_isolated_sites(now_s)
-            key = IntentKey(IntentKind.FREEZE, self._config.slice_index)
-            freeze = self._database.advertisements.get(key)
-            if isinstance(freeze, IntentRecord) and freeze.is_set != self.is_frozen:
-                self.is_frozen, self._timer_at_s = freeze.is_set, now_s
+            self._apply_database(now_s)
+
+    def _apply_database(self, now_s: float) -> None:
+        self._scheduler.set_link_state(self._database.link_state, now_s)
+        self._update_isolated_sites(now_s)
+        key = IntentKey(IntentKind.FREEZE, self._config.slice_index)
+        freeze = self._database.advertisements.get(key)
+        is_frozen = freeze.is_set if isinstance(freeze, IntentRecord) else self._is_frozen_by_store
+        if is_frozen != self.is_frozen:
+            self.is_frozen, self._timer_at_s = is_frozen, now_s
 
     def _close_request(self, session: RouterSession, reply: RouterReply, now_s: float) -> None:
         site, request = reply.status.site, session.request
@@ -293,16 +301,15 @@ class Controller:
 
     def _rebuild_database(self, status: RouterStatus, now_s: float) -> None:
         """Forget advertisements that only stopped routers held: no origin would supersede them."""
-        self._restarted_sites.remove(status.site)
-        entries = {*self._database.intent_records, *status.advertisements}
+        self._restarted_sites.discard(status.site)
+        entries = {*self._reported_intent.collect_records(), *status.advertisements}
         for site, session in self._sessions.items():
             if session.status and site != status.site:
                 entries.update(session.status.advertisements)
         if not entries.issuperset(self._database.advertisements.values()):
             self._database = LinkStateDatabase(self._config.network.topology)
             self._database.merge_advertisements(entries)
-            self._scheduler.set_link_state(self._database.link_state, now_s)
-            self._update_isolated_sites(now_s)
+            self._apply_database(now_s)
 
     def _update_isolated_sites(self, now_s: float) -> None:
         topology = self._config.network.topology

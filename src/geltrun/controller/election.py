@@ -138,7 +138,7 @@ class Election:
                     self.sessions[site].fenced_sequence = None
 
     def open_fences(self, confirm_since_s: float, now_s: float) -> None:
-        """Fence unfenced routers, and others while no quorum has confirmed recently enough."""
+        """Fence routers that are unfenced or due a refresh, and others while a quorum is needed."""
         barrier = self._find_barrier()
 
         def is_outdated(stamp: Stamp) -> bool:
@@ -153,7 +153,8 @@ class Election:
             needs_vote |= session.is_isolated and session.confirmed.time_s < min(
                 cycle_start_s, now_s
             )
-            if session.is_idle(now_s) and (session.fenced_sequence is None or needs_vote):
+            needs_fence = session.fenced_sequence is None or now_s >= session.refresh_at_s
+            if session.is_idle(now_s) and (needs_fence or needs_vote):
                 stamp = self.take_stamp(now_s)
                 session.open_request(self._build_fence(site, stamp.sequence), stamp)
 

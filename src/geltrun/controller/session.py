@@ -43,10 +43,15 @@ class RouterSession:
         self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
         self.confirmed = Stamp()  # of the last acknowledged request
         self.is_voter = False  # the router trusted its store at that acknowledgment
-        self._sent = Stamp()
+        self.sent = Stamp()  # of the last opened request
         self._send_at_s = -math.inf
         self._retry_count = 0
         self._refusal_count = 0
+
+    @property
+    def refresh_at_s(self) -> float:
+        """When to request the status even with no plan to send, since a pushed one can be lost."""
+        return self.sent.time_s + self._settings.cycle_s
 
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
@@ -55,11 +60,11 @@ class RouterSession:
         return now_s >= self._unresponsive_at_s
 
     def get_next_deadline(self, now_s: float) -> float:
-        deadlines_s = (self._send_at_s, self._unresponsive_at_s, math.inf)
+        deadlines_s = (self._send_at_s, self._unresponsive_at_s, self.refresh_at_s, math.inf)
         return min(deadline_s for deadline_s in deadlines_s if deadline_s > now_s)
 
     def open_request(self, request: RouterRequest, stamp: Stamp) -> None:
-        self.request, self._sent, self._retry_count = request, stamp, 0
+        self.request, self.sent, self._retry_count = request, stamp, 0
         if isinstance(request, Plan):
             self.installed, self.has_plan_in_flight = None, True
         timeout_s = RESPONSE_TIMEOUT_S if self.status else FIRST_RESPONSE_TIMEOUT_S
@@ -91,10 +96,10 @@ class RouterSession:
     def has_clock_fault(self, status: RouterStatus, now_s: float) -> bool:
         """Return whether the reply proves that the two clocks differ by more than is tolerated."""
         tolerance_s = 2 * self._settings.clock_error_s + 1e-6
-        return not self._sent.time_s - tolerance_s <= status.clock_s <= now_s + tolerance_s
+        return not self.sent.time_s - tolerance_s <= status.clock_s <= now_s + tolerance_s
 
     def close_acknowledged(self, status: RouterStatus, now_s: float) -> None:
-        self.confirmed = self._sent
+        self.confirmed = self.sent
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0

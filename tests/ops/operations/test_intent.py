@@ -22,6 +22,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.ballot import Ballot, change_share_mode, check_step
 from geltrun.ops.operations.commands import wait_for_routers
 from geltrun.router.intent import IntentReplica
+from tests.intent_writes import build_write
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -274,6 +275,67 @@ def test_deposed_controller_that_returns_keeps_its_successors_frozen_plan(world)
     world.stop_controller(successor)
     run_cycles(world, 6)
     assert np.array_equal(get_allowances(world), frozen)
+
+
+def write_and_lose_record(world, key, is_set):
+    """Router 2 reports a record to its controllers, and loses it before any neighbour has it."""
+    backup, router = read_disks(world, [2]), world.routers[2]
+    write = build_write(*key, is_set, create_version(world).sequence)
+    router.run_step(partial(router.core.receive_intent, write))
+    stop_router(world, 2)
+    for process in world.controllers[0]:
+        assert write.records[0] in process.core._database.intent_records
+    world.machines[NodeId(Role.ROUTER, 2)].record = backup[2]
+    world.start_router(2)
+
+
+@pytest.mark.parametrize("key", [FREEZE, LINK_DRAIN, HUB_DRAIN])
+@pytest.mark.parametrize("was_set", [False, True])
+def test_controllers_discard_a_record_that_every_router_has_lost(world, key, was_set):
+    world.start_controller(replace(world.controllers[0][0].machine))
+    run_cycles(world, 2)
+    if was_set:
+        assert not run_flag_command(world, key)
+    write_and_lose_record(world, key, not was_set)
+    run_cycles(world, 2)
+    database = world.routers[2].synchronizer.database
+    for process in world.controllers[0]:
+        assert process.core._database.intent_records == database.intent_records
+        assert process.core.is_frozen == (was_set and key == FREEZE)
+    expected_links = frozenset([2] if was_set and key == LINK_DRAIN else [])
+    assert {state.avoided_links for state in list_states(world)} == {expected_links}
+
+
+def test_controller_keeps_a_freeze_that_its_partitioned_routers_have_lost(world):
+    snapshot = read_disks(world, [0, 1])
+    assert not run_flag_command(world, IntentKey(IntentKind.FREEZE, 1))
+    topology = world.deployment.network.topology
+    for link in np.flatnonzero(np.maximum(topology.link_source, topology.link_target) > 1):
+        world.log_external_fault(events.FaultKind.LINK_DOWN, int(link), is_active=True)
+        world.link_layer.set_link_failure(int(link), True)
+    restart_routers(world, snapshot)
+    run_cycles(world, 3)
+    assert world.routers[0].core.accepts_requests
+    assert not world.routers[0].synchronizer.database.intent_records
+    assert world.controllers[1][0].core.is_frozen
+
+
+def test_controller_without_a_plan_to_send_reads_an_unfreeze_whose_push_was_lost(monkeypatch):
+    monkeypatch.setattr(Environment, "draw_read_delay", lambda *_: 0.75 * SETTINGS.cycle_s)
+    world = start_world()
+    assert not run_flag_command(world, FREEZE)
+    monkeypatch.undo()
+    run_cycles(world, 2)
+    controller = world.controllers[0][0].core
+    assert controller.is_frozen
+    assert world.routers[2].status.kind is ForwardingKind.SAFE
+    with monkeypatch.context() as patch:
+        patch.setattr(controller, "receive_status", lambda status, now_s: None)
+        assert not run_flag_command(world, FREEZE, is_set=False)
+        run_cycles(world, 0.05)
+    run_cycles(world, 1)
+    assert not controller.is_frozen
+    world.run_until_recovered(2)
 
 
 def test_migrations_neither_end_nor_restore_a_freeze(world):
