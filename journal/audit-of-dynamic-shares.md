@@ -4,6 +4,7 @@ A model that wrote none of the product extended [the earlier audit](promise-audi
 
     python -m experiments.promise_audit --run OUTPUT_DIRECTORY --seed 105 --cycles 26
     python -m experiments.promise_audit --observe CLUSTER --operate 0 1 2 3 --migrate-to DEPLOYMENT
+    python -m experiments.promises.mutations CLUSTER
 
 Each cluster has 20 routers in 4 slices, with classes, at peak load, in uncompressed cycles of 10 s. Every minute the slices' traffic
 shifts by 30%. Operators use the command line.
@@ -16,8 +17,8 @@ shifts by 30%. Operators use the command line.
 | A confirmed drain or freeze holds | no rate limit depends on the link; frozen paths do not change; every connected router stores the record |
 | A confirmed share mode or migration step holds | every router that admits traffic has it |
 
-Not checked: site drains, circuit changes, the latency bound, default against bulk, and states shorter than two polls. No bug was planted
-to test the new checks. The scenario's rogue controller sent no excess traffic in the first two rounds, through a bug that was fixed afterwards.
+Not checked: added circuits, the latency bound, default against bulk, and states shorter than two polls. Site drains, other circuit changes and
+planted bugs came with [the second reading](#a-second-reading). The scenario's rogue controller sent no excess traffic in the first two rounds, through a bug that was fixed afterwards.
 
 ## Runs
 
@@ -60,12 +61,49 @@ While versions were mixed, 44 of 16,800 replies in each run showed policer drops
 The probable cause is that old routers do not read a new controller's causal context, so the emulation counts replaced flows.
 One cycle, with three router restarts, delivered 94.7% of central.
 
+## A second reading
+
+Another model, which had written none of the product, reviewed the changed checks and repeated the audit on one machine.
+
+| Changed check | Verdict |
+| --- | --- |
+| A restarted router's metering delay | Sound: it has no measurement yet. |
+| Frozen paths | Too loose: any `safe` or `empty` reply excused new paths. Now the controller must also have had an outage. |
+| Leases after a clock step | Too loose: it let a plan, not only the bridge, outlast its lease on a slow clock. A plan must now end on both clocks. |
+| Current plans, for a passive observer | Too loose: an outage of any node excused every slice, so isolation could not fail. Now only a partition does. |
+| Allowances | It had no cases in a run with a migration. It now skips only open migrations: 17,125 cases on seed 111. |
+| `verify`'s test of a restarted owner | The new flag is sound, but one of four bugs planted in the replay passed: its 71 Gbps also exceeded the capacity. Now all four fail. |
+
+The stricter checks find nothing new in the saved records of seeds 102 and 103. Sixteen mutations of one node's replies each fail their check.
+The mutation of leases was first missed on seed 111. It had changed only the few `bridge` replies; extended to `safe` ones, it fails on seed 103.
+
+| Symptom | Cause | Fix |
+| --- | --- | --- |
+| An upgrade on one machine (seed 114) had policer drops in 103 replies, and `verify` failed with a link at 103.9%. | The causal context had moved to metadata, which 9beb04d neither sends nor reads. | Nodes also use the old fields with an old peer. The same seed then had no drop and no link above 100%. |
+| Seeds 101 and 103 delivered 78 to 81% of central for three cycles. | A clock stepped during a partition. Its owners granted nothing for a lease, since the other side could not acknowledge. | They repeat their last grant. Treating it as an ordinary reservation would allow later revisions, which a stale acknowledgment could release. |
+| `verify` reported false excesses after clock steps. | Shares and rate limits were dated on the wrong clock. | Routers log each step, and the replay undoes a reversed one. Timestamps alone do not say which side of a jump was right. |
+
+The last two have tests that failed before, but have not run on separate machines. With the second, 300 fault schedules had no violation.
+
+| Run, with site drains and resized or retired circuits | Replies | Promises 1 to 4, commands | Cycles below 95% of central |
+| --- | --- | --- | --- |
+| Seed 111, before these fixes | 50,185 | no violation | 2 of 13, the worst at 75.1% |
+| Seed 112, after them | 35,339 | no violation | 0 of 11, the worst at 95.4% |
+| Seed 122, after them, without node faults | 19,876 | no violation | 0 of 26, the worst at 95.6% |
+
+The 75% is one wiped router with 30% of the traffic. It admitted nothing for 15 s, while its slice's only other router was paused.
+The audit's own bound on throughput ignores drains and circuit changes, so it flags cycles that `verify` passes.
+
+I also ran an upgrade (seed 124) and a cluster with restarts (121) together on four cores, which was too few: restarts took over 10 s and overlapped.
+No check failed, but the worst cycles delivered 52% and 46% of central.
+
 ## Open
 
-- **Promise 5 is missed under these faults.** In the second round 4 to 9 of about 26 cycles on the virtual machines were below 95% of central,
-  the worst at 78%; on one machine 7 of 13, the worst at 74%.
-- **A restarted owner grants only floors while any other router is unreachable**, for up to one lease. With two routers wiped and a third
+- **Promise 5 is missed under these faults.** In the second round 4 to 9 of about 26 cycles on the virtual machines were below 95% of central.
+  Most of those without a clock step hold a restart of several routers or the end of a partition. The upgrade of seed 114 had two, the worst at 93.3%.
+- **An owner without its checkpoint grants only floors while any other router is unreachable**, for up to one lease. With two routers wiped and a third
   paused, 56% of the traffic was delivered.
-- **An owner that lost its memory still drops traffic above the provisioned shares** for a few seconds: up to 404 Gbps.
-- **`verify` can report an excess that no client saw** after clock steps of 20 s or more, which the logs' timestamps follow.
+- **Such an owner also drops traffic above the provisioned shares** for a few seconds: up to 404 Gbps. A policer that passes excess traffic
+  into idle capacity would avoid it, and was not built.
+- **`verify` can report an excess that no client saw** after a clock step that the next one does not reverse. Controllers do not log their steps.
 - At a migration's commit a frozen controller once reported that it was not frozen, in one reply. No frozen path changed.
