@@ -46,8 +46,8 @@ splits, which keeps load off tight arcs, but only the expected load is reserved.
 
 ## Each part by itself
 
-`python -m experiments.planner_ablation` removes one part at a time on a held-out seed; the table is in
-[docs/benchmarks/throughput.md](../docs/benchmarks/throughput.md).
+`python -m experiments.planner_ablation` removes one part at a time on a held-out seed; the table is
+[below](#each-part-by-itself-in-release-020).
 
 - Path generation matters most, and only when traffic has left the forecast.
 - The budget penalty and the anchor buy no throughput in the final design. They lower churn.
@@ -81,3 +81,29 @@ worst got 0.5%. In a replay without the protocol, a second tier (the first 2% at
 count under 1% from 78 to 37 at no cost in throughput, but left the minimum unchanged. We did not keep
 it. The cause was the slice's very small share of the arcs that remain across the cut; see
 [minimum-share.md](minimum-share.md).
+
+## Each part by itself, in release 0.2.0
+
+Percent of offered traffic in settled cycles of seed 101, with churn in parentheses. The default headend
+pools, spills over, and also moves other policies aside. "Varying traffic" adds independent 15% noise to
+each pair inside the cycle.
+
+| variant | peak | heavy-drift-1.3 | longhaul | abilene-0.9 |
+| --- | --- | --- | --- | --- |
+| default | 99.10% (2.8%) | 91.78% (4.5%) | 99.60% (1.2%) | 95.20% (1.0%) |
+| headend: no fitting | 97.43% (2.2%) | 89.81% (3.9%) | 98.56% (0.8%) | 94.25% (0.8%) |
+| headend: pooling only | 98.17% (2.2%) | 90.51% (3.9%) | 99.20% (0.8%) | 94.92% (0.8%) |
+| headend: pooling and spill-over | 98.91% (3.0%) | 91.45% (4.4%) | 99.54% (1.4%) | 95.18% (1.1%) |
+| varying traffic: no fitting | 95.76% (2.2%) | 87.77% (3.9%) | 97.51% (0.8%) | 92.96% (0.8%) |
+| varying traffic: fitted one sample late | 95.29% (3.5%) | 87.61% (5.0%) | 97.37% (1.5%) | 93.17% (1.2%) |
+| varying traffic: fitted in time | 98.79% (3.5%) | 90.62% (5.0%) | 99.46% (1.5%) | 94.58% (1.2%) |
+| no path generation | 99.05% (3.2%) | 90.79% (4.4%) | 99.59% (1.5%) | 95.20% (1.0%) |
+| no refinement | 99.06% (2.7%) | 91.60% (4.2%) | 99.59% (1.1%) | 95.19% (1.0%) |
+| with the network solve | 99.09% (2.8%) | 91.76% (4.5%) | 99.61% (1.3%) | 95.20% (1.0%) |
+| no hedging | 99.07% (2.3%) | 91.64% (4.5%) | 99.59% (1.0%) | 95.17% (1.0%) |
+| no budget penalty | 99.10% (3.7%) | 91.78% (4.6%) | 99.60% (2.3%) | 95.20% (1.1%) |
+| no churn penalty | 99.08% (4.4%) | 91.76% (6.3%) | 99.59% (1.8%) | 95.20% (1.3%) |
+| no burst paths | 99.03% (2.6%) | 91.74% (4.4%) | 99.58% (1.2%) | 95.20% (1.0%) |
+| no mean reversion | 99.08% (3.4%) | 91.68% (5.1%) | 99.58% (1.4%) | 95.15% (1.2%) |
+| claims by summed load | 99.07% (2.8%) | 91.78% (4.5%) | 99.58% (1.2%) | 95.15% (1.0%) |
+| claims by iteration | 99.11% (2.9%) | 91.79% (4.5%) | 99.62% (1.3%) | 95.21% (1.0%) |

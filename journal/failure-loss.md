@@ -22,6 +22,12 @@ mid-cycle, so its failures fall on a cycle's start. Losses are avoidable gigabit
 
 | Network | Controllers | Kind | Mean | Worst | Floor, mean | Never repaired | Settled, p99 s |
 | --- | --- | --- | --- | --- | --- | --- | --- |
+| `backbone` | up | bundle | 284,158 | 1,724,852 | 137 | 11 | 1.13 |
+| `backbone` | up | group | 573,496 | 1,736,392 | 309 | 16 | 1.17 |
+| `backbone` | up | site | 335,746 | 882,803 | 289 | 10 | 1.65 |
+| `backbone` | down | bundle | 779,086 | 1,971,327 | 137 | 20 | 0.00 |
+| `backbone` | down | group | 1,753,694 | 2,566,320 | 307 | 20 | 0.00 |
+| `backbone` | down | site | 1,570,965 | 3,317,733 | 286 | 20 | 0.03 |
 | `longhaul` | up | bundle | 398,825 | 806,240 | 229 | 20 | 1.29 |
 | `longhaul` | up | group | 373,730 | 792,882 | 220 | 19 | 1.29 |
 | `longhaul` | up | site | 475,783 | 767,629 | 238 | 20 | 41.66 |
@@ -32,3 +38,23 @@ mid-cycle, so its failures fall on a cycle's start. Losses are avoidable gigabit
 A first sample of moving shares, at commit d8cd329, had the five busiest of `longhaul` and the controllers up.
 Bundles cost a mean of 28,890 gigabits instead of 540,652, and sites 82,029 instead of 474,158. Three of the
 five sites took 41 to 44 s to settle.
+
+## The result
+
+[The full comparison](../docs/benchmarks/faults.md) is of commit 8167a45. With the controllers down, the loss hardly
+changed, and the worst group of `backbone` costs more than before (3.19 against 2.57 million gigabits). Part of that is
+the measure: it subtracts the earlier steady loss, which was about 0.23 million gigabits for 0.2.0 and is now near 0.
+
+A heal causes no fewer replans than in 0.2.0. These are that release's counts from
+`benchmarks.region_heal --release GELTRUN_COMMAND_OF_0.2.0 --offset 0`, each with the cycle's regular plan:
+
+| workload | fault | replans in 30 s, mean (worst) | triggered by link state |
+| --- | --- | --- | --- |
+| peak | none | 1.0 (1) | 0.0 (0) |
+| peak | partition | 2.0 (2) | 1.0 (1) |
+| peak | outage | 3.0 (3) | 2.0 (2) |
+| longhaul | none | 1.0 (1) | 0.0 (0) |
+| longhaul | partition | 2.0 (2) | 1.0 (1) |
+| longhaul | outage | 3.0 (3) | 2.0 (2) |
+
+The simulation heals every link at one instant, so it does not reproduce the nine replans that 0.2.0 had on real machines.

@@ -86,7 +86,7 @@ back 1.7 s late. Bit-identity needs rollouts that finish.
 **20 machines, before this one** (`demo`, three regions, 20 cycles of 5 s, the scenario's own faults).
 All five promises held: 98.6% of central, worst link 99.0%, cycle p99 1.7 s.
 
-**1,000 machines.** The figures are in [scaling.md](../docs/benchmarks/scaling.md). We set cycle 0 to
+**1,000 machines.** The figures are in [thousand-machines.md](thousand-machines.md). We set cycle 0 to
 95 s ahead, and starting the machines took 107 s. Every node therefore took the lost-disk path at once,
 which we had never tested at that size. It was safe, and it cost cycle 0. There was one attempt, so the
 cycle stays in the result. We expected the new hellos to flap; two links did, once, in 20 cycles. We did

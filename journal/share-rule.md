@@ -46,3 +46,27 @@ Lowering the latency cost from 8 to 5 then gained up to 0.1 points under overloa
 ## In the full simulation
 
     uv run python -m experiments.shares.rules DEPLOYMENT WORKLOAD...
+
+Seed 101, three cycles, commit 8167a45. Percent of the optimum, with the worst link in parentheses. The last column is
+`longhaul`, and the others are `backbone`.
+
+| variant | step | fluctuation-1.3 | heavy-drift-1.3 | longhaul-cuts |
+| --- | --- | --- | --- | --- |
+| default | 99.71% (99.9%) | 98.85% (100.0%) | 98.31% (100.0%) | 99.94% (100.0%) |
+| whole-network solve | 99.73% (100.0%) | 98.78% (100.0%) | 98.44% (100.0%) | 99.94% (100.0%) |
+| static | 98.59% (99.7%) | 96.43% (100.0%) | 93.82% (99.9%) | 98.32% (99.7%) |
+| static, no reads inside a cycle | 97.61% (99.1%) | 95.62% (100.0%) | 92.80% (99.9%) | 98.14% (99.4%) |
+| no reads inside a cycle | 98.65% (99.8%) | 97.81% (100.0%) | 96.96% (100.0%) | 99.83% (100.0%) |
+| no prices | 99.12% (99.9%) | 96.28% (100.0%) | 95.12% (100.0%) | 99.65% (100.0%) |
+| no penalty | 99.71% (100.0%) | 98.86% (100.0%) | 98.33% (100.0%) | 99.94% (100.0%) |
+| no pruning | 99.71% (100.0%) | 98.85% (100.0%) | 98.31% (100.0%) | 99.94% (100.0%) |
+| wrong: another slice's claims | 30.15% (97.8%) | 17.28% (99.9%) | 18.08% (99.9%) | 45.78% (93.6%) |
+| wrong: all to one slice | 26.47% (99.9%) | 23.75% (99.9%) | 24.42% (99.9%) | 34.09% (98.9%) |
+| wrong: twice the capacity | 98.96% (99.9%) | 96.74% (100.0%) | 94.85% (100.0%) | 98.75% (99.7%) |
+
+- The whole-network solve is between 0.07 points worse and 0.13 better. That does not pay for a solver in every router.
+- Under overload, dynamic shares gain 2.4 to 4.5 points, and reads inside a cycle 1.0 to 1.4. Without prices, dynamic shares
+  lose most or all of their gain there.
+- The penalty and its pruning change throughput by at most 0.02 points.
+- A wrong rule can cost up to 83% of all throughput, but it overloads no link. A rule that hands out twice the
+  capacity ends near static shares.
