@@ -19,7 +19,8 @@ from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.lab.simulation import planted_bugs
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
-COMPLETE_SEEDS = range(0, 1000, 10)
+# In the first, `omit_bridge` overloads a link, which few schedules do.
+COMPLETE_SEEDS = [1860, *range(0, 1000, 10)]
 
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
