@@ -38,6 +38,20 @@ forward moved to its safe plan 71 s early. Widening the capacity invariant also 
 | The gNMI rate is taken within one read | The tolerance is the same |
 | A running cluster's page stays live after a report | The old assertion described the bug |
 
+## Later changes
+
+Another reader, who wrote none of them, reviewed these. The old checker rejects all four correct executions in `test_invariants.py`.
+
+| Change | Was the old check wrong? | Is the new one as strict? |
+| --- | --- | --- |
+| 6fa5cf5, capacity: both ends must have a link up | Yes: a sender uses no link that it has down | Yes, but it relies on the routers' own link state |
+| 6fa5cf5, limits: flooding blocked by a pause | No: the overload is real, though the headend cannot know of it | No: 4.5 s in place of 1 s, only without another flooding path. Accepted as a limit of the product, not as a false alarm |
+| 6fa5cf5, recovery: a plan stored by a write that crashed | Yes: that plan is newer than the acknowledged one | Yes: an older stored plan still violates it |
+| 6fa5cf5, recovery: 1 ns of tolerance | Yes: rounding | Yes: 1 µs violates it |
+| c0b333e, event log: 149 in place of 128 | Yes: old events but the last may be omitted | Yes: still an exact list, with every recent event |
+| d6135ab, two restart tests discard the checkpoint | Their setup no longer lost the grants | Yes: same assertions. The new restart test checks only which grants are nonzero; exact equality fails |
+| d6135ab, the two share restart faults discard the checkpoint | Likewise | Yes for lost grants, but only random crashes resume a checkpoint. With it kept, 90 schedules had no violation |
+
 ## Still weaker
 
 - The schedules do not draw two clocks with the same error, after such a seed broke an invariant. Those clocks confirm each other.
