@@ -159,7 +159,7 @@ def test_certify_includes_the_router_that_a_migration_adds(cluster, tmp_path):
     assert names == {f"router-{site}" for site in range(7)}
 
 
-def test_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster):
+def check_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster):
     run_command("drain", cluster.directory, "--link", 0, 6)
     for router in ("router-0", "router-1"):
         cluster.send_signal(router, signal.SIGKILL)
@@ -172,7 +172,7 @@ def test_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster):
     assert "0 to 11" in run_command("drain", cluster.directory, "--link", 99, expected_status=2)
 
 
-def test_drained_site_sends_only_its_own_traffic(cluster):
+def check_drained_site_sends_only_its_own_traffic(cluster):
     own_gbps = pytest.approx(OFFERED_GBPS / 6)
     run_command("drain", cluster.directory, "--site", "s2")
     wait_until(lambda: cluster.get_sent_rates(2).sum() == own_gbps, 25)
@@ -182,7 +182,7 @@ def test_drained_site_sends_only_its_own_traffic(cluster):
     wait_until(lambda: cluster.get_sent_rates(2).sum() > 0.99 * OFFERED_GBPS * 7 / 30, 25)
 
 
-def test_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
+def check_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
     def list_recent_limits():
         rollouts = cluster.wait_for_rollouts(4)[1:]
         changes = cluster.list_events(f"router-{site}", ForwardingChanged)
@@ -200,7 +200,10 @@ def test_frozen_slice_renews_one_plan_across_a_controller_restart(cluster):
     assert len(list_recent_limits()) > 1
 
 
-def test_logs_show_that_the_drains_and_the_freeze_held(cluster):
+def test_drains_and_a_freeze_hold_and_the_logs_show_it(cluster):
+    check_drained_bundle_carries_nothing_even_after_both_ends_restart(cluster)
+    check_drained_site_sends_only_its_own_traffic(cluster)
+    check_frozen_slice_renews_one_plan_across_a_controller_restart(cluster)
     main(["report", str(cluster.directory), "--no-baselines"])
     operations = json.loads((cluster.directory / "report.json").read_text())["operations"]
     assert [operations[name]["status"] for name in ("drains", "freezes")] == ["held"] * 2, (
