@@ -11,6 +11,11 @@ settings.register_profile("seeded", derandomize=True, deadline=None, max_example
 settings.load_profile("seeded")
 
 
+def pytest_xdist_auto_num_workers():
+    """Size `-n auto` by CPU affinity; by default it counts cores that the process may not use."""
+    return len(os.sched_getaffinity(0))
+
+
 @pytest.fixture(scope="session")
 def public_data_directory():
     directory = Path(__file__).parents[2] / "shared" / "data"
