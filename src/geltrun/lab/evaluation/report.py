@@ -62,6 +62,7 @@ MIN_PARALLEL_PAIR_CYCLES = 50_000
 CYCLE_OVERHEAD_PAIRS = 1000
 WORKER_BASE_BYTES = 300 << 20
 WORKER_BYTES_PER_PAIR = 6000
+WORKER_BYTES_PER_LOG_BYTE = 6
 
 Result = TypeVar("Result")
 
@@ -163,10 +164,20 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
     return checks
 
 
-def _choose_worker_count(pair_count: int, cycle_count: int) -> int:
+def _compute_max_range_length(pair_count: int) -> int:
+    return max(MAX_RANGE_PAIR_CYCLES // max(pair_count, 1), 1)
+
+
+def choose_worker_count(pair_count: int, cycle_count: int, log_bytes: int) -> int:
+    """Return how many workers fit the cores and the free memory; each decodes one cycle range."""
     if (pair_count + CYCLE_OVERHEAD_PAIRS) * cycle_count < MIN_PARALLEL_PAIR_CYCLES:
         return 1
-    worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PAIR * pair_count
+    range_length = min(_compute_max_range_length(pair_count), cycle_count)
+    worker_bytes = (
+        WORKER_BASE_BYTES
+        + WORKER_BYTES_PER_PAIR * pair_count
+        + WORKER_BYTES_PER_LOG_BYTE * log_bytes * range_length // cycle_count
+    )
     fitting_count = max(psutil.virtual_memory().available // worker_bytes, 1)
     return min(int(joblib.cpu_count()), cycle_count, fitting_count)
 
@@ -193,8 +204,9 @@ class _Evaluation:
         if not scenario.topology.is_same_network(deployments[0].network.topology):
             raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
         pair_count = len(scenario.traffic.source)
-        worker_count = options.worker_count or _choose_worker_count(pair_count, cycle_count)
-        return cls(scenario, deployments, options, worker_count)
+        log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("*"))
+        default_count = choose_worker_count(pair_count, cycle_count, log_bytes)
+        return cls(scenario, deployments, options, options.worker_count or default_count)
 
     @property
     def networks(self) -> dict[str, Network]:
@@ -270,7 +282,7 @@ class _Evaluation:
             (2 * i + 1) * cycle_count // (2 * sample_count) for i in range(sample_count)
         }
         row_count = self.scenario.rows_per_cycle
-        max_length = max(MAX_RANGE_PAIR_CYCLES // max(len(traffic.source), 1), 1)
+        max_length = _compute_max_range_length(len(traffic.source))
         warm_length = min(math.ceil(cycle_count / COLD_START_COUNT), max_length)
         # Each range decodes the logs from their last keyframes, so fewer ranges cost less.
         length = min(math.ceil(cycle_count / self.worker_count), max_length)
