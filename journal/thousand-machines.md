@@ -54,3 +54,18 @@ processors differ in speed by up to a factor of two.
   (`uv run python -m benchmarks.router_memory DEPLOYMENT`).
 - Isolation was checked by leases, without a reference run.
 - `geltrun status` took 9.7 s. `geltrun report` took 4 minutes on 8 cores for 2.4 GB of logs.
+
+## The third run, with dynamic shares
+
+It ran commit ab34d9f, and [scaling.md](../docs/benchmarks/scaling.md#growth-on-1000-machines) has its figures. Of two
+rehearsals, 32 machines of 8 cores lacked CPU and collapsed; 125 machines of 7 cores were healthy and followed a step in
+demand in about 15 s.
+
+The run has no report, and must be repeated. We made two mistakes:
+
+- We started the nodes at the epoch, which invalidated cycle 0. The epoch must be at least 160 s ahead.
+- We left too little time for the evaluation. `geltrun report` started five workers in 31 GiB and ran out of memory, because
+  its estimate ignored the size of the logs. It now counts them, by a factor fitted to this one run. A second attempt with two
+  workers had finished one cycle of five when we released the machines, and the logs with them.
+
+A router's CPU time and memory are the only targets that the run measured.
