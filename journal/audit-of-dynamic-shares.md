@@ -83,7 +83,7 @@ The mutation of leases was first missed on seed 111. It had changed only the few
 | Seeds 101 and 103 delivered 78 to 81% of central for three cycles. | A clock stepped during a partition. Its owners granted nothing for a lease, since the other side could not acknowledge. | They repeat their last grant. Treating it as an ordinary reservation would allow later revisions, which a stale acknowledgment could release. |
 | `verify` reported false excesses after clock steps. | Shares and rate limits were dated on the wrong clock. | Routers log each step, and the replay undoes a reversed one. Timestamps alone do not say which side of a jump was right. |
 
-The last two have tests that failed before, but have not run on separate machines. With the second, 300 fault schedules had no violation.
+The last two have tests that failed before, and ran on separate machines only in the third round. With the second, 300 fault schedules had no violation.
 
 | Run, with site drains and resized or retired circuits | Replies | Promises 1 to 4, commands | Cycles below 95% of central |
 | --- | --- | --- | --- |
@@ -96,6 +96,24 @@ The audit's own bound on throughput ignores drains and circuit changes, so it fl
 
 I also ran an upgrade (seed 124) and a cluster with restarts (121) together on four cores, which was too few: restarts took over 10 s and overlapped.
 No check failed, but the worst cycles delivered 52% and 46% of central.
+
+## A third round on virtual machines
+
+93942c7 ran once with the second round's faults, beside an upgrade on three more machines. In 81,989 replies no client saw an overloaded link,
+a share granted twice, a violation of promise 2 or 4, or a lost command. `verify` nevertheless failed promise 3 in every cluster.
+
+| Cluster (seed) | Replies | Promise 1, by clients | `verify`: rate limits above the shares | Cycles below 95% of central |
+| --- | --- | --- | --- | --- |
+| No commands (131) | 21,828 | no violation | 1.4% of a link in cycle 8; a link at 101.0%, which also fails promise 4 | 4 of 20, the worst at 84.7% |
+| All commands (132) | 21,694 | 16 stale replies, 2 with policer drops | 0.2% in cycle 23 | 7 of 22, the worst at 88.9% |
+| Drains and freezes (133) | 21,729 | no violation | 1.8% in cycle 8 | 11 of 21, the worst at 78.7% |
+| Upgrade (134) | 16,738 | no violation | 0.6% in cycle 23 | 2 of 19, the worst at 93.7% |
+
+- **The excesses are not diagnosed.** Promise 3 holds in all other cycles. Cycle 8 has the power loss with restored disks, and those routers' logs
+  lack records. Cycle 23 came after the clients stopped, while the logs were copied from running nodes. Either may be an error of the replay.
+- The stale replies came 18 to 22 s after a partition healed. A slice had been frozen during it, and its routers accepted no plan until the unfreeze.
+- The first policer drop was at a router that had just restarted with an empty disk.
+- `verify` also fails promise 2 for the three restored routers of seeds 131 to 133, by design.
 
 ## Open
 
