@@ -111,6 +111,9 @@ a share granted twice, a violation of promise 2 or 4, or a lost command. `verify
 
 - **The excesses are not diagnosed.** Promise 3 holds in all other cycles. Cycle 8 has the power loss with restored disks, and those routers' logs
   lack records. Cycle 23 came after the clients stopped, while the logs were copied from running nodes. Either may be an error of the replay.
+  Their times support that. Those of cycle 23 begin in the last 50 ms of the longest log, after most other logs have ended. Those of cycle 8 begin
+  about 0.5 s after the last records of the three routers that lost power, and 4 s or more before they restart. `verify` should not judge an
+  instant for which it lacks a router's state.
 - The stale replies came 18 to 22 s after a partition healed. A slice had been frozen during it, and its routers accepted no plan until the unfreeze.
 - The first policer drop was at a router that had just restarted with an empty disk.
 - `verify` also fails promise 2 for the three restored routers of seeds 131 to 133, by design.
