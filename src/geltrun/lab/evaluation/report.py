@@ -204,9 +204,10 @@ class _Evaluation:
         if not scenario.topology.is_same_network(deployments[0].network.topology):
             raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
         pair_count = len(scenario.traffic.source)
-        log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("*"))
-        default_count = choose_worker_count(pair_count, cycle_count, log_bytes)
-        return cls(scenario, deployments, options, options.worker_count or default_count)
+        if not (worker_count := options.worker_count):
+            log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("*"))
+            worker_count = choose_worker_count(pair_count, cycle_count, log_bytes)
+        return cls(scenario, deployments, options, worker_count)
 
     @property
     def networks(self) -> dict[str, Network]:
