@@ -4,6 +4,7 @@ import math
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import cached_property
+from typing import Literal
 
 import numpy as np
 
@@ -38,15 +39,31 @@ class FaultKind(StrEnum):
     LINK_DOWN = "link_down"
     ROUTER_RESTART = "router_restart"
     ROUTER_DISK_LOSS = "router_disk_loss"
+    ROUTER_POWER_LOSS = "router_power_loss"
     ROUTER_PAUSE = "router_pause"  # only observed; a scenario cannot schedule it
+    CLOCK_STEP = "clock_step"
+    SHARE_OUTAGE = "share_outage"
+    SHARE_ROGUE = "share_rogue"
 
     @property
     def role(self) -> Role | None:
-        """The role of the node that the fault affects; None for a link fault."""
-        return None if self is FaultKind.LINK_DOWN else Role(self.partition("_")[0])
+        """The role of the node that the fault affects; None for a link or share fault."""
+        if self is FaultKind.LINK_DOWN or self in SHARE_FAULTS:
+            return None
+        return Role.ROUTER if self is FaultKind.CLOCK_STEP else Role(self.partition("_")[0])
+
+    @property
+    def target_key(self) -> Literal["link", "site", "slice"]:
+        """What ``Fault.target`` is an index of."""
+        if self is FaultKind.LINK_DOWN:
+            return "link"
+        return "site" if self.role is Role.ROUTER else "slice"
 
 
-ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
+ROUTER_CRASHES = frozenset(
+    {FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS, FaultKind.ROUTER_POWER_LOSS}
+)
+SHARE_FAULTS = frozenset({FaultKind.SHARE_OUTAGE, FaultKind.SHARE_ROGUE})
 SCHEDULABLE_FAULTS = tuple(kind for kind in FaultKind if kind is not FaultKind.ROUTER_PAUSE)
 
 
@@ -57,15 +74,16 @@ class Fault:
     kind: FaultKind
     target: int  # a slice, link or site index, according to kind
     start_cycle: int
-    # Exclusive. Without it a router starts again at once, and other faults never end.
+    # Exclusive. Without it a crashed router starts again at once, and other faults never end.
     end_cycle: int | None = None
     is_creeping: bool = False  # a rogue controller that raises its load gradually
     offset_s: float = 0.0  # of the start and the end, in scenario seconds; less than a cycle
+    step_s: float = 0.0  # what a clock_step adds to the router's wall clock
 
     @property
     def end(self) -> tuple[float, float]:
         """The (cycle, offset_s) at which the fault ends; the cycle is infinite for never."""
-        default_cycle = self.start_cycle if self.kind.role is Role.ROUTER else math.inf
+        default_cycle = self.start_cycle if self.kind in ROUTER_CRASHES else math.inf
         return default_cycle if self.end_cycle is None else self.end_cycle, self.offset_s
 
     def is_active(self, cycle: int, offset_s: float) -> bool:

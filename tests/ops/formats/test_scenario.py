@@ -16,6 +16,7 @@ from geltrun.ops.formats.scenario import read_scenario, write_scenario
 
 LINK_HEADER = "source,target,capacity_gbps,latency_ms\n"
 KILL_EVENT = '[[events]]\nkind = "controller_kill"\nstart_cycle = 3\n'
+STEP_EVENT = '[[events]]\nkind = "clock_step"\nsite = "a"\nstart_cycle = 3\n'
 
 
 def save_traffic(path, **overrides):
@@ -52,7 +53,14 @@ def test_round_trip_preserves_every_value(tmp_path):
     scenario = generate_scenario("demo", seed=3)
     scenario = replace(
         scenario,
-        faults=(*scenario.faults, Fault(FaultKind.CONTROLLER_ROGUE, 2, 1, is_creeping=True)),
+        faults=(
+            *scenario.faults,
+            Fault(FaultKind.CONTROLLER_ROGUE, 2, 1, is_creeping=True),
+            Fault(FaultKind.ROUTER_POWER_LOSS, 5, 1, 1),
+            Fault(FaultKind.CLOCK_STEP, 4, 1, 3, step_s=-20.5),
+            Fault(FaultKind.SHARE_OUTAGE, 1, 2),
+            Fault(FaultKind.SHARE_ROGUE, 0, 2, 4),
+        ),
         telemetry=TelemetrySettings(TelemetryModel.OWN_LOW, 0.3, 0.0),
     )
     write_scenario(generate_scenario("demo"), tmp_path)
@@ -129,7 +137,7 @@ def test_user_files_are_not_overwritten(directory):
         ("scenario.toml", "slices = 2", "unknown key 'slices'"),
         ("scenario.toml", "slice_count = 0", "slice_count is 0"),
         ("scenario.toml", "seed = true", "seed is True"),
-        ("scenario.toml", "format_version = 3", "format_version is 3"),
+        ("scenario.toml", "format_version = 4", "format_version is 4"),
         ("scenario.toml", "[classes]\nlatency_factor = 0.5", "latency_factor is 0.5"),
         ("scenario.toml", "[telemetry]\nmodel = 'exact'", "model is 'exact'"),
         ("scenario.toml", "[telemetry]\nmax_divergence = nan", "max_divergence is nan"),
@@ -138,6 +146,9 @@ def test_user_files_are_not_overwritten(directory):
         ("scenario.toml", KILL_EVENT + "slice = 3", "event 1: slice is 3"),
         ("scenario.toml", KILL_EVENT + "link = 0", "unknown key 'link'"),
         ("scenario.toml", KILL_EVENT + "slice = 0\nend_cycle = 2", "end_cycle is 2"),
+        ("scenario.toml", STEP_EVENT, "clock_step requires the key step_s"),
+        ("scenario.toml", STEP_EVENT + "step_s = nan", "step_s is nan"),
+        ("scenario.toml", KILL_EVENT + "slice = 0\nstep_s = 1", "unknown key 'step_s'"),
         ("history.npz", "text", "not a zip file"),
     ],
 )

@@ -21,12 +21,15 @@ class FaultChange:
 
 
 def get_fault_node(fault: Fault) -> NodeId | None:
-    """Return None for a link fault, which the replayers signal to the link's routers."""
+    """Return None for a link or share fault, which the replayers signal to the routers."""
     return NodeId(fault.kind.role, fault.target) if fault.kind.role else None
 
 
 def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> list[FaultChange]:
-    """Return the changes in time order. Overlapping faults of one kind and target are merged."""
+    """Return the changes in time order.
+
+    Overlapping faults of one kind and target are merged, except clock steps, which add up.
+    """
     changes = []
     for fault in faults:
         start_s = settings.get_time(fault.start_cycle, fault.offset_s)
@@ -42,6 +45,6 @@ def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> li
     for change in sorted(changes, key=lambda change: (change.time_s, not change.is_active)):
         key = change.fault.kind, change.fault.target
         active_count[key] += 1 if change.is_active else -1
-        if active_count[key] == int(change.is_active):
+        if active_count[key] == int(change.is_active) or key[0] is FaultKind.CLOCK_STEP:
             merged_changes.append(change)
     return merged_changes

@@ -26,8 +26,9 @@ class ScenarioFaults:
 
     def _apply_change(self, fault: Fault, is_active: bool) -> None:
         world, node = self._world, get_fault_node(fault)
-        if node is None:
+        if fault.kind is FaultKind.LINK_DOWN:
             world.link_layer.set_link_failure(fault.target, is_active)
+        if node is None:
             return
         if node in world.machines:
             now_s = world.scheduler.now_s

@@ -14,9 +14,10 @@ from msgspec import Meta
 from geltrun.model.classes import LatencyBound
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PATHS_PER_DEMAND, MAX_TIME_S, check_count
-from geltrun.model.node import Role
 from geltrun.model.scenario import (
+    ROUTER_CRASHES,
     SCHEDULABLE_FAULTS,
+    SHARE_FAULTS,
     Fault,
     FaultKind,
     Scenario,
@@ -30,7 +31,7 @@ from geltrun.ops.formats.traffic_npz import read_traffic, write_traffic
 from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import check_outside_run
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 FILE_NAMES = ("scenario.toml", "sites.csv", "links.csv", "traffic.npz", "history.npz")
 OWNERSHIP_COMMENT = "# Written by geltrun, which may replace this scenario if this line remains.\n"
 MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
@@ -38,13 +39,14 @@ MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
 MAX_DOT_COUNT = 100_000
 MAX_DOTS_PER_LINE = 64
 MAX_ROWS_PER_CYCLE = 3600
+MAX_CLOCK_STEP_S = 2.0**32
 
 _TELEMETRY_TYPES = {
     "model": TelemetryModel,
     "max_divergence": Annotated[float, Meta(ge=0, le=100)],
     "peak_read_loss": Annotated[float, Meta(ge=0, le=1)],
 }
-_TARGET_KEYS = {"controller": "slice", "link": "link", "router": "site"}
+_VERSION_3_FAULTS = SHARE_FAULTS | {FaultKind.ROUTER_POWER_LOSS, FaultKind.CLOCK_STEP}
 
 logger = logging.getLogger(__name__)
 
@@ -158,9 +160,9 @@ def _count_rows(path: Path, cycle_s: float, interval_s: float) -> int:
 
 
 def _has_effect(fault: Fault, slice_count: int) -> bool:
-    if fault.kind.role is Role.CONTROLLER and fault.target >= slice_count:
+    if fault.kind.target_key == "slice" and fault.target >= slice_count:
         return False
-    return fault.kind.role is Role.ROUTER or fault.end_cycle != fault.start_cycle
+    return fault.kind in ROUTER_CRASHES or fault.end_cycle != fault.start_cycle
 
 
 def _parse_event(
@@ -171,9 +173,7 @@ def _parse_event(
         kinds = ", ".join(SCHEDULABLE_FAULTS)
         raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
     kind = FaultKind(table["kind"])
-    target_key = (
-        "srlg" if kind is FaultKind.LINK_DOWN and "srlg" in table else _get_target_key(kind)
-    )
+    target_key = "srlg" if kind is FaultKind.LINK_DOWN and "srlg" in table else kind.target_key
     target_types = {
         "slice": _build_integer_type(0, slice_count - 1),
         "link": str
@@ -191,9 +191,11 @@ def _parse_event(
     }
     if kind is FaultKind.CONTROLLER_ROGUE:
         types["creeping"] = bool
+    if kind is FaultKind.CLOCK_STEP:
+        types["step_s"] = Annotated[float, Meta(ge=-MAX_CLOCK_STEP_S, le=MAX_CLOCK_STEP_S)]
     values = _convert_table(location, table, types)
-    for key in (target_key, "start_cycle"):
-        if key not in values:
+    for key in (target_key, "start_cycle", "step_s"):
+        if key in types and key not in values:
             raise InputError(f"{location}: {kind} requires the key {key}")
     start_cycle, end_cycle = values["start_cycle"], values.get("end_cycle")
     if end_cycle is not None and end_cycle < start_cycle:
@@ -203,8 +205,9 @@ def _parse_event(
     whole_cycles, offset_s = divmod(values.get("offset_s", 0.0), cycle_s)
     start_cycle += int(whole_cycles)
     end_cycle = None if end_cycle is None else end_cycle + int(whole_cycles)
+    is_creeping, step_s = values.get("creeping", False), values.get("step_s", 0.0)
     return [
-        Fault(kind, target, start_cycle, end_cycle, values.get("creeping", False), offset_s)
+        Fault(kind, target, start_cycle, end_cycle, is_creeping, offset_s, step_s)
         for target in _find_targets(location, topology, target_key, values[target_key])
     ]
 
@@ -221,10 +224,6 @@ def _find_targets(location: str, topology: Topology, key: str, value: int | str)
         return [topology.get_site_index(name) if key == "site" else topology.get_link_index(name)]
     except InputError as error:
         raise InputError(f"{location}: {error}") from error
-
-
-def _get_target_key(kind: FaultKind) -> str:
-    return _TARGET_KEYS[kind.partition("_")[0]]
 
 
 def _build_integer_type(minimum: int, maximum: int = 2**63 - 1) -> object:
@@ -247,9 +246,13 @@ def _format_settings(scenario: Scenario) -> str:
     has_classes = scenario.traffic.has_classes or scenario.history.has_classes
     has_unequal_directions = bool(scenario.topology.reverse_capacity_gbps)
     classes = {f"latency_{key}": value for key, value in asdict(scenario.latency_bound).items()}
+    # The lowest version that can express the scenario, so that earlier releases can read it.
+    format_version = 2 if has_classes or has_unequal_directions else 1
+    if any(fault.kind in _VERSION_3_FAULTS for fault in scenario.faults):
+        format_version = 3
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {
-            "format_version": FORMAT_VERSION if has_classes or has_unequal_directions else 1,
+            "format_version": format_version,
             "slice_count": scenario.slice_count,
             "paths_per_demand": scenario.paths_per_demand,
             "seed": scenario.seed,
@@ -260,7 +263,7 @@ def _format_settings(scenario: Scenario) -> str:
     )
     # tomli_w would write an inline array, to which a user cannot append an [[events]] table.
     for fault in scenario.faults:
-        key = _get_target_key(fault.kind)
+        key = fault.kind.target_key
         table: dict[str, object] = {
             "kind": fault.kind.value,
             key: scenario.topology.site_names[fault.target] if key == "site" else int(fault.target),
@@ -272,5 +275,7 @@ def _format_settings(scenario: Scenario) -> str:
             table["offset_s"] = float(fault.offset_s)
         if fault.is_creeping:
             table["creeping"] = True
+        if fault.kind is FaultKind.CLOCK_STEP:
+            table["step_s"] = float(fault.step_s)
         text += "\n[[events]]\n" + tomli_w.dumps(table)
     return text
