@@ -5,10 +5,7 @@ Each ``run-VERSION.tar.xz`` is the output directory of that release's ``geltrun 
 """
 
 import json
-import socket
-import sqlite3
 import tarfile
-import zlib
 from contextlib import closing
 from pathlib import Path
 
@@ -37,14 +34,6 @@ def released_run(request, tmp_path):
 
 def read_report(directory):
     return json.loads((directory / "report.json").read_text())
-
-
-def rebind_controller_store(path):
-    """Write the checksum that the release would have written on this host, into this inode."""
-    identity = f"{socket.gethostname()} {path.stat().st_ino}".encode()
-    with closing(sqlite3.connect(path)) as connection, connection:
-        (record,) = connection.execute("SELECT record FROM state").fetchone()
-        connection.execute("UPDATE state SET checksum = ?", [zlib.crc32(record + identity)])
 
 
 def test_released_deployment_carries_its_scenario(released_run, tmp_path):
@@ -94,16 +83,12 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
     assert drained_links == {0}
 
 
-def test_released_controller_store_opens_whole_and_stays_frozen(released_run, request):
+def test_released_controller_store_opens_whole_and_stays_frozen(released_run):
     path = released_run / "nodes/controller-1/store.sqlite"
-    rebind_controller_store(path)
     config = read_controller_config(released_run / "deployment", 1)
     settings = RunDirectory(released_run).read_manifest().settings
     logged = []
     with closing(SqliteStore(path)) as store:
-        record = decode_value(store.load(), dict)
         controller = Controller(config, settings, store, logged.append, settings.epoch_s + 20, 1)
-    if "0.1.0" in request.node.name:  # Later releases store no reservations.
-        assert record["reservations"].keys() == config.safe_allowances.keys()
     assert logged[0].has_store
     assert controller.is_frozen

@@ -17,9 +17,7 @@ from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
-from geltrun.protocols.rpc.control_messages import encode_request
-from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2, telemetry_pb2
-from geltrun.protocols.rpc.generated.control_pb2_grpc import RouterStub
+from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import adjacency, liveness, service
 from geltrun.router.runtime import RouterRuntime
@@ -211,42 +209,6 @@ async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_
             client = RouterClient(await cluster.connect("controller-0", f"router-{site}"), tokens)
             await client.send_request(Fence("square", 0, site, 0), TIMEOUT_S)
     assert merged_sites == [1]
-
-
-@pytest.mark.parametrize("legacy_role", ["controller", "router"])
-@run_in_event_loop
-async def test_the_causal_context_passes_through_version_0_2(tmp_path, monkeypatch, legacy_role):
-    """Version 0.2 uses no metadata: only fields 3 of a request and 11 of a status."""
-    monkeypatch.setattr(RouterRuntime, "receive_share_message", lambda *_: None)
-    merged, tokens = [], {1: np.array([(1, 7)], CONTEXT_ENTRY).tobytes()}
-    request_field, fence = b"\x1a\x04\x08\x01\x10\x07", Fence("square", 0, 0, 0)  # {1: 7}
-    monkeypatch.setattr(Forwarder, "merge_generations", lambda _, *entry: merged.append(entry))
-    monkeypatch.setattr(Forwarder, "get_vector_clock", lambda _: np.full(4, 9))
-    status_field = b"\x58\x09"
-
-    async def reply_as_legacy_router(_self, message, _call):
-        assert request_field in message.SerializeToString()
-        status = control_pb2.RouterStatus(kind=control_pb2.FORWARDING_KIND_SAFE)
-        status.MergeFromString(status_field)
-        return control_pb2.RouterReply(status=status)
-
-    if legacy_role == "router":
-        monkeypatch.setattr(service.ControlService, "SendRequest", reply_as_legacy_router)
-    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
-        channel = await cluster.connect("controller-0", "router-0")
-        if legacy_role == "router":
-            client = RouterClient(channel, tokens)
-            for _ in range(2):
-                await client.send_request(fence, TIMEOUT_S)
-            assert np.frombuffer(tokens[0], CONTEXT_ENTRY).tolist() == [(0, 9)]
-        else:
-            message = encode_request(fence)
-            message.MergeFromString(request_field)
-            reply = await RouterStub(channel).SendRequest(
-                message, timeout=TIMEOUT_S, wait_for_ready=True
-            )
-            assert merged == [([1], [7])]
-            assert reply.status.SerializeToString().endswith(status_field)
 
 
 @run_in_event_loop

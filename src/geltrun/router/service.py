@@ -18,7 +18,6 @@ from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
-from geltrun.protocols.rpc import legacy_context
 from geltrun.protocols.rpc.clients import CONTEXT_METADATA_KEY, get_causal_context
 from geltrun.protocols.rpc.control_messages import (
     decode_request,
@@ -171,8 +170,6 @@ class ControlService:
     ) -> control_pb2.RouterReply:
         await self._context.authorize(call, [self._controller])
         data_plane, token = self._runtime.data_plane, get_causal_context(call.invocation_metadata())
-        if may_be_legacy := not token:
-            token = legacy_context.read_request_context(message)
         data_plane.merge_causal_context(token, self._slice_sites)
         try:
             reply = encode_reply(await self._runtime.process_request(decode_request(message)))
@@ -181,8 +178,6 @@ class ControlService:
         except QueueFullError as error:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
         token = data_plane.get_causal_context([self._context.node.index])
-        if may_be_legacy:
-            legacy_context.write_status_context(reply.status, token)
         call.set_trailing_metadata(((CONTEXT_METADATA_KEY, token),))
         return reply
 

@@ -1,7 +1,6 @@
 """A node's durable state: one record, replaced atomically."""
 
 import logging
-import socket
 import sqlite3
 import time
 import zlib
@@ -92,11 +91,6 @@ class SqliteStore:
     def close(self) -> None:
         self._connection.close()
 
-    def _list_valid_checksums(self, record: bytes) -> tuple[int, int]:
-        # Version 0.1.0 appended this to a controller's record.
-        identity = f"{socket.gethostname()} {self._path.stat().st_ino}"
-        return zlib.crc32(record), zlib.crc32(record + identity.encode())
-
     def _sync_files(self) -> None:
         """Make the loaded record durable, because the node will report it as acknowledged."""
         # A process that was killed between a commit's write and its fsync leaves it readable.
@@ -147,7 +141,7 @@ class SqliteStore:
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
         row = connection.execute("SELECT checksum, record, id FROM state").fetchone()
-        if row and not (isinstance(row[1], bytes) and row[0] in self._list_valid_checksums(row[1])):
+        if row and not (isinstance(row[1], bytes) and row[0] == zlib.crc32(row[1])):
             raise _CorruptionError("the record does not match its checksum")
         self._record, self._write_count = row[1:] if row else (None, 0)
         self._count_path.touch()

@@ -41,7 +41,6 @@ class CycleSummary:
     excess_gbps: float = 0.0
     healthy_policer_drop_gbps: float = 0.0
     rogue_policer_drop_gbps: float = 0.0
-    scavenger_gbps: float = 0.0  # only in reports of format version 1
     max_priority_utilization: float = 0.0
     max_first_second_utilization: float = 0.0
     latency_stretch: float = 1.0

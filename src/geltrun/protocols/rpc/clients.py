@@ -17,7 +17,6 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.traffic import Telemetry
-from geltrun.protocols.rpc import legacy_context
 from geltrun.protocols.rpc.control_messages import (
     decode_reply,
     decode_state,
@@ -49,24 +48,17 @@ class RouterClient:
     def __init__(self, channel: grpc.aio.Channel, tokens: dict[int, bytes] | None = None) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
         self._tokens = {} if tokens is None else tokens
-        self._may_be_legacy = True
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Wait up to ``timeout_s`` for a connection and the reply."""
         token = b"".join(list(self._tokens.values())[-MAX_TOKEN_COUNT:])
-        message = encode_request(request)
-        if self._may_be_legacy:
-            legacy_context.write_request_context(message, token)
         call = self._stub.SendRequest(
-            message,
+            encode_request(request),
             metadata=((CONTEXT_METADATA_KEY, token),),
             timeout=timeout_s,
             wait_for_ready=True,
         )
         reply, token = await call, get_causal_context(await call.trailing_metadata())
-        self._may_be_legacy = not reply.status.software_version
-        if self._may_be_legacy:
-            token = token or legacy_context.read_status_context(reply.status)
         self._tokens.pop(request.headend, None)
         self._tokens[request.headend] = token
         return decode_reply(reply)

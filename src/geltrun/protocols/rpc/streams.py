@@ -55,18 +55,12 @@ class ForwardingClient:
         self, update: LinkStateUpdate, topology: Topology
     ) -> LinkStateUpdate:
         """Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is no valid response."""
-        try:
-            response = await self._stub.ExchangeLinkState(
-                encode_link_state(update),
-                metadata=self._metadata,
-                timeout=SYNCHRONIZATION_TIMEOUT_S,
-                wait_for_ready=True,
-            )
-        except grpc.aio.AioRpcError as error:
-            if error.code() is not grpc.StatusCode.UNIMPLEMENTED:
-                raise
-            # A router of version 0.1 sends its database on its stream only.
-            return LinkStateUpdate()
+        response = await self._stub.ExchangeLinkState(
+            encode_link_state(update),
+            metadata=self._metadata,
+            timeout=SYNCHRONIZATION_TIMEOUT_S,
+            wait_for_ready=True,
+        )
         return decode_link_state(response, topology)
 
     async def _maintain_stream(

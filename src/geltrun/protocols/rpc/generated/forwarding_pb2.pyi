@@ -61,22 +61,3 @@ class StreamSummary(_message.Message):
     discarded_count: int
     last_error: str
     def __init__(self, discarded_count: _Optional[int] = ..., last_error: _Optional[str] = ...) -> None: ...
-
-class LegacyRequestContext(_message.Message):
-    __slots__ = ("flow_generations",)
-    class FlowGenerationsEntry(_message.Message):
-        __slots__ = ("key", "value")
-        KEY_FIELD_NUMBER: _ClassVar[int]
-        VALUE_FIELD_NUMBER: _ClassVar[int]
-        key: int
-        value: int
-        def __init__(self, key: _Optional[int] = ..., value: _Optional[int] = ...) -> None: ...
-    FLOW_GENERATIONS_FIELD_NUMBER: _ClassVar[int]
-    flow_generations: _containers.ScalarMap[int, int]
-    def __init__(self, flow_generations: _Optional[_Mapping[int, int]] = ...) -> None: ...
-
-class LegacyStatusContext(_message.Message):
-    __slots__ = ("flow_generation",)
-    FLOW_GENERATION_FIELD_NUMBER: _ClassVar[int]
-    flow_generation: int
-    def __init__(self, flow_generation: _Optional[int] = ...) -> None: ...
