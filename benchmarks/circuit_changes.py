@@ -8,7 +8,7 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.simulated_run import provision_scenario
-from checking.dynamic_shares import DynamicShareWorld
+from checking.dynamic_shares import DynamicShareCluster
 from checking.operator import MigratingDeployment
 from geltrun.controller.core import Controller
 from geltrun.lab.generator.presets import generate_scenario
@@ -33,14 +33,14 @@ def migrate_cluster(source: Deployment, target: Deployment) -> Command[None]:
     yield from complete_migration(ballot, source.deployment_id, target.deployment_id)
 
 
-def sample_admitted(world: DynamicShareWorld) -> float:
+def sample_admitted(cluster: DynamicShareCluster) -> float:
     """Advance by one sample interval, and return the percentage of offered traffic admitted."""
-    world.run_until(world.scheduler.now_s + SAMPLE_INTERVAL_S)
+    cluster.run_until(cluster.scheduler.now_s + SAMPLE_INTERVAL_S)
     admitted_gbps = sum(
-        router.core.policies.compute_path_flow(world.scenario.get_offered_rates(site, 0)).sum()
-        for site, router in world.routers.items()
+        router.core.policies.compute_path_flow(cluster.scenario.get_offered_rates(site, 0)).sum()
+        for site, router in cluster.routers.items()
     )
-    return float(100 * admitted_gbps / world.scenario.traffic.rate_gbps[0].sum())
+    return float(100 * admitted_gbps / cluster.scenario.traffic.rate_gbps[0].sum())
 
 
 def measure_changes(seed: int, share_mode: ShareMode) -> list[list[object]]:
@@ -51,10 +51,10 @@ def measure_changes(seed: int, share_mode: ShareMode) -> list[list[object]]:
     source = provision_scenario(scenario, worker_count=1)
     deployment = MigratingDeployment(**vars(source), deployments={source.deployment_id: source})
     settings, slices = ClusterSettings(share_mode=share_mode), range(source.network.slice_count)
-    world = DynamicShareWorld(
+    cluster = DynamicShareCluster(
         scenario, deployment, settings, slices, Environment(), Controller, has_share_agents=True
     )
-    world.start_nodes()
+    cluster.start_nodes()
     added = circuits.add_circuit(
         scenario.topology, "NEW", [names[0], names[-1]], latency_ms=50.0, capacity_gbps=100.0
     )
@@ -62,9 +62,9 @@ def measure_changes(seed: int, share_mode: ShareMode) -> list[list[object]]:
     for change, topology in ("add", added), ("retire", circuits.set_capacity(added, "NEW", 0.0)):
         target = circuits.recompute_safe_plans(circuits.replace_topology(source, topology))
         deployment.deployments[target.deployment_id] = target
-        world.run_until(world.scheduler.now_s + SETTLING_TIME_S)
-        outcomes = world.start_command(migrate_cluster(source, target), {})
-        samples = [sample_admitted(world) for _ in range(SAMPLE_COUNT)]
+        cluster.run_until(cluster.scheduler.now_s + SETTLING_TIME_S)
+        outcomes = cluster.start_command(migrate_cluster(source, target), {})
+        samples = [sample_admitted(cluster) for _ in range(SAMPLE_COUNT)]
         assert outcomes == [None], outcomes
         rows.append([seed, change, samples[0], min(samples), np.mean(samples), samples[-1]])
         source = target

@@ -51,8 +51,8 @@ def check_schedule(
     except Exception:  # noqa: BLE001 (a node's exception is a finding, and ends no other schedule)
         violations.append(f"seed {seed}: {traceback.format_exc(limit=-3)}")
     if is_verbose:
-        print(schedule.world.format_history())
-    counts["events checked"] = schedule.world.event_count
+        print(schedule.cluster.format_history())
+    counts["events checked"] = schedule.cluster.event_count
     counts.update({f"fault: {kind}": n for kind, n in schedule.environment.fault_count.items()})
     return counts, violations
 

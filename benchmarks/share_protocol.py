@@ -9,9 +9,9 @@ from tabulate import tabulate
 
 from benchmarks.workloads import build_workload
 from checking.share_exploration import explore_transfers
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
-from geltrun.lab.simulation.world import World
 from geltrun.model.codec import encode_value
 from geltrun.model.deployment import Deployment
 from geltrun.model.settings import ClusterSettings
@@ -34,13 +34,13 @@ def measure_messages(name: str, seed: int, deployment: Deployment) -> dict[str, 
     scenario = build_workload(name, seed, CYCLE_COUNT, deployment.network.site_slice)
     environment = CountingEnvironment(scenario.topology.site_count)
     settings = ClusterSettings(share_mode=ShareMode.DYNAMIC)
-    world = World(
+    cluster = SimulatedCluster(
         scenario, deployment, settings, [], lambda _: print, environment, has_share_agents=True
     )
-    ScenarioFaults(world).schedule_faults()
-    world.start_nodes()
-    world.scheduler.run_until(settings.get_cycle_start(CYCLE_COUNT))
-    message_rate, kilobit_rate = (environment.sent * [1, 0.008] / world.scheduler.now_s).T
+    ScenarioFaults(cluster).schedule_faults()
+    cluster.start_nodes()
+    cluster.scheduler.run_until(settings.get_cycle_start(CYCLE_COUNT))
+    message_rate, kilobit_rate = (environment.sent * [1, 0.008] / cluster.scheduler.now_s).T
     return {
         "workload": name,
         "messages/s, all routers": f"{message_rate.sum():.0f}",

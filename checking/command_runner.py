@@ -1,11 +1,11 @@
-"""The adapter that runs an operator's command (see ``ops.operations.commands``) in a world."""
+"""The adapter that runs an operator's command (see ``ops.operations.commands``) in a cluster."""
 
 from collections.abc import Callable, Collection
 from functools import partial
 
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.scheduler import Action
-from geltrun.lab.simulation.world import World
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.node import NodeId, Role
@@ -20,17 +20,17 @@ class CommandRunner:
 
     def __init__(
         self,
-        world: World,
+        cluster: SimulatedCluster,
         command: Command[None],
         report_error: Callable[[Exception | None], object],
         unreachable_sites: Collection[int] = (),
     ) -> None:
         """Start ``command``. At its end, ``report_error`` gets None if it was confirmed."""
-        self._world = world
+        self._cluster = cluster
         self._command = command
         self._report_error = report_error
         self._unreachable_sites = unreachable_sites
-        self._machine = Machine(NodeId(Role.REPLAYER, 0), world.supervisor_log, None)
+        self._machine = Machine(NodeId(Role.REPLAYER, 0), cluster.supervisor_log, None)
         self._start_round(command.__next__)
 
     def _start_round(self, resume_command: Callable[[], Round]) -> None:
@@ -53,7 +53,7 @@ class CommandRunner:
         for site in sorted(set(sites).difference(self._unreachable_sites)):
             self._send_message(site, partial(self._deliver_call, site, current, states))
         retry = partial(self._send_calls, current, states, attempt + 1)
-        self._world.scheduler.call_later(FIRST_RETRY_DELAY_S * 2**attempt, retry)
+        self._cluster.scheduler.call_later(FIRST_RETRY_DELAY_S * 2**attempt, retry)
 
     def _deliver_call(self, site: int, current: Round, states: dict[int, OperationalState]) -> None:
         def process_call(now_s: float) -> None:
@@ -61,11 +61,11 @@ class CommandRunner:
             state = router.sequencer.get_operational_state()
             self._send_message(site, lambda: states.update({site: state}))
 
-        if site in self._world.routers:
-            router = self._world.routers[site]
+        if site in self._cluster.routers:
+            router = self._cluster.routers[site]
             router.run_step(process_call)
 
     def _send_message(self, site: int, deliver_message: Action) -> None:
-        machine = self._world.machines[NodeId(Role.ROUTER, site)]
-        for delay_s in self._world.environment.draw_message_delays(self._machine, machine):
-            self._world.scheduler.call_later(delay_s, deliver_message)
+        machine = self._cluster.machines[NodeId(Role.ROUTER, site)]
+        for delay_s in self._cluster.environment.draw_message_delays(self._machine, machine):
+            self._cluster.scheduler.call_later(delay_s, deliver_message)

@@ -21,8 +21,8 @@ from checking.contended_network import (
     build_contended_network,
 )
 from checking.fuzzing import SETTINGS, StartFault
-from checking.invariants import TOLERANCE, CheckedWorld
-from checking.operator import MigratingDeployment, OperatedWorld, OperatorSchedule, select_trusted
+from checking.invariants import TOLERANCE, CheckedCluster
+from checking.operator import MigratingDeployment, OperatedCluster, OperatorSchedule, select_trusted
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.arrays import FloatArray
@@ -46,7 +46,7 @@ class SwingingReadings(RouterReadings):
         return _BUSY_GBPS * is_busy * (np.arange(self._scenario.topology.site_count) != site)
 
 
-class DynamicShareWorld(OperatedWorld):
+class DynamicShareCluster(OperatedCluster):
     def run_until_recovered(self, max_cycle_count: int) -> int:
         cycle_count = super().run_until_recovered(max_cycle_count)
         for router in self.routers.values():
@@ -97,11 +97,11 @@ class DynamicShareWorld(OperatedWorld):
 
 
 class DynamicShareSchedule(OperatorSchedule):
-    def _build_world(self, seed: int, network: object) -> CheckedWorld:
+    def _build_cluster(self, seed: int, network: object) -> CheckedCluster:
         generator = self._generator
         scenario, first = build_contended_network(generator.randint(1, 3), is_saturated=False)
         self._has_commands = generator.random() < 0.6
-        world = DynamicShareWorld(
+        cluster = DynamicShareCluster(
             scenario,
             MigratingDeployment.from_deployment(first),
             SHARE_SETTINGS,
@@ -110,9 +110,9 @@ class DynamicShareSchedule(OperatorSchedule):
             build_adversarial_controller,
             has_share_agents=True,
         )
-        assert world.share_network
-        world.share_network.readings = SwingingReadings(scenario, generator)
-        return world
+        assert cluster.share_network
+        cluster.share_network.readings = SwingingReadings(scenario, generator)
+        return cluster
 
     def _list_faults(self) -> dict[str, StartFault]:
         return super()._list_faults() | {
@@ -123,25 +123,25 @@ class DynamicShareSchedule(OperatorSchedule):
         }
 
     def _choose_site(self) -> int:
-        return self._generator.randrange(self.world.scenario.topology.site_count)
+        return self._generator.randrange(self.cluster.scenario.topology.site_count)
 
     def _block_share_channels(self, channels: set[tuple[int, int]]) -> Action:
         self.environment.blocked_share_channels |= channels
         return partial(self.environment.blocked_share_channels.difference_update, channels)
 
     def _block_random_channels(self) -> Action:
-        pairs = product(range(self.world.scenario.topology.site_count), repeat=2)
+        pairs = product(range(self.cluster.scenario.topology.site_count), repeat=2)
         return self._block_share_channels({p for p in pairs if self._generator.random() < 0.3})
 
     def _isolate_router(self, site: int) -> Action:
-        senders = range(self.world.scenario.topology.site_count)
+        senders = range(self.cluster.scenario.topology.site_count)
         return self._block_share_channels({(sender, site) for sender in senders})
 
     def _restart_at_once(self, site: int) -> None:
-        if site in self.world.routers:
-            self.world.stop_router(site)
-            self.world.share_network.checkpoints.pop(site, None)
-            self.world.start_router(site)
+        if site in self.cluster.routers:
+            self.cluster.stop_router(site)
+            self.cluster.share_network.checkpoints.pop(site, None)
+            self.cluster.start_router(site)
 
     def _restart_owner(self) -> Action:
         """Another router keeps the grants of the owner's previous process."""
@@ -151,11 +151,11 @@ class DynamicShareSchedule(OperatorSchedule):
     def _replay_after_restart(self) -> Action:
         """A restarted router receives only copies of messages from some time before."""
         site = self._choose_site()
-        end_s = self.world.scheduler.now_s - self._generator.uniform(0, 0.7 * SETTINGS.cycle_s)
+        end_s = self.cluster.scheduler.now_s - self._generator.uniform(0, 0.7 * SETTINGS.cycle_s)
         self._restart_at_once(site)
         for time_s, receiver, message in self.environment.share_messages[:]:
-            if receiver == site and end_s - 5 < time_s < end_s and site in self.world.routers:
-                self.world.routers[site].receive_share_message(message)
+            if receiver == site and end_s - 5 < time_s < end_s and site in self.cluster.routers:
+                self.cluster.routers[site].receive_share_message(message)
         return self._isolate_router(site)
 
     def _start_commands(self) -> None:

@@ -16,7 +16,7 @@ from checking.contended_network import (
     build_contended_network,
 )
 from checking.fuzzing import MAX_RECOVERY_CYCLES, MAX_STANDBY_CYCLES, SETTINGS
-from checking.invariants import CheckedWorld, InvariantError
+from checking.invariants import CheckedCluster, InvariantError
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
@@ -77,20 +77,20 @@ class Execution(Environment):
         self._crashes: dict[NodeId, Deviation] = {}
         self._has_second_instance = False
         scenario, deployment = build_contended_network(bounds.router_count, is_saturated=False)
-        self.world = CheckedWorld(
+        self.cluster = CheckedCluster(
             scenario, deployment, SETTINGS, [EDGE_SLICE], self, build_adversarial_controller
         )
 
     def run(self) -> None:
         """Raise ``InvariantError`` on a violation."""
-        self.world.start_nodes()
-        self.world.run_until(self._window_end_s - 0.001)
-        self.world.run_until(self._healed_at_s - 0.001)
+        self.cluster.start_nodes()
+        self.cluster.run_until(self._window_end_s - 0.001)
+        self.cluster.run_until(self._healed_at_s - 0.001)
         standby_cycles = MAX_STANDBY_CYCLES * self._has_second_instance
-        self.world.run_until_recovered(MAX_RECOVERY_CYCLES + standby_cycles)
+        self.cluster.run_until_recovered(MAX_RECOVERY_CYCLES + standby_cycles)
 
     def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
-        scheduler = self.world.scheduler
+        scheduler = self.cluster.scheduler
         if scheduler.now_s < self._blocked_until_s.get((sender, receiver), 0.0):
             return ()
         options = [*_MESSAGE_DELAYS, *_CRASHES]
@@ -101,8 +101,8 @@ class Execution(Environment):
             self._blocked_until_s[sender, receiver] = scheduler.now_s + OUTAGE_S
         elif deviation is Deviation.SECOND_INSTANCE:
             self._has_second_instance = True
-            spare = replace(sender, record=self.world.build_initial_record(sender.node))
-            scheduler.call_later(0.0, partial(self.world.start_controller, spare))
+            spare = replace(sender, record=self.cluster.build_initial_record(sender.node))
+            scheduler.call_later(0.0, partial(self.cluster.start_controller, spare))
         return _MESSAGE_DELAYS.get(deviation, (0.0,)) if deviation else (0.0,)
 
     def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
@@ -115,7 +115,7 @@ class Execution(Environment):
     def draw_surviving_record(self, machine: Machine) -> bytes | None:
         node, record = machine.node, machine.record
         if self._crashes.get(node) is Deviation.RESTORED_DISK:
-            return self.world.build_initial_record(node)
+            return self.cluster.build_initial_record(node)
         return None if self._crashes.get(node) is Deviation.EMPTY_DISK else record
 
     def draw_restart_delay(self, node: NodeId) -> float:
@@ -125,7 +125,7 @@ class Execution(Environment):
         return SETTINGS.clock_error_s * (-1 if node.index % 2 else 1)
 
     def _choose_deviation(self, node: NodeId, options: Sequence[Deviation]) -> Deviation | None:
-        now_s = self.world.scheduler.now_s
+        now_s = self.cluster.scheduler.now_s
         if now_s >= self._window_end_s:
             return None
         deviation = self._deviations.get(len(self.choice_points))

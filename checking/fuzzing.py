@@ -16,7 +16,7 @@ from checking.contended_network import (
     build_adversarial_controller,
     build_contended_network,
 )
-from checking.invariants import CheckedWorld
+from checking.invariants import CheckedCluster
 from geltrun.controller.core import Controller
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.lab.simulation.processes import ControllerProcess
@@ -161,27 +161,27 @@ class FaultSchedule:
         """On ``network`` the real planner runs; by default, the adversarial one on a small one."""
         generator = self._generator = random.Random(seed)
         self._fault_cycle_count = generator.choice(FAULT_CYCLE_COUNTS)
-        self.environment = RandomEnvironment(generator, lambda: self.world.scheduler.now_s)
-        self.world: CheckedWorld = self._build_world(seed, network)
+        self.environment = RandomEnvironment(generator, lambda: self.cluster.scheduler.now_s)
+        self.cluster: CheckedCluster = self._build_cluster(seed, network)
         self._spares = {
-            index: replace(self.world.machines[NodeId(Role.CONTROLLER, index)])
-            for index in self.world.controllers
+            index: replace(self.cluster.machines[NodeId(Role.CONTROLLER, index)])
+            for index in self.cluster.controllers
         }
         self._started_spares: set[int] = set()
         self.has_wrong_clocks = True  # beyond the clock error, which `geltrun verify` assumes
 
     def run(self) -> int:
         """Return the number of cycles that recovery took, or raise ``InvariantError``."""
-        world, generator = self.world, self._generator
+        cluster, generator = self.cluster, self._generator
         for kind, start_fault in self._list_faults().items():
             for _ in range(generator.choice([0, 0, 1, 3])):
                 self._schedule_fault(kind, start_fault)
-        world.start_nodes()
-        world.run_until(SETTINGS.get_cycle_start(self._fault_cycle_count) - 0.001)
+        cluster.start_nodes()
+        cluster.run_until(SETTINGS.get_cycle_start(self._fault_cycle_count) - 0.001)
         self.environment.is_healed = True
-        world.run_until(self.environment.last_fault_end_s)
+        cluster.run_until(self.environment.last_fault_end_s)
         has_standby = bool(self._started_spares)
-        return world.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
+        return cluster.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
 
     def _list_faults(self) -> dict[str, StartFault]:
         return {
@@ -198,13 +198,15 @@ class FaultSchedule:
             "split_brain": self._split_slice,
         }
 
-    def _build_world(self, seed: int, network: tuple[Scenario, Deployment] | None) -> CheckedWorld:
+    def _build_cluster(
+        self, seed: int, network: tuple[Scenario, Deployment] | None
+    ) -> CheckedCluster:
         scenario, deployment = network or build_contended_network(
             edge_count=self._generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
             is_saturated=seed % 10 == 0,
         )
         has_all_slices = network is not None or seed % 10 == 0
-        return CheckedWorld(
+        return CheckedCluster(
             scenario,
             deployment,
             SETTINGS,
@@ -217,50 +219,52 @@ class FaultSchedule:
         def inject_fault() -> None:
             self.environment.fault_count[kind] += 1
             if end_fault := start_fault():
-                self.world.scheduler.call_later(self.environment.draw_duration(), end_fault)
+                self.cluster.scheduler.call_later(self.environment.draw_duration(), end_fault)
 
         # Half of the faults start during a rollout, which follows the solve.
         offset_s = self._generator.uniform(0, self._generator.choice([0.8, SETTINGS.cycle_s]))
         cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(self._fault_cycle_count))
-        self.world.scheduler.call_at(cycle_start_s + offset_s, inject_fault)
+        self.cluster.scheduler.call_at(cycle_start_s + offset_s, inject_fault)
 
     def _choose_slice(self) -> int:
-        return self._generator.choice(list(self.world.controllers))
+        return self._generator.choice(list(self.cluster.controllers))
 
     def _list_controller_machines(self, index: int) -> list[Machine]:
-        return [self.world.machines[NodeId(Role.CONTROLLER, index)], self._spares[index]]
+        return [self.cluster.machines[NodeId(Role.CONTROLLER, index)], self._spares[index]]
 
     def _list_router_machines(self, index: int) -> list[Machine]:
-        return [self.world.machines[NodeId(Role.ROUTER, s)] for s in self.world.slice_sites[index]]
+        return [
+            self.cluster.machines[NodeId(Role.ROUTER, s)] for s in self.cluster.slice_sites[index]
+        ]
 
     def _list_controllers(self) -> list[ControllerProcess]:
-        return [process for processes in self.world.controllers.values() for process in processes]
+        return [process for processes in self.cluster.controllers.values() for process in processes]
 
     def _crash_process(self) -> None:
-        if processes := [*self._list_controllers() * 2, *self.world.routers.values()]:
-            self.world.crash_process(self._generator.choice(processes))
+        if processes := [*self._list_controllers() * 2, *self.cluster.routers.values()]:
+            self.cluster.crash_process(self._generator.choice(processes))
 
     def _take_backups(self) -> None:
-        machines = [*self.world.machines.values(), *self._spares.values()]
+        machines = [*self.cluster.machines.values(), *self._spares.values()]
         self.environment.backups = {machine: machine.record for machine in machines}
 
     def _restore_snapshot(self) -> Action:
         """Restore many nodes at once, and so a router together with its witnesses."""
 
         def restore_nodes() -> None:
-            for process in [*self.world.routers.values(), *self._list_controllers()]:
+            for process in [*self.cluster.routers.values(), *self._list_controllers()]:
                 if self._generator.random() < 0.6:
                     self.environment.restored_machines.add(process.machine)
-                    self.world.crash_process(process)
+                    self.cluster.crash_process(process)
 
         self._take_backups()
         return restore_nodes
 
     def _pause_router(self) -> Action | None:
         """Its timers are late, by a fraction of a second or by more than a lease."""
-        if not (routers := [each for each in self.world.routers.values() if not each.is_paused]):
+        if not (routers := [each for each in self.cluster.routers.values() if not each.is_paused]):
             return None
-        set_paused = partial(self.world.set_router_paused, self._generator.choice(routers))
+        set_paused = partial(self.cluster.set_router_paused, self._generator.choice(routers))
         set_paused(True)
         return partial(set_paused, False)
 
@@ -269,15 +273,15 @@ class FaultSchedule:
 
         def step_clock(step_s: float) -> None:
             faults_s[node] = faults_s.get(node, 0.0) + step_s
-            if router := self.world.routers.get(node.index):
+            if router := self.cluster.routers.get(node.index):
                 router.step_clock(step_s)
 
         generator, faults_s = self._generator, self.environment.clock_faults_s
         node = generator.choice(self._list_router_machines(self._choose_slice())).node
         if faults_s.get(node) or not self.has_wrong_clocks:
             return None
-        if node.index in self.world.routers and generator.random() < 0.5:
-            self.world.crash_process(self.world.routers[node.index])
+        if node.index in self.cluster.routers and generator.random() < 0.5:
+            self.cluster.crash_process(self.cluster.routers[node.index])
         size_s = MIN_DETECTED_CLOCK_FAULT_S + generator.uniform(0, generator.choice([5, 100, 1e4]))
         step_s = generator.choice([-size_s, size_s])
         if any(abs(step_s - each) < MIN_DETECTED_CLOCK_FAULT_S for each in faults_s.values()):
@@ -321,12 +325,12 @@ class FaultSchedule:
         return self._toggle_fault(FaultKind.CONTROLLER_PARTITION, index, set_blocked)
 
     def _fill_disk(self) -> Action:
-        node = self._generator.choice(list(self.world.machines))
+        node = self._generator.choice(list(self.cluster.machines))
         self.environment.full_disks.append(node)
         return lambda: self.environment.full_disks.remove(node)
 
     def _fail_link(self) -> Action | None:
-        link_layer, link_count = self.world.link_layer, self.world.scenario.topology.link_count
+        link_layer, link_count = self.cluster.link_layer, self.cluster.scenario.topology.link_count
         link = self._generator.randrange(self._generator.choice([2, link_count]))
         if link in link_layer.failed_links:
             return None
@@ -339,13 +343,13 @@ class FaultSchedule:
         if index not in self._started_spares:
             self._started_spares.add(index)
             spare.record = self._generator.choice([None, spare.record, original.record])
-            self.world.start_controller(spare)
+            self.cluster.start_controller(spare)
 
     def _toggle_fault(
         self, kind: FaultKind, target: int, set_active: Callable[[bool], None]
     ) -> Action:
         def change_fault(is_active: bool) -> None:
-            self.world.log_external_fault(kind, target, is_active)
+            self.cluster.log_external_fault(kind, target, is_active)
             set_active(is_active)
 
         change_fault(True)

@@ -1,4 +1,4 @@
-"""A world whose safety invariants are checked after every event.
+"""A cluster whose safety invariants are checked after every event.
 
 The checker sees true time and every node at once. It reads what the nodes log and what the routers
 hold in force, and calls none of the protocol's code.
@@ -29,9 +29,9 @@ import msgspec
 import numpy as np
 
 from geltrun.controller.core import BuildController
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.processes import Process, RouterProcess
-from geltrun.lab.simulation.world import World
 from geltrun.model import events
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Deployment
@@ -73,7 +73,7 @@ class _Pause:
     end_s: float = math.inf
 
 
-class CheckedWorld(World):
+class CheckedCluster(SimulatedCluster):
     def __init__(
         self,
         scenario: Scenario,

@@ -22,7 +22,7 @@ import numpy as np
 from checking.command_runner import CommandRunner
 from checking.contended_network import build_adversarial_controller, build_contended_network
 from checking.fuzzing import SETTINGS, FaultSchedule
-from checking.invariants import TOLERANCE, CheckedWorld
+from checking.invariants import TOLERANCE, CheckedCluster
 from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import ControllerConfig, Deployment, RouterConfig
@@ -73,7 +73,7 @@ class _Operation:
     confirmed_at_s: float = inf
 
 
-class OperatedWorld(CheckedWorld):
+class OperatedCluster(CheckedCluster):
     deployment: MigratingDeployment
 
     def start_nodes(self) -> None:
@@ -267,17 +267,17 @@ def migrate_slices(
 
 
 class OperatorSchedule(FaultSchedule):
-    world: OperatedWorld
+    cluster: OperatedCluster
 
     def run(self) -> int:
-        self.world.scheduler.call_later(1.0, self._start_commands)
+        self.cluster.scheduler.call_later(1.0, self._start_commands)
         cycle_count = super().run()
-        self.environment.fault_count["confirmed_operation"] += self.world.check_confirmed()
+        self.environment.fault_count["confirmed_operation"] += self.cluster.check_confirmed()
         return cycle_count
 
-    def _build_world(self, seed: int, network: object) -> CheckedWorld:
+    def _build_cluster(self, seed: int, network: object) -> CheckedCluster:
         scenario, first = build_contended_network(self._generator.randint(1, 4), seed % 10 == 0)
-        return OperatedWorld(
+        return OperatedCluster(
             scenario,
             MigratingDeployment.from_deployment(first),
             SETTINGS,
@@ -291,18 +291,18 @@ class OperatorSchedule(FaultSchedule):
             return
         self._start_random_command()
         delay_s = self._generator.uniform(0, self._generator.choice([0.2, 2.0, SETTINGS.cycle_s]))
-        self.world.scheduler.call_later(delay_s, self._start_commands)
+        self.cluster.scheduler.call_later(delay_s, self._start_commands)
 
     def _start_random_command(self) -> None:
         generator = self._generator
-        clock_s = self.world.scheduler.now_s + generator.uniform(-1, 1) * SETTINGS.clock_error_s
+        clock_s = self.cluster.scheduler.now_s + generator.uniform(-1, 1) * SETTINGS.clock_error_s
         start_command = generator.choice(
             [self._start_flag_command] * 2 + [self._start_migration] * 5 + [self._start_mode_change]
         )
         start_command(Version(int(clock_s * 1000), generator.getrandbits(63)))
 
     def _start_flag_command(self, version: Version) -> None:
-        generator, network = self._generator, self.world.deployment.network
+        generator, network = self._generator, self.cluster.deployment.network
         site_count = network.topology.site_count
         kind, count = generator.choice(
             [
@@ -314,22 +314,22 @@ class OperatorSchedule(FaultSchedule):
         key, is_set = IntentKey(kind, generator.randrange(count)), generator.random() < 0.6
         unreachable_sites = [site for site in range(site_count) if generator.random() < 0.2]
         command = set_flag(site_count, key, is_set, version)
-        self.world.start_command(command, {key: is_set}, unreachable_sites)
+        self.cluster.start_command(command, {key: is_set}, unreachable_sites)
 
     def _start_migration(self, version: Version) -> None:
-        generator, deployment = self._generator, self.world.deployment
+        generator, deployment = self._generator, self.cluster.deployment
         target_id = generator.choice(list(deployment.deployments))
         steps = [step for step in Step if generator.random() < 0.6]
         slices = generator.choice([[0], [1], [0, 1], [0, 1]])
         keys = [IntentKey(IntentKind.DEPLOYMENT, index) for index in slices if Step.COMMIT in steps]
         command = migrate_slices(deployment, steps, target_id, slices, version)
-        self.world.start_command(command, dict.fromkeys(keys, target_id))
+        self.cluster.start_command(command, dict.fromkeys(keys, target_id))
 
     def _start_mode_change(self, version: Version) -> None:
         mode = self._generator.choice([ShareMode.STATIC, ShareMode.DYNAMIC])
-        site_slice = self.world.deployment.network.site_slice.tolist()
+        site_slice = self.cluster.deployment.network.site_slice.tolist()
         command = ballot.change_share_mode(site_slice, mode, version)
-        self.world.start_command(command, {SHARE_MODE_KEY: mode})
+        self.cluster.start_command(command, {SHARE_MODE_KEY: mode})
 
 
 class MigrationSchedule(OperatorSchedule):
@@ -343,12 +343,12 @@ class MigrationSchedule(OperatorSchedule):
         return super().run()
 
     def _start_commands(self) -> None:
-        world, generator = self.world, self._generator
+        cluster, generator = self.cluster, self._generator
         if self.environment.is_healed:
             return
-        if not world.running_command_count or generator.random() < OVERLAP_PROBABILITY:
+        if not cluster.running_command_count or generator.random() < OVERLAP_PROBABILITY:
             self._start_random_command()
-        world.scheduler.call_later(generator.uniform(0, 1.0), self._start_commands)
+        cluster.scheduler.call_later(generator.uniform(0, 1.0), self._start_commands)
 
 
 def _reverse_shares(deployment: Deployment) -> Deployment:

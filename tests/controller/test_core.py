@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from checking import contended_network
-from checking.invariants import CheckedWorld
+from checking.invariants import CheckedCluster
 from geltrun.controller.reservations import ReservationTable
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.lab.simulation.processes import RouterProcess
@@ -48,8 +48,8 @@ class ScriptedEnvironment(Environment):
         return self.clock_offsets_s.get(node, 0.0)
 
 
-def build_world(router_count):
-    return CheckedWorld(
+def build_cluster(router_count):
+    return CheckedCluster(
         *contended_network.build_contended_network(router_count, True),
         SETTINGS,
         [0],
@@ -58,45 +58,47 @@ def build_world(router_count):
     )
 
 
-def start_world():
+def start_cluster():
     """Return three routers in the middle of cycle 0."""
-    world = build_world(3)
-    world.start_nodes()
-    run_cycles(world, 0.5)
-    return world
+    cluster = build_cluster(3)
+    cluster.start_nodes()
+    run_cycles(cluster, 0.5)
+    return cluster
 
 
-def run_cycles(world, cycle_count):
-    world.run_until(world.scheduler.now_s + cycle_count * SETTINGS.cycle_s)
+def run_cycles(cluster, cycle_count):
+    cluster.run_until(cluster.scheduler.now_s + cycle_count * SETTINGS.cycle_s)
 
 
-def list_bridge_cycles(world):
+def list_bridge_cycles(cluster):
     """Return the cycle at whose start each router stops using its whole plan."""
-    return [round(world.routers[site].status.bridge_at_s / SETTINGS.cycle_s) for site in (2, 3, 4)]
+    return [
+        round(cluster.routers[site].status.bridge_at_s / SETTINGS.cycle_s) for site in (2, 3, 4)
+    ]
 
 
-def restart_router_without_store(world, site):
-    world.stop_router(site)
-    world.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
-    world.machines[NodeId(Role.ROUTER, site)].record = None
-    world.start_router(site)
+def restart_router_without_store(cluster, site):
+    cluster.stop_router(site)
+    cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
+    cluster.machines[NodeId(Role.ROUTER, site)].record = None
+    cluster.start_router(site)
 
 
-def write_intent(world, kind, target):
-    router = world.routers[2]
+def write_intent(cluster, kind, target):
+    router = cluster.routers[2]
     router.run_step(partial(router.core.receive_intent, build_write(kind, target)))
 
 
-def restart_controller(world):
-    world.stop_controller(world.controllers[0][0])
-    world.start_controller(world.machines[CONTROLLER])
+def restart_controller(cluster):
+    cluster.stop_controller(cluster.controllers[0][0])
+    cluster.start_controller(cluster.machines[CONTROLLER])
 
 
 def test_each_cycle_from_the_first_takes_two_plans_per_router():
-    world = start_world()
-    assert list_bridge_cycles(world) == [4, 4, 4]
-    run_cycles(world, 2)
-    sent = [event for *_, event in world.history if isinstance(event, PlanSent)]
+    cluster = start_cluster()
+    assert list_bridge_cycles(cluster) == [4, 4, 4]
+    run_cycles(cluster, 2)
+    sent = [event for *_, event in cluster.history if isinstance(event, PlanSent)]
     counts = Counter((SETTINGS.get_cycle(event.time_s), event.headend) for event in sent)
     # The first plan of router 2 grants its whole target and has no earlier lease to renew.
     assert counts == dict.fromkeys(product(range(3), (2, 3, 4)), 2) | {(0, 2): 1}
@@ -104,114 +106,114 @@ def test_each_cycle_from_the_first_takes_two_plans_per_router():
 
 @pytest.mark.parametrize("delay_s", [0.125, 3.0, 25.0])
 def test_settled_policies_do_not_depend_on_message_timing(delay_s):
-    def list_digests(world):
-        run_cycles(world, 3.45)
-        return [compute_digest(router.core.policies) for router in world.routers.values()]
+    def list_digests(cluster):
+        run_cycles(cluster, 3.45)
+        return [compute_digest(router.core.policies) for router in cluster.routers.values()]
 
-    delayed = start_world()
+    delayed = start_cluster()
     delayed.environment.delays_s[LAST_ROUTER] = delay_s
-    assert list_digests(delayed) == list_digests(start_world())
+    assert list_digests(delayed) == list_digests(start_cluster())
 
 
 def test_unresponsive_router_does_not_shorten_the_other_leases():
-    world = start_world()
-    world.environment.delays_s[LAST_ROUTER] = None
-    run_cycles(world, 6)
-    assert list_bridge_cycles(world) == [10, 10, 4]
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    run_cycles(cluster, 6)
+    assert list_bridge_cycles(cluster) == [10, 10, 4]
 
 
 def test_minority_falls_back_to_its_safe_plan():
-    world = start_world()
-    world.environment.delays_s = {NodeId(Role.ROUTER, 3): None, LAST_ROUTER: None}
-    run_cycles(world, 5)
-    assert world.routers[2].status.kind == "safe"
+    cluster = start_cluster()
+    cluster.environment.delays_s = {NodeId(Role.ROUTER, 3): None, LAST_ROUTER: None}
+    run_cycles(cluster, 5)
+    assert cluster.routers[2].status.kind == "safe"
 
 
 def test_reservation_table_is_rebuilt_at_once_if_every_router_responds():
-    world = start_world()
-    world.machines[CONTROLLER].record = None
-    restart_controller(world)
-    run_cycles(world, 1)
-    assert list_bridge_cycles(world) == [5, 5, 5]
+    cluster = start_cluster()
+    cluster.machines[CONTROLLER].record = None
+    restart_controller(cluster)
+    run_cycles(cluster, 1)
+    assert list_bridge_cycles(cluster) == [5, 5, 5]
 
 
 def test_versions_do_not_repeat_after_a_slice_loses_every_store():
-    world = start_world()
-    last_version = max(router.status.version for router in world.routers.values())
-    world.machines[CONTROLLER].record = None
+    cluster = start_cluster()
+    last_version = max(router.status.version for router in cluster.routers.values())
+    cluster.machines[CONTROLLER].record = None
     for site in (2, 3, 4):
-        restart_router_without_store(world, site)
-    restart_controller(world)
-    history_length = len(world.history)
-    run_cycles(world, 1)
-    events = [event for *_, event in world.history[history_length:]]
+        restart_router_without_store(cluster, site)
+    restart_controller(cluster)
+    history_length = len(cluster.history)
+    run_cycles(cluster, 1)
+    events = [event for *_, event in cluster.history[history_length:]]
     assert min(event.version for event in events if isinstance(event, PlanSent)) > last_version
 
 
 def test_frozen_controller_without_a_copy_of_a_lost_plan_does_not_leave_the_router_empty():
-    world = start_world()
-    write_intent(world, IntentKind.FREEZE, 0)
-    site = max((2, 3, 4), key=lambda site: world.routers[site].core.allowance.fraction.sum())
-    restart_router_without_store(world, site)
-    restart_controller(world)
+    cluster = start_cluster()
+    write_intent(cluster, IntentKind.FREEZE, 0)
+    site = max((2, 3, 4), key=lambda site: cluster.routers[site].core.allowance.fraction.sum())
+    restart_router_without_store(cluster, site)
+    restart_controller(cluster)
     for cycle_count in 0.1, 2 * LEASE_CYCLES:
-        run_cycles(world, cycle_count)
-        assert {world.routers[each].status.kind for each in (2, 3, 4)} == {"plan"}
-        assert world.routers[site].core.policies.rate_limit_gbps.sum() > 0
+        run_cycles(cluster, cycle_count)
+        assert {cluster.routers[each].status.kind for each in (2, 3, 4)} == {"plan"}
+        assert cluster.routers[site].core.policies.rate_limit_gbps.sum() > 0
 
 
 def test_restart_with_a_full_disk_and_a_unresponsive_router_renews_the_other_leases():
-    world = start_world()
-    world.environment.full_disks.add(CONTROLLER)
-    world.environment.delays_s[LAST_ROUTER] = None
-    restart_controller(world)
-    run_cycles(world, 1)
-    assert list_bridge_cycles(world) == [5, 5, 4]
+    cluster = start_cluster()
+    cluster.environment.full_disks.add(CONTROLLER)
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    restart_controller(cluster)
+    run_cycles(cluster, 1)
+    assert list_bridge_cycles(cluster) == [5, 5, 4]
 
 
 @pytest.mark.parametrize("outage_cycles", [0, 2, 6])
 def test_returning_controller_grants_all_that_a_unresponsive_router_leaves_within_5_s(
     outage_cycles,
 ):
-    world = start_world()
-    share, unresponsive_router = world.deployment.share[0], world.routers[4].core
+    cluster = start_cluster()
+    share, unresponsive_router = cluster.deployment.share[0], cluster.routers[4].core
     reserved = unresponsive_router.config.safe_routing.allowance
     if outage_cycles < LEASE_CYCLES:
         reserved = reserved.compute_maximum(unresponsive_router.allowance)
-    world.environment.delays_s[LAST_ROUTER] = None
-    world.stop_controller(world.controllers[0][0])
-    run_cycles(world, outage_cycles)
-    world.start_controller(world.machines[CONTROLLER])
-    world.run_until(world.scheduler.now_s + 5.0)
-    assert list_bridge_cycles(world)[:2] == [outage_cycles + LEASE_CYCLES] * 2
-    granted = sum(world.routers[site].core.allowance.to_dense(len(share)) for site in (2, 3))
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    cluster.stop_controller(cluster.controllers[0][0])
+    run_cycles(cluster, outage_cycles)
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    cluster.run_until(cluster.scheduler.now_s + 5.0)
+    assert list_bridge_cycles(cluster)[:2] == [outage_cycles + LEASE_CYCLES] * 2
+    granted = sum(cluster.routers[site].core.allowance.to_dense(len(share)) for site in (2, 3))
     assert granted == pytest.approx(share - reserved.to_dense(len(share)), abs=0.001)
 
 
 @pytest.mark.parametrize("cycle_count", range(3))
 def test_clone_of_a_live_controller_keeps_the_share(cycle_count):
-    world = start_world()
-    run_cycles(world, cycle_count)
-    original = world.machines[CONTROLLER]
+    cluster = start_cluster()
+    run_cycles(cluster, cycle_count)
+    original = cluster.machines[CONTROLLER]
     clone = replace(original)
-    *majority, minority = (world.machines[NodeId(Role.ROUTER, site)] for site in (2, 3, 4))
-    world.environment.blocked_pairs = [{clone, minority}, *({original, m} for m in majority)]
-    world.start_controller(clone)
-    run_cycles(world, 6)
-    assert list_bridge_cycles(world)[:2] == [cycle_count + 10] * 2
+    *majority, minority = (cluster.machines[NodeId(Role.ROUTER, site)] for site in (2, 3, 4))
+    cluster.environment.blocked_pairs = [{clone, minority}, *({original, m} for m in majority)]
+    cluster.start_controller(clone)
+    run_cycles(cluster, 6)
+    assert list_bridge_cycles(cluster)[:2] == [cycle_count + 10] * 2
 
 
 @pytest.mark.parametrize("restored_sites", [[2], [3], [2, 3]])
 def test_controller_and_routers_that_roll_back_together_keep_the_share(restored_sites):
-    world = start_world()
-    backups = {node: machine.record for node, machine in world.machines.items()}
-    run_cycles(world, 1)
-    world.environment.delays_s[LAST_ROUTER] = None
-    world.environment.draw_surviving_record = lambda machine: backups[machine.node]
-    for process in world.controllers[0][0], *map(world.routers.get, restored_sites):
-        world.crash_process(process)
-    run_cycles(world, 6)
-    assert list_bridge_cycles(world)[:2] == [11, 11]
+    cluster = start_cluster()
+    backups = {node: machine.record for node, machine in cluster.machines.items()}
+    run_cycles(cluster, 1)
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    cluster.environment.draw_surviving_record = lambda machine: backups[machine.node]
+    for process in cluster.controllers[0][0], *map(cluster.routers.get, restored_sites):
+        cluster.crash_process(process)
+    run_cycles(cluster, 6)
+    assert list_bridge_cycles(cluster)[:2] == [11, 11]
 
 
 def test_restarted_controller_sends_no_plan_that_predates_a_drain(monkeypatch):
@@ -220,11 +222,11 @@ def test_restarted_controller_sends_no_plan_that_predates_a_drain(monkeypatch):
         receive_request(router, request, sender)
 
     requests, receive_request = [], RouterProcess.receive_request
-    world = start_world()
-    write_intent(world, IntentKind.LINK_DRAIN, 2)
+    cluster = start_cluster()
+    write_intent(cluster, IntentKind.LINK_DRAIN, 2)
     monkeypatch.setattr(RouterProcess, "receive_request", record_request)
-    restart_controller(world)
-    run_cycles(world, 0.2)
+    restart_controller(cluster)
+    run_cycles(cluster, 0.2)
     assert {each.drained_links for each in requests if isinstance(each, Plan)} == {(2,)}
 
 
@@ -232,30 +234,30 @@ def test_solver_failure_renews_no_lease(monkeypatch):
     def fail_planning(*_):
         raise PlanningError("planted")
 
-    world = start_world()
+    cluster = start_cluster()
     monkeypatch.setattr(contended_network.AdversarialPlanner, "compute_routings", fail_planning)
-    run_cycles(world, 4)
-    assert [router.status.kind for router in world.routers.values()] == ["safe"] * 3
+    run_cycles(cluster, 4)
+    assert [router.status.kind for router in cluster.routers.values()] == ["safe"] * 3
 
 
 @pytest.mark.parametrize("offset_s", [-700.0, 400.0])
 def test_router_with_a_wrong_clock_is_left_out_without_overload(offset_s):
-    world = start_world()
-    run_cycles(world, 1)
-    world.environment.clock_offsets_s[LAST_ROUTER] = offset_s
-    world.crash_process(world.routers[4])
-    run_cycles(world, 7)
-    assert list_bridge_cycles(world) == [12, 12, 5]
-    assert world.routers[4].status.kind == "safe"
+    cluster = start_cluster()
+    run_cycles(cluster, 1)
+    cluster.environment.clock_offsets_s[LAST_ROUTER] = offset_s
+    cluster.crash_process(cluster.routers[4])
+    run_cycles(cluster, 7)
+    assert list_bridge_cycles(cluster) == [12, 12, 5]
+    assert cluster.routers[4].status.kind == "safe"
 
 
 def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migration_left():
-    world = start_world()
-    config = world.deployment.build_controller_config(0)
+    cluster = start_cluster()
+    config = cluster.deployment.build_controller_config(0)
     reduced = Allowance.from_dense(0.1 * config.share)
     table = ReservationTable(config, SETTINGS, version=0)
     for site in 2, 3:
-        reply = RouterReply(1, 0, world.routers[site].status, safe_allowance=reduced)
+        reply = RouterReply(1, 0, cluster.routers[site].status, safe_allowance=reduced)
         table.record_fenced(reply, has_plan_in_flight=False, now_s=0.0)
     now_s = SETTINGS.get_cycle_start(LEASE_CYCLES + 1)
     table.finish_rebuild({4}, now_s)
@@ -264,27 +266,27 @@ def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migratio
 
 @pytest.mark.parametrize("cycle_count", range(3))
 def test_restarted_controller_reserves_the_plan_of_a_wrong_clock(cycle_count):
-    world = start_world()
-    run_cycles(world, cycle_count)
-    world.environment.clock_offsets_s[LAST_ROUTER] = -20 * SETTINGS.cycle_s
-    world.crash_process(world.routers[4])
-    run_cycles(world, 1)
-    restart_controller(world)
-    run_cycles(world, 8)
-    assert world.routers[4].status.kind == "plan"
-    assert list_bridge_cycles(world)[:2] == [cycle_count + 13] * 2
+    cluster = start_cluster()
+    run_cycles(cluster, cycle_count)
+    cluster.environment.clock_offsets_s[LAST_ROUTER] = -20 * SETTINGS.cycle_s
+    cluster.crash_process(cluster.routers[4])
+    run_cycles(cluster, 1)
+    restart_controller(cluster)
+    run_cycles(cluster, 8)
+    assert cluster.routers[4].status.kind == "plan"
+    assert list_bridge_cycles(cluster)[:2] == [cycle_count + 13] * 2
 
 
 def test_late_routers_bring_their_allowances_while_another_stays_missing():
-    world = build_world(5)
+    cluster = build_cluster(5)
     late_router, missing_router = NodeId(Role.ROUTER, 5), NodeId(Role.ROUTER, 6)
-    world.environment.delays_s = {late_router: None, missing_router: None}
-    world.start_nodes()
-    run_cycles(world, 0.1)
-    del world.environment.delays_s[late_router]
-    run_cycles(world, 0.4)
-    share = world.deployment.share[0]
-    held = sum(router.core.allowance.to_dense(len(share)) for router in world.routers.values())
+    cluster.environment.delays_s = {late_router: None, missing_router: None}
+    cluster.start_nodes()
+    run_cycles(cluster, 0.1)
+    del cluster.environment.delays_s[late_router]
+    run_cycles(cluster, 0.4)
+    share = cluster.deployment.share[0]
+    held = sum(router.core.allowance.to_dense(len(share)) for router in cluster.routers.values())
     assert held == pytest.approx(share, abs=0.001)
 
 
@@ -297,8 +299,8 @@ def test_router_that_reports_an_invalid_allowance_counts_as_unresponsive(
             reply = replace(reply, safe_allowance=Allowance(np.int32([arc]), np.array([fraction])))
         send_reply(router, controller, reply)
 
-    world, send_reply = start_world(), RouterProcess._send_reply
+    cluster, send_reply = start_cluster(), RouterProcess._send_reply
     monkeypatch.setattr(RouterProcess, "_send_reply", corrupt_reply)
-    restart_controller(world)
-    run_cycles(world, 1)
-    assert list_bridge_cycles(world) == [5, 5, 4]
+    restart_controller(cluster)
+    run_cycles(cluster, 1)
+    assert list_bridge_cycles(cluster) == [5, 5, 4]

@@ -3,7 +3,7 @@
 import pytest
 
 from checking import contended_network
-from checking.invariants import CheckedWorld
+from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
@@ -24,22 +24,22 @@ class SlowSolveEnvironment(Environment):
 
 def restart_without_stores(time_s, sites, unreachable_node=None):
     """Return the routers that admit traffic halfway through the new controller's first solve."""
-    world = CheckedWorld(
+    cluster = CheckedCluster(
         *contended_network.build_contended_network(len(SITES), True),
         ClusterSettings(),
         [0],
         SlowSolveEnvironment(),
         contended_network.build_adversarial_controller,
     )
-    world.start_nodes()
-    world.run_until(time_s)
-    world.environment.unreachable_node = unreachable_node
-    world.environment.draw_surviving_record = lambda _: None
-    for process in (*(world.routers[site] for site in sites), *world.controllers[0]):
-        world.crash_process(process)
-    world.run_until(time_s + SOLVE_DURATION_S / 2)
-    admitting_sites = [s for s in sites if world.routers[s].core.policies.rate_limit_gbps.any()]
-    world.run_until(6 * world.settings.cycle_s)
+    cluster.start_nodes()
+    cluster.run_until(time_s)
+    cluster.environment.unreachable_node = unreachable_node
+    cluster.environment.draw_surviving_record = lambda _: None
+    for process in (*(cluster.routers[site] for site in sites), *cluster.controllers[0]):
+        cluster.crash_process(process)
+    cluster.run_until(time_s + SOLVE_DURATION_S / 2)
+    admitting_sites = [s for s in sites if cluster.routers[s].core.policies.rate_limit_gbps.any()]
+    cluster.run_until(6 * cluster.settings.cycle_s)
     return tuple(admitting_sites)
 
 

@@ -14,7 +14,7 @@ from checking.contended_network import build_contended_network
 from geltrun.controller.core import Controller
 from geltrun.controller.service import ControllerRuntime
 from geltrun.lab.emulator.feed import TelemetryFeed
-from geltrun.lab.simulation.world import World
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.model.scenario import TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 
@@ -37,12 +37,12 @@ class ReadingController(Controller):
 
 def test_the_simulation_reads_on_request():
     settings = ClusterSettings()
-    world = World(
+    cluster = SimulatedCluster(
         SCENARIO, DEPLOYMENT, settings, [0], lambda _: [].append, build_controller=ReadingController
     )
-    world.start_nodes()
-    world.scheduler.run_until(590)
-    assert world.controllers[0][0].core.read_times_s == pytest.approx([0, 100, 110, 300])
+    cluster.start_nodes()
+    cluster.scheduler.run_until(590)
+    assert cluster.controllers[0][0].core.read_times_s == pytest.approx([0, 100, 110, 300])
 
 
 def test_the_process_reads_on_request():

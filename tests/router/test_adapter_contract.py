@@ -10,8 +10,8 @@ from types import SimpleNamespace
 import grpc
 import pytest
 
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import WriteOutcome
-from geltrun.lab.simulation.world import World
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.node import NodeId
@@ -113,7 +113,7 @@ class SimulationAdapter:
     @asynccontextmanager
     async def start(self, tmp_path, monkeypatch):
         self.statuses, self._replies, self._events = [], [], []
-        self._world = world = World(
+        self._cluster = cluster = SimulatedCluster(
             Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 2),
             DEPLOYMENT,
             ClusterSettings(cycle_s=CYCLE_S, clock_error_s=0.01),
@@ -121,7 +121,7 @@ class SimulationAdapter:
             lambda writer: (self._events if writer == "router-0" else []).append,
         )
         self._controller = SimpleNamespace(
-            machine=world.machines[NodeId.from_name("controller-0")],
+            machine=cluster.machines[NodeId.from_name("controller-0")],
             run_step=lambda step: step(0.0),
             core=SimpleNamespace(
                 receive_reply=lambda reply, _: self._replies.append(reply),
@@ -130,16 +130,16 @@ class SimulationAdapter:
                 ),
             ),
         )
-        world.start_controller = lambda _: world.controllers[0].append(self._controller)
-        world.start_nodes()
+        cluster.start_controller = lambda _: cluster.controllers[0].append(self._controller)
+        cluster.start_nodes()
         yield self
 
     def read_clock(self):
-        return self._world.routers[0].read_clock()
+        return self._cluster.routers[0].read_clock()
 
     async def send_request(self, request, timeout_s=2.0):
         self._replies.clear()
-        self._world.routers[0].receive_request(request, self._controller)
+        self._cluster.routers[0].receive_request(request, self._controller)
         self._run_for(timeout_s)
         return self._replies[-1] if self._replies else None
 
@@ -148,27 +148,27 @@ class SimulationAdapter:
         assert is_done()
 
     def step_clock(self, step_s):
-        self._world.routers[0].step_clock(step_s)
+        self._cluster.routers[0].step_clock(step_s)
 
     def pause_router(self, duration_s):
-        self._world.routers[0].set_paused(True)
+        self._cluster.routers[0].set_paused(True)
         self._run_for(duration_s)
-        self._world.routers[0].set_paused(False)
+        self._cluster.routers[0].set_paused(False)
 
     async def restart_router(self, loses_power):
-        self._world.environment.draw_power_loss = lambda _: loses_power
-        self._world.crash_process(self._world.routers[0])
+        self._cluster.environment.draw_power_loss = lambda _: loses_power
+        self._cluster.crash_process(self._cluster.routers[0])
         self._run_for(0.001)
 
     def fill_disk(self):
         outcome = WriteOutcome(is_stored=False, is_reported=False)
-        self._world.environment.draw_write_outcome = lambda _: outcome
+        self._cluster.environment.draw_write_outcome = lambda _: outcome
 
     def list_changes(self):
         return [event for event in self._events if isinstance(event, ForwardingChanged)]
 
     def _run_for(self, duration_s):
-        self._world.scheduler.run_until(self._world.scheduler.now_s + duration_s)
+        self._cluster.scheduler.run_until(self._cluster.scheduler.now_s + duration_s)
 
 
 @pytest.fixture(params=[ProcessAdapter, SimulationAdapter])

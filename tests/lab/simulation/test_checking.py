@@ -7,7 +7,7 @@ import pytest
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import Bounds, explore_executions
 from checking.fuzzing import FaultSchedule
-from checking.invariants import CheckedWorld, InvariantError
+from checking.invariants import CheckedCluster, InvariantError
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
 from geltrun.model.events import FaultChanged, ForwardingChanged
@@ -42,11 +42,11 @@ def find_broken_invariant(seed, build_schedule=FaultSchedule):
 
 def run_unchecked(seed):
     with pytest.MonkeyPatch.context() as monkeypatch:
-        monkeypatch.setattr(CheckedWorld, "_check_invariant", lambda *_: None)
-        monkeypatch.setattr(CheckedWorld, "_check_state", lambda _: None)
+        monkeypatch.setattr(CheckedCluster, "_check_invariant", lambda *_: None)
+        monkeypatch.setattr(CheckedCluster, "_check_state", lambda _: None)
         schedule = build_verifiable_schedule(seed)
         schedule.run()
-    return schedule.world
+    return schedule.cluster
 
 
 def has_observable_overload(seed):
@@ -54,12 +54,12 @@ def has_observable_overload(seed):
 
     A broken share may overload no link, and the nodes' timestamps cannot show a shorter overlap.
     """
-    world, loads_gbps = run_unchecked(seed), {}
-    topology = world.scenario.topology
+    cluster, loads_gbps = run_unchecked(seed), {}
+    topology = cluster.scenario.topology
     capacity_gbps, offered_gbps = topology.compute_arc_capacity(), np.full(topology.site_count, 1e3)
     since_s = np.full(topology.arc_count, math.inf)
-    for time_s, writer, event in world.history:
-        if time_s - since_s.min() > 2 * world.settings.clock_error_s:
+    for time_s, writer, event in cluster.history:
+        if time_s - since_s.min() > 2 * cluster.settings.clock_error_s:
             return True
         if isinstance(event, ForwardingChanged):
             flow_gbps = event.policies.compute_path_flow(offered_gbps)
@@ -74,13 +74,13 @@ def has_observable_overload(seed):
 
 
 def write_unchecked_run(seed, root):
-    world, directory = run_unchecked(seed), RunDirectory(root)
-    write_scenario(world.scenario, directory.scenario_directory)
-    write_deployment(world.deployment, directory.deployment_directory)
-    directory.write_manifest(RunManifest(world.settings, world.get_cycle(), is_simulated=True))
-    writers = {writer for _, writer, _ in world.history}
+    cluster, directory = run_unchecked(seed), RunDirectory(root)
+    write_scenario(cluster.scenario, directory.scenario_directory)
+    write_deployment(cluster.deployment, directory.deployment_directory)
+    directory.write_manifest(RunManifest(cluster.settings, cluster.get_cycle(), is_simulated=True))
+    writers = {writer for _, writer, _ in cluster.history}
     logs = {writer: EventLogWriter(directory.get_event_log_path(writer)) for writer in writers}
-    for _, writer, event in world.history:
+    for _, writer, event in cluster.history:
         logs[writer].append(event)
     return root
 
@@ -103,7 +103,7 @@ def test_a_deposed_instance_that_regains_a_quorum_is_noticed():
 def test_a_seed_replays_its_schedule():
     first, second = FaultSchedule(7), FaultSchedule(7)
     assert first.run() == second.run()
-    histories = [re.sub("wall_s=.*", "", s.world.format_history()) for s in (first, second)]
+    histories = [re.sub("wall_s=.*", "", s.cluster.format_history()) for s in (first, second)]
     assert histories[0] == histories[1]
     assert "PlanAcknowledged" in histories[0]
 
@@ -168,8 +168,8 @@ class ShareFaultSchedule(DynamicShareSchedule):
         for kind, start_fault in self._list_faults().items():
             if kind in ("share_owner_restart", "share_replay"):
                 self._schedule_fault(kind, start_fault)
-        self.world.start_nodes()
-        self.world.run_until(self.world.settings.get_cycle_start(5))
+        self.cluster.start_nodes()
+        self.cluster.run_until(self.cluster.settings.get_cycle_start(5))
 
 
 @pytest.mark.parametrize("plant_bug", planted_bugs.SHARE_BUGS)

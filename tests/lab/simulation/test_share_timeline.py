@@ -4,7 +4,7 @@ from geltrun.lab.simulation.share_timeline import ShareChange, ShareTimeline
 from geltrun.model.shares import RouterShares
 
 
-def test_a_slices_world_learns_that_an_owner_forgot_its_grants(tmp_path):
+def test_a_slices_cluster_learns_that_an_owner_forgot_its_grants(tmp_path):
     timeline = ShareTimeline(tmp_path)
     shares = RouterShares(b"ab", np.ones((1, 1)), has_unknown_grants=True)
     timeline.write_cycle(0, [ShareChange(1.0, 2, shares)])

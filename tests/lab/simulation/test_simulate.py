@@ -13,10 +13,10 @@ from checking.contended_network import (
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
 from geltrun.lab.generator.presets import generate_scenario
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, HOP_PROCESSING_S
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
-from geltrun.lab.simulation.world import World
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged
 from geltrun.model.plan import ForwardingKind
@@ -42,7 +42,7 @@ def simulate_contended_network(faults, slices=(EDGE_SLICE,), cycle_count=8):
     """Return the logs by writer. Sites 2 and 3 are the edge slice."""
     scenario, deployment = build_contended_network(2, is_saturated=False)
     logs = defaultdict(list)
-    world = World(
+    cluster = SimulatedCluster(
         replace(scenario, faults=tuple(faults)),
         deployment,
         SETTINGS,
@@ -50,9 +50,9 @@ def simulate_contended_network(faults, slices=(EDGE_SLICE,), cycle_count=8):
         lambda writer: logs[writer].append,
         build_controller=build_adversarial_controller,
     )
-    ScenarioFaults(world).schedule_faults()
-    world.start_nodes()
-    world.scheduler.run_until(SETTINGS.get_cycle_start(cycle_count))
+    ScenarioFaults(cluster).schedule_faults()
+    cluster.start_nodes()
+    cluster.scheduler.run_until(SETTINGS.get_cycle_start(cycle_count))
     return logs
 
 
@@ -102,7 +102,7 @@ def test_a_router_is_empty_after_a_lost_disk_but_not_after_a_restart():
     assert list_change_times(logs["router-3"], ForwardingKind.EMPTY) == []
 
 
-def test_a_world_of_one_slice_forwards_like_its_part_of_the_whole():
+def test_a_cluster_of_one_slice_forwards_like_its_part_of_the_whole():
     faults = [Fault(FaultKind.LINK_DOWN, 1, 1, 3), Fault(FaultKind.ROUTER_RESTART, 0, 4, 6)]
     part, whole = (simulate_contended_network(faults, slices) for slices in ([0], [0, 1]))
     for writer in "router-2", "router-3":

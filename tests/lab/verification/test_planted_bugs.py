@@ -6,7 +6,7 @@ from dataclasses import replace
 import pytest
 
 from checking.fuzzing import FaultSchedule
-from checking.invariants import CheckedWorld
+from checking.invariants import CheckedCluster
 from geltrun.controller import rollout
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
@@ -73,11 +73,11 @@ def describe_violations(seed):
     schedule, events = FaultSchedule(seed), defaultdict(list)
     schedule.has_wrong_clocks = False
     schedule.run()
-    world = schedule.world
-    for _, writer, event in world.history:
+    cluster = schedule.cluster
+    for _, writer, event in cluster.history:
         events[writer].append(event)
-    manifest = RunManifest(world.settings, world.get_cycle(), is_simulated=True)
-    history = History.from_events(world.deployment, manifest, events)
+    manifest = RunManifest(cluster.settings, cluster.get_cycle(), is_simulated=True)
+    history = History.from_events(cluster.deployment, manifest, events)
     verdicts = check_durability(history), check_fallback(history)
     return " ".join(verdict.detail for verdict in verdicts if verdict.status == "violated")
 
@@ -100,6 +100,6 @@ def test_the_correct_protocol_raises_no_alarm():
 )
 def test_a_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
     for method in "_check_invariant", "_check_state", "run_until_recovered":
-        monkeypatch.setattr(CheckedWorld, method, lambda *_: None)
+        monkeypatch.setattr(CheckedCluster, method, lambda *_: None)
     plant_bug(monkeypatch)
     assert any(expected_text in describe_violations(seed) for seed in range(100))

@@ -32,14 +32,14 @@ def test_lapsed_grants_are_exported_until_they_are_renewed(tmp_path):
 def test_the_arcs_of_a_stopped_router_do_not_count_as_ungranted():
     ring = Ring()
     ring.run_until(10)
-    ring.world.stop_router(5)
+    ring.cluster.stop_router(5)
     ring.run_until(200)
     assert not ring.get_granted_share(2).all()
     assert [event.ungranted_arc_count for event in list_grant_events(ring)] == [0]
 
 
 def test_exhaustion_is_relative_to_the_share_in_force():
-    core = Ring().world.routers[2].core
+    core = Ring().cluster.routers[2].core
     state = RouterState(
         core.get_status(),
         core.policies,

@@ -50,7 +50,7 @@ def test_commands_in_any_permitted_order_are_safe_under_faults():
 def test_many_migration_steps_complete_safely_under_short_faults():
     schedules = [operator.MigrationSchedule(seed) for seed in range(1, 16)]
     assert np.median([schedule.run() for schedule in schedules]) == 1
-    logged = [event for schedule in schedules for *_, event in schedule.world.history]
+    logged = [event for schedule in schedules for *_, event in schedule.cluster.history]
     assert sum(isinstance(event, MigrationStepApplied) for event in logged) > 200
 
 

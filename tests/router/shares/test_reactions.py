@@ -6,8 +6,8 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
-from geltrun.lab.simulation.world import World
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import ClockStepped, RolloutFinished
@@ -48,7 +48,7 @@ class Ring(Environment):
         traffic = build_traffic([[40, 40]] * 2 + [[10, 150]] * 8)
         telemetry = TelemetrySettings(peak_read_loss=0.0)
         scenario = Scenario(TOPOLOGY, traffic, traffic, 2, telemetry=telemetry, rows_per_cycle=10)
-        self.world = World(
+        self.cluster = SimulatedCluster(
             scenario,
             provision_ring(),
             ClusterSettings(share_mode=ShareMode.DYNAMIC),
@@ -57,7 +57,7 @@ class Ring(Environment):
             self,
             has_share_agents=True,
         )
-        self.world.start_nodes()
+        self.cluster.start_nodes()
 
     def draw_share_delays(self, receiver, message):
         self.messages[type(message)] = receiver, message
@@ -65,17 +65,19 @@ class Ring(Environment):
 
     def run_until(self, time_s):
         def check_capacity():
-            routers = self.world.routers.values()
+            routers = self.cluster.routers.values()
             assert sum(each.core.allowance.to_dense(12) for each in routers).max() <= 1
 
-        self.world.scheduler.run_until(time_s, check_capacity)
+        self.cluster.scheduler.run_until(time_s, check_capacity)
 
     def get_admitted_gbps(self, site):
-        offered_gbps = self.world.scenario.get_offered_rates(site, 0, self.world.scheduler.now_s)
-        return self.world.routers[site].core.policies.compute_path_flow(offered_gbps).sum()
+        offered_gbps = self.cluster.scenario.get_offered_rates(
+            site, 0, self.cluster.scheduler.now_s
+        )
+        return self.cluster.routers[site].core.policies.compute_path_flow(offered_gbps).sum()
 
     def get_granted_share(self, site):
-        return decode_granted_share(self.world.routers[site].status.granted_units, 12)
+        return decode_granted_share(self.cluster.routers[site].status.granted_units, 12)
 
     def count_replans(self, since_s):
         rollouts = [each for each in self.events if isinstance(each[1], RolloutFinished)]
@@ -107,11 +109,11 @@ def test_grants_reach_every_router_if_only_the_relays_cannot_reach_each_other():
 def test_a_restarted_process_keeps_its_grants_while_another_router_is_down(site):
     ring = Ring()
     ring.run_until(50)
-    ring.world.stop_router(5)
+    ring.cluster.stop_router(5)
     ring.run_until(153)
     expected = [ring.get_granted_share(each) for each in range(5)]
-    ring.world.stop_router(site)
-    ring.world.start_router(site)
+    ring.cluster.stop_router(site)
+    ring.cluster.start_router(site)
     for time_s in 153.2, 156, 170:
         ring.run_until(time_s)
         for each in range(5):
@@ -122,9 +124,9 @@ def test_a_restarted_process_keeps_its_grants_while_another_router_is_down(site)
 def test_a_router_regains_its_shares_within_five_seconds_of_a_power_loss(site):
     ring = Ring()
     ring.run_until(103)
-    ring.world.stop_router(site)
-    ring.world.share_network.checkpoints.clear()
-    ring.world.start_router(site)
+    ring.cluster.stop_router(site)
+    ring.cluster.share_network.checkpoints.clear()
+    ring.cluster.start_router(site)
     ring.run_until(108)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
@@ -133,16 +135,16 @@ def test_a_router_regains_its_shares_within_five_seconds_of_a_power_loss(site):
 def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_restart):
     ring = Ring(lambda receiver, message: receiver == 5 and message.sent_at_s > 103)
     ring.run_until(103)
-    expected = ring.world.routers[2].core.shares.policer_share
+    expected = ring.cluster.routers[2].core.shares.policer_share
     if is_restart:
-        ring.world.stop_router(2)
-        ring.world.share_network.checkpoints.clear()
-        ring.world.start_router(2)
+        ring.cluster.stop_router(2)
+        ring.cluster.share_network.checkpoints.clear()
+        ring.cluster.start_router(2)
         expected = provision_ring().share[:, TOPOLOGY.find_outgoing_arcs(2)]
     else:
-        ring.world.routers[2].step_clock(20.0)
+        ring.cluster.routers[2].step_clock(20.0)
     ring.run_until(110)
-    shares = ring.world.routers[2].core.shares
+    shares = ring.cluster.routers[2].core.shares
     assert shares.has_unknown_grants
     assert shares.policer_share == pytest.approx(expected)
 
@@ -153,9 +155,9 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
     ring.run_until(103)
     arcs = TOPOLOGY.find_outgoing_arcs(2)
     expected = [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)]
-    ring.world.routers[2].step_clock(step_s)
+    ring.cluster.routers[2].step_clock(step_s)
     ring.run_until(106)
-    ring.world.routers[2].step_clock(-step_s)
+    ring.cluster.routers[2].step_clock(-step_s)
     for time_s in range(107, 145):
         ring.run_until(time_s)
         assert [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)] == expected, time_s
@@ -180,7 +182,7 @@ def test_a_heal_causes_at_most_two_replans():
     for time_s, is_failed in (92, True), (142, False):
         for link in 0, 3:
             ring.run_until(time_s + link / 10)
-            ring.world.link_layer.set_link_failure(link, is_failed)
+            ring.cluster.link_layer.set_link_failure(link, is_failed)
     ring.run_until(149.9)
     assert 1 <= ring.count_replans(since_s=142) <= 2
     assert ring.get_admitted_gbps(2) == pytest.approx(150)

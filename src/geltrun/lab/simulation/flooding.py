@@ -168,7 +168,7 @@ class LinkLayer:
 
 
 class TransitSpeaker:
-    """One run of a router of a slice that another world simulates. Here it is only a neighbour."""
+    """One run of a router whose slice is simulated elsewhere. Here it is only a neighbour."""
 
     def __init__(
         self, site: int, synchronizer: Synchronizer, link_layer: LinkLayer, scheduler: Scheduler

@@ -50,7 +50,7 @@ class _CrashError(BaseException):
 
 
 class ProcessHost(Protocol):
-    """What a process uses of its ``World``."""
+    """What a process uses of its ``SimulatedCluster``."""
 
     deployment: Deployment
     settings: ClusterSettings
@@ -74,19 +74,19 @@ class ProcessHost(Protocol):
 
 
 class Process(ABC):
-    def __init__(self, world: ProcessHost, machine: Machine) -> None:
-        self.world = world
+    def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
+        self.cluster = cluster
         self.machine = machine
         self.node = machine.node
         self.is_alive = True
         self.step_count = 0
-        self._clock_offset_s = world.environment.draw_clock_offset(self.node)
+        self._clock_offset_s = cluster.environment.draw_clock_offset(self.node)
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time
         self._paused_at_s = self._total_pause_s = 0.0
 
     def read_clock(self) -> float:
-        return self.world.scheduler.now_s + self._clock_offset_s
+        return self.cluster.scheduler.now_s + self._clock_offset_s
 
     @property
     def is_paused(self) -> bool:
@@ -97,7 +97,7 @@ class Process(ABC):
         self.run_step(lambda _: None)
 
     def schedule_step(self, delay_s: float, step: Step) -> None:
-        self.world.scheduler.call_later(delay_s, partial(self.run_step, step))
+        self.cluster.scheduler.call_later(delay_s, partial(self.run_step, step))
 
     def run_step(self, step: Step) -> None:
         if self._paused_steps is not None:
@@ -106,14 +106,14 @@ class Process(ABC):
             self.step_count += 1
             try:
                 self._set_timer(self._execute_step(step, self.read_clock()))
-                if self.world.environment.draw_crash(self.node):
+                if self.cluster.environment.draw_crash(self.node):
                     raise _CrashError
             except _CrashError:
-                self.world.crash_process(self)
+                self.cluster.crash_process(self)
 
     def set_paused(self, is_paused: bool) -> None:
         """A paused process receives its inputs when it resumes, as from socket buffers."""
-        now_s = self.world.scheduler.now_s
+        now_s = self.cluster.scheduler.now_s
         if self._paused_steps is not None:
             self._total_pause_s += now_s - self._paused_at_s
         self._paused_at_s = now_s
@@ -132,7 +132,7 @@ class Process(ABC):
             if self._timer_s == timer_s:
                 self._timer_s = math.inf
 
-        scheduler = self.world.scheduler
+        scheduler = self.cluster.scheduler
         timer_s = max(deadline_s - self._clock_offset_s, scheduler.now_s + _TIMER_RESOLUTION_S)
         if timer_s < self._timer_s:
             self._timer_s = timer_s
@@ -148,29 +148,29 @@ class Process(ABC):
 
 
 class RouterProcess(Process):
-    def __init__(self, world: ProcessHost, machine: Machine, is_first_start: bool) -> None:
-        super().__init__(world, machine)
-        config = world.deployment.build_router_config(self.node.index)
-        boot_nonce, now_s = world.create_nonce(self.node), self.read_clock()
+    def __init__(self, cluster: ProcessHost, machine: Machine, is_first_start: bool) -> None:
+        super().__init__(cluster, machine)
+        config = cluster.deployment.build_router_config(self.node.index)
+        boot_nonce, now_s = cluster.create_nonce(self.node), self.read_clock()
         self.core = Router(
             config,
-            world.settings,
+            cluster.settings,
             machine.record,
             machine.log,
             now_s,
             boot_nonce,
             is_first_start,
-            partial(world.load_router_config, config.site),
+            partial(cluster.load_router_config, config.site),
             has_marker=machine.record == machine.marked_record,
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
-        has_share_agent = world.share_network is not None
-        checkpoints = world.share_network.checkpoints if world.share_network else {}
+        has_share_agent = cluster.share_network is not None
+        checkpoints = cluster.share_network.checkpoints if cluster.share_network else {}
         self.sequencer = Sequencer(
             self.core,
-            world.settings,
+            cluster.settings,
             machine.log,
             self._read_clocks(),
             has_share_agent,
@@ -218,7 +218,7 @@ class RouterProcess(Process):
 
     def _read_clocks(self) -> ClockReading:
         """A simulated router does not poll its clocks, so it counts as running unless paused."""
-        true_s = self.world.scheduler.now_s
+        true_s = self.cluster.scheduler.now_s
         return ClockReading(self.read_clock(), true_s, true_s - self._total_pause_s)
 
     def _execute_step(self, step: Step, now_s: float) -> float:
@@ -228,19 +228,19 @@ class RouterProcess(Process):
         if output.record is not None:
             self._start_write(output.record)
         if output.status:
-            for controller in self.world.controllers[self.slice_index]:
+            for controller in self.cluster.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
-        if self.world.share_network:
-            self.world.share_network.checkpoints[self.node.index] = output.share_checkpoint
-            self.world.share_network.send_messages(output.envelopes)
-        self.world.link_layer.send_updates(self.node.index, self)
+        if self.cluster.share_network:
+            self.cluster.share_network.checkpoints[self.node.index] = output.share_checkpoint
+            self.cluster.share_network.send_messages(output.envelopes)
+        self.cluster.link_layer.send_updates(self.node.index, self)
         return self.sequencer.get_next_deadline()
 
     def _start_write(self, record: bytes) -> None:
         def finish_write(now_s: float) -> None:
             self.sequencer.finish_write(self._complete_write(record, outcome), now_s)
 
-        outcome = self.world.environment.draw_write_outcome(self.node)
+        outcome = self.cluster.environment.draw_write_outcome(self.node)
         self.schedule_step(outcome.duration_s, finish_write)
 
     def _send_reply(self, controller: ControllerProcess, reply: RouterReply) -> None:
@@ -248,40 +248,40 @@ class RouterProcess(Process):
 
     def _send_step(self, controller: ControllerProcess, step: Step) -> None:
         deliver_message = partial(controller.run_step, step)
-        self.world.send_message(self.machine, controller.machine, deliver_message)
+        self.cluster.send_message(self.machine, controller.machine, deliver_message)
 
 
 class ControllerProcess(Process):
     """Also its core's ``Store``. A write takes no virtual time, because the core blocks on it."""
 
-    def __init__(self, world: ProcessHost, machine: Machine) -> None:
-        super().__init__(world, machine)
+    def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
+        super().__init__(cluster, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
-        self._read_schedule = ReadSchedule(world.settings)
+        self._read_schedule = ReadSchedule(cluster.settings)
 
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
         """The first step. It writes to the disk, so the process can crash in it."""
-        config = self.world.deployment.build_controller_config(self.node.index)
-        nonce = self.world.create_nonce(self.node)
+        config = self.cluster.deployment.build_controller_config(self.node.index)
+        nonce = self.cluster.create_nonce(self.node)
         self.core = build_controller(
-            config, self.world.settings, self, self._log_event, now_s, nonce
+            config, self.cluster.settings, self, self._log_event, now_s, nonce
         )
 
     def load(self) -> bytes | None:
         return self.machine.record
 
     def save(self, record: bytes) -> None:
-        if not self._complete_write(record, self.world.environment.draw_write_outcome(self.node)):
+        if not self._complete_write(record, self.cluster.environment.draw_write_outcome(self.node)):
             raise StoreError(f"simulated write failure on {self.node}")
 
     def read_telemetry(self, now_s: float) -> None:
         """Pass the core the read that is due, if any."""
-        world, read = self.world, self._get_next_read()
-        due_at_s = world.settings.get_time(read.last_cycle, read.offset_s)
-        is_due = due_at_s < world.scheduler.now_s + _TIMER_RESOLUTION_S
-        if is_due and self.node.index not in world.partitioned_slices:
+        cluster, read = self.cluster, self._get_next_read()
+        due_at_s = cluster.settings.get_time(read.last_cycle, read.offset_s)
+        is_due = due_at_s < cluster.scheduler.now_s + _TIMER_RESOLUTION_S
+        if is_due and self.node.index not in cluster.partitioned_slices:
             started_s = time.perf_counter()
-            feed = world.feeds[self.node.index]
+            feed = cluster.feeds[self.node.index]
             samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s)
             self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
             self._read_schedule.record_read(read)
@@ -290,14 +290,16 @@ class ControllerProcess(Process):
     def _get_next_read(self) -> Read:
         requested_at_s = self.core.get_next_read_time()  # the feed waits for it on its own clock
         # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
-        return self._read_schedule.get_next_read(requested_at_s, self.world.scheduler.now_s + 1e-9)
+        return self._read_schedule.get_next_read(
+            requested_at_s, self.cluster.scheduler.now_s + 1e-9
+        )
 
     def _get_read_deadline(self) -> float:
-        """Return when a read inside the cycle is due. The world schedules each cycle's own."""
+        """Return when a read inside the cycle is due. The cluster schedules each cycle's own."""
         read = self._get_next_read()
-        if not read.offset_s or self.node.index in self.world.partitioned_slices:
+        if not read.offset_s or self.node.index in self.cluster.partitioned_slices:
             return math.inf
-        return self.world.settings.get_time(read.last_cycle, read.offset_s) + self._clock_offset_s
+        return self.cluster.settings.get_time(read.last_cycle, read.offset_s) + self._clock_offset_s
 
     def _execute_step(self, step: Step, now_s: float) -> float:
         started_s = time.perf_counter()
@@ -305,17 +307,17 @@ class ControllerProcess(Process):
         if self._get_read_deadline() < now_s + _TIMER_RESOLUTION_S:
             self.read_telemetry(now_s)
         for request in self.core.advance(now_s):
-            router = self.world.machines[NodeId(Role.ROUTER, request.headend)]
-            self.world.send_message(self.machine, router, partial(self._deliver_request, request))
+            router = self.cluster.machines[NodeId(Role.ROUTER, request.headend)]
+            self.cluster.send_message(self.machine, router, partial(self._deliver_request, request))
         if job := self.core.start_planning(now_s):
-            duration_s = self.world.environment.draw_solve_duration(self.node)
+            duration_s = self.cluster.environment.draw_solve_duration(self.node)
             self.schedule_step(duration_s, partial(self.core.finish_planning, job.run()))
         self._wall_s += time.perf_counter() - started_s
         return min(self.core.get_next_deadline(), self._get_read_deadline())
 
     def _deliver_request(self, request: RouterRequest) -> None:
         # Unlike on a TCP connection, a delayed request also reaches a router that has restarted.
-        if router := self.world.routers.get(request.headend):
+        if router := self.cluster.routers.get(request.headend):
             router.receive_request(request, self)
 
     def _log_event(self, event: Event) -> None:

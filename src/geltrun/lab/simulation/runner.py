@@ -1,4 +1,4 @@
-"""Simulate a scenario with one world per slice, in parallel, and write the nodes' event logs."""
+"""Simulate a scenario with one cluster per slice, in parallel, and write the nodes' event logs."""
 
 import tempfile
 import threading
@@ -10,10 +10,10 @@ from pathlib import Path
 import joblib
 from tqdm import tqdm
 
+from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
 from geltrun.lab.simulation.share_timeline import ShareTimeline
-from geltrun.lab.simulation.world import World
 from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink
 from geltrun.model.node import Role
@@ -84,7 +84,7 @@ def _run_jobs(jobs: Sequence[_SliceJob], worker_count: int, show_progress: bool)
 
 def _simulate_shares(job: _SliceJob, timeline: ShareTimeline) -> None:
     settings = job.manifest.settings
-    world = World(
+    cluster = SimulatedCluster(
         job.scenario,
         job.deployment,
         settings,
@@ -92,11 +92,11 @@ def _simulate_shares(job: _SliceJob, timeline: ShareTimeline) -> None:
         open_log=lambda writer: lambda event: None,
         has_share_agents=settings.share_mode is not ShareMode.STATIC,
     )
-    ScenarioFaults(world).schedule_faults()
-    world.start_nodes()
-    changes = world.share_network.changes if world.share_network else []
+    ScenarioFaults(cluster).schedule_faults()
+    cluster.start_nodes()
+    changes = cluster.share_network.changes if cluster.share_network else []
     for cycle in range(job.manifest.cycle_count):
-        world.scheduler.run_until(settings.get_cycle_start(cycle + 1))
+        cluster.scheduler.run_until(settings.get_cycle_start(cycle + 1))
         timeline.write_cycle(cycle, changes)
         changes.clear()
 
@@ -109,14 +109,14 @@ def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path
             path = job.run_directory.get_event_log_path(writer)
             return stack.enter_context(closing(EventLogWriter(path))).append
 
-        world = World(
+        cluster = SimulatedCluster(
             job.scenario, job.deployment, settings, [job.slice_index], open_log, job.environment
         )
-        ScenarioFaults(world).schedule_faults()
-        world.start_nodes()
+        ScenarioFaults(cluster).schedule_faults()
+        cluster.start_nodes()
         for cycle in range(job.manifest.cycle_count):
-            world.replay_shares(timeline.wait_for_cycle(cycle))
-            world.scheduler.run_until(settings.get_cycle_start(cycle + 1))
+            cluster.replay_shares(timeline.wait_for_cycle(cycle))
+            cluster.scheduler.run_until(settings.get_cycle_start(cycle + 1))
             progress_file.write(b".")
 
 

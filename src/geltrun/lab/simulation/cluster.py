@@ -1,6 +1,6 @@
 """The controllers and routers of some slices, and the network between them.
 
-Only link state and shares pass between slices, and neither depends on a plan. So a world of one
+Only link state and shares pass between slices, and neither depends on a plan. So a cluster of one
 slice, in which the other sites only speak those two protocols, behaves like its part of the whole.
 It can also replay its shares from a ``share_timeline``.
 """
@@ -39,7 +39,7 @@ MIN_CONTROL_DELAY_S = 0.0005
 MAX_CONTROL_DELAY_S = 0.25
 
 
-class World:
+class SimulatedCluster:
     def __init__(
         self,
         scenario: Scenario,
@@ -180,7 +180,7 @@ class World:
         return controller_core.build_initial_record(deployment.build_controller_config(node.index))
 
     def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
-        """A world with several deployments overrides this."""
+        """A cluster with several deployments overrides this."""
         return refuse_migration(selection)
 
     def create_nonce(self, node: NodeId) -> int:
