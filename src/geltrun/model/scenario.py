@@ -79,6 +79,7 @@ class Fault:
     is_creeping: bool = False  # a rogue controller that raises its load gradually
     offset_s: float = 0.0  # of the start and the end, in scenario seconds; less than a cycle
     step_s: float = 0.0  # what a clock_step adds to the router's wall clock
+    instance: int = 0  # which of the slice's controllers a controller fault affects
 
     @property
     def end(self) -> tuple[float, float]:
@@ -102,6 +103,7 @@ class Scenario:
     faults: tuple[Fault, ...] = ()
     latency_bound: LatencyBound = DEFAULT_LATENCY_BOUND
     rows_per_cycle: int = 1
+    controllers_per_slice: int = 1
 
     @property
     def cycle_s(self) -> float:

@@ -55,12 +55,13 @@ def test_round_trip_preserves_every_value(tmp_path):
         scenario,
         faults=(
             *scenario.faults,
-            Fault(FaultKind.CONTROLLER_ROGUE, 2, 1, is_creeping=True),
+            Fault(FaultKind.CONTROLLER_ROGUE, 2, 1, is_creeping=True, instance=1),
             Fault(FaultKind.ROUTER_POWER_LOSS, 5, 1, 1),
             Fault(FaultKind.CLOCK_STEP, 4, 1, 3, step_s=-20.5),
             Fault(FaultKind.SHARE_OUTAGE, 1, 2),
             Fault(FaultKind.SHARE_ROGUE, 0, 2, 4),
         ),
+        controllers_per_slice=2,
         telemetry=TelemetrySettings(TelemetryModel.OWN_LOW, 0.3, 0.0),
     )
     write_scenario(generate_scenario("demo"), tmp_path)
@@ -149,6 +150,7 @@ def test_user_files_are_not_overwritten(directory):
         ("scenario.toml", STEP_EVENT, "clock_step requires the key step_s"),
         ("scenario.toml", STEP_EVENT + "step_s = nan", "step_s is nan"),
         ("scenario.toml", KILL_EVENT + "slice = 0\nstep_s = 1", "unknown key 'step_s'"),
+        ("scenario.toml", KILL_EVENT + "slice = 0\ninstance = 1", "instance is 1"),
         ("history.npz", "text", "not a zip file"),
     ],
 )

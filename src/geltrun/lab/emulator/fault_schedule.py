@@ -40,10 +40,10 @@ def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> li
             end_s = settings.get_time(int(end_cycle), fault.offset_s)
             changes.append(FaultChange(end_s, fault, is_active=False))
 
-    active_count: Counter[tuple[FaultKind, int]] = Counter()
+    active_count: Counter[tuple[FaultKind, int, int]] = Counter()
     merged_changes = []
     for change in sorted(changes, key=lambda change: (change.time_s, not change.is_active)):
-        key = change.fault.kind, change.fault.target
+        key = change.fault.kind, change.fault.target, change.fault.instance
         active_count[key] += 1 if change.is_active else -1
         if active_count[key] == int(change.is_active) or key[0] is FaultKind.CLOCK_STEP:
             merged_changes.append(change)

@@ -14,6 +14,7 @@ from msgspec import Meta
 from geltrun.model.classes import LatencyBound
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PATHS_PER_DEMAND, MAX_TIME_S, check_count
+from geltrun.model.node import Role
 from geltrun.model.scenario import (
     ROUTER_CRASHES,
     SCHEDULABLE_FAULTS,
@@ -39,6 +40,7 @@ MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
 MAX_DOT_COUNT = 100_000
 MAX_DOTS_PER_LINE = 64
 MAX_ROWS_PER_CYCLE = 3600
+MAX_CONTROLLERS_PER_SLICE = 8
 MAX_CLOCK_STEP_S = 2.0**32
 
 _TELEMETRY_TYPES = {
@@ -112,6 +114,7 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
     types = {
         "format_version": _build_integer_type(1, FORMAT_VERSION),
         "slice_count": _build_integer_type(1),
+        "controllers_per_slice": _build_integer_type(1, MAX_CONTROLLERS_PER_SLICE),
         "paths_per_demand": _build_integer_type(1, MAX_PATHS_PER_DEMAND),
         "seed": _build_integer_type(-(2**63)),
         "cycle_s": Annotated[float, Meta(gt=0, le=MAX_TIME_S)],
@@ -128,10 +131,13 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
         **_convert_table(f"{path}, [telemetry]", settings.get("telemetry", {}), _TELEMETRY_TYPES)
     )
     settings["latency_bound"] = _parse_latency_bound(path, settings.pop("classes", {}))
+    instance_count = settings.get("controllers_per_slice", 1)
     faults = [
         fault
         for number, table in enumerate(settings.pop("events", []), start=1)
-        for fault in _parse_event(f"{path}, event {number}", table, topology, slice_count, cycle_s)
+        for fault in _parse_event(
+            f"{path}, event {number}", table, topology, slice_count, instance_count, cycle_s
+        )
     ]
     if slice_count > topology.site_count:
         logger.warning("%s: slice_count is %d; using one slice per site", path, slice_count)
@@ -166,7 +172,12 @@ def _has_effect(fault: Fault, slice_count: int) -> bool:
 
 
 def _parse_event(
-    location: str, table: dict[str, Any], topology: Topology, slice_count: int, cycle_s: float
+    location: str,
+    table: dict[str, Any],
+    topology: Topology,
+    slice_count: int,
+    instance_count: int,
+    cycle_s: float,
 ) -> list[Fault]:
     """An event on a shared-risk group is one fault per link."""
     if table.get("kind") not in SCHEDULABLE_FAULTS:
@@ -189,6 +200,8 @@ def _parse_event(
         "end_cycle": _build_integer_type(0),
         "offset_s": Annotated[float, Meta(ge=0, le=MAX_TIME_S)],
     }
+    if kind.role is Role.CONTROLLER:
+        types["instance"] = _build_integer_type(0, instance_count - 1)
     if kind is FaultKind.CONTROLLER_ROGUE:
         types["creeping"] = bool
     if kind is FaultKind.CLOCK_STEP:
@@ -205,9 +218,17 @@ def _parse_event(
     whole_cycles, offset_s = divmod(values.get("offset_s", 0.0), cycle_s)
     start_cycle += int(whole_cycles)
     end_cycle = None if end_cycle is None else end_cycle + int(whole_cycles)
-    is_creeping, step_s = values.get("creeping", False), values.get("step_s", 0.0)
     return [
-        Fault(kind, target, start_cycle, end_cycle, is_creeping, offset_s, step_s)
+        Fault(
+            kind,
+            target,
+            start_cycle,
+            end_cycle,
+            is_creeping=values.get("creeping", False),
+            offset_s=offset_s,
+            step_s=values.get("step_s", 0.0),
+            instance=values.get("instance", 0),
+        )
         for target in _find_targets(location, topology, target_key, values[target_key])
     ]
 
@@ -245,15 +266,18 @@ def _convert_table(location: str, table: dict[str, Any], types: dict[str, Any]) 
 def _format_settings(scenario: Scenario) -> str:
     has_classes = scenario.traffic.has_classes or scenario.history.has_classes
     has_unequal_directions = bool(scenario.topology.reverse_capacity_gbps)
+    has_standbys = scenario.controllers_per_slice > 1
     classes = {f"latency_{key}": value for key, value in asdict(scenario.latency_bound).items()}
     # The lowest version that can express the scenario, so that earlier releases can read it.
     format_version = 2 if has_classes or has_unequal_directions else 1
-    if any(fault.kind in _VERSION_3_FAULTS for fault in scenario.faults):
+    kinds = {fault.kind for fault in scenario.faults}
+    if has_standbys or kinds & _VERSION_3_FAULTS:
         format_version = 3
     text = OWNERSHIP_COMMENT + tomli_w.dumps(
         {
             "format_version": format_version,
             "slice_count": scenario.slice_count,
+            **({"controllers_per_slice": scenario.controllers_per_slice} if has_standbys else {}),
             "paths_per_demand": scenario.paths_per_demand,
             "seed": scenario.seed,
             **({"cycle_s": scenario.cycle_s} if scenario.rows_per_cycle > 1 else {}),
@@ -273,6 +297,8 @@ def _format_settings(scenario: Scenario) -> str:
             table["end_cycle"] = int(fault.end_cycle)
         if fault.offset_s:
             table["offset_s"] = float(fault.offset_s)
+        if fault.instance:
+            table["instance"] = int(fault.instance)
         if fault.is_creeping:
             table["creeping"] = True
         if fault.kind is FaultKind.CLOCK_STEP:
