@@ -28,6 +28,7 @@ from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.node.authentication import Authenticator, write_cluster_key
 from geltrun.node.context import STORE_FILE_NAME
 from geltrun.node.entry import NodeOptions
 from geltrun.node.transport import Connector
@@ -129,6 +130,7 @@ def measure_durability(
     settings = ClusterSettings(epoch_s=time.time())
     write_deployment(deployment, directory.deployment_directory)
     directory.write_manifest(RunManifest(settings, 1, is_simulated=False))
+    write_cluster_key(directory.key_path)
     routers = [NodeId(Role.ROUTER, index) for index in range(len(deployment.safe_routings))]
     sender = PlanSender(config, settings, np.random.default_rng(seed))
     with reserve_loopback_ports(routers) as inventory, closing(ProcessGroup()) as group:
@@ -148,11 +150,14 @@ async def _run_kills(
 ) -> Counter[Outcome]:
     config, log_path = sender.config, options.directory.get_event_log_path(options.node)
     fence = Fence(config.deployment_id, config.slice_index, config.site, election_id=1)
+    controller = NodeId(Role.CONTROLLER, config.slice_index)
+    authenticator = Authenticator.from_directory(options.directory, str(controller))
+    connector = Connector(options.inventory, None, authenticator)
     outcomes: Counter[Outcome] = Counter()
     for start_index in trange(kill_count + 1, disable=None):
         log_path.unlink(missing_ok=True)
         process = group.start_node(options)
-        async with Connector(options.inventory, None).open_channel(options.node) as channel:
+        async with connector.open_channel(options.node) as channel:
             client = RouterClient(channel)
             status = (await client.send_request(fence, TIMEOUT_S)).status
             if start_index > 0:

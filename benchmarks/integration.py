@@ -28,6 +28,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Plan, Routing
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.node.authentication import Authenticator
 from geltrun.node.context import NodeContext
 from geltrun.node.entry import run_until_terminated
 from geltrun.node.transport import CHANNEL_OPTIONS, Connector
@@ -75,7 +76,7 @@ def start_router(scenario: Scenario, deployment: Path, site: int) -> Iterator[tu
     node = NodeId(Role.ROUTER, site)
     with reserve_loopback_ports([node]) as inventory:
         arguments = (
-            Connector(inventory, None),
+            Connector(inventory, None, Authenticator("benchmark", str(node))),
             node,
             deployment,
             scenario.get_offered_rates(site, 0),

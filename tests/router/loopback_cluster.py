@@ -22,6 +22,7 @@ from geltrun.model.plan import NO_POLICIES, Allowance, Plan, PolicyTable, Routin
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.traffic import TrafficSeries
+from geltrun.node.authentication import Authenticator
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.context import NodeContext
 from geltrun.node.inventory import Inventory, InventoryEntry, get_node_slice, list_nodes
@@ -149,7 +150,9 @@ class LoopbackCluster:
 
     def _build_connector(self, name):
         credentials = read_credentials(self.directory.certificate_directory, name)
-        return Connector(self._inventory, None if self._has_unix_streams else credentials)
+        if self._has_unix_streams:
+            return Connector(self._inventory, None, Authenticator("square", name, b"cluster key"))
+        return Connector(self._inventory, credentials, Authenticator("square", name))
 
     def _build_context(self, name):
         return NodeContext(

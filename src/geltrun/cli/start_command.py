@@ -27,6 +27,7 @@ def run_command(arguments: argparse.Namespace) -> int:
     nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
     node_options = [build_node_options(arguments, inventory, node) for node in nodes]
     for options in node_options:
+        options.build_connector()  # A node without a key or a certificate would restart forever.
         print(f"Starting {options.node} on {options.get_listen_address()}", flush=True)
 
     async def supervise_forever() -> None:

@@ -7,6 +7,7 @@ owner of the cluster directory can read. See journal/authentication.md.
 import hmac
 import secrets
 from collections.abc import Callable, Iterable, Mapping
+from dataclasses import dataclass, field
 from functools import partialmethod
 from pathlib import Path
 from typing import Any, Self
@@ -36,57 +37,57 @@ def write_cluster_key(path: Path) -> None:
         write_private_file(staging_directory / path.name, secrets.token_hex(32).encode())
 
 
+@dataclass(frozen=True)
 class Authenticator:
-    """The identity ``name`` in the cluster of ``directory``."""
+    """The identity ``name`` in one cluster."""
 
-    def __init__(self, directory: RunDirectory, name: str) -> None:
-        manifest = directory.read_manifest()
-        self.cluster_id = manifest.get_cluster_id()
-        self._name = name
-        self._key_path = directory.key_path
-        self._uses_key = name != OBSERVER and not directory.certificate_directory.exists()
-        # A cluster that version 0.2 configured has no key until all of its nodes are upgraded.
-        self._is_key_required = bool(manifest.cluster_id)
-        self._key: bytes | None = None
-        self._load_key()
+    cluster_id: str
+    name: str
+    key: bytes = field(default=b"", repr=False)  # empty for an observer, and with certificates
+
+    @classmethod
+    def from_directory(cls, directory: RunDirectory, name: str) -> Self:
+        has_key = name != OBSERVER and not directory.certificate_directory.exists()
+        cluster_id = directory.read_manifest().get_cluster_id()
+        return cls(cluster_id, name, _read_cluster_key(directory.key_path) if has_key else b"")
 
     def build_metadata(self, callee: NodeId) -> Metadata:
         metadata = {CLUSTER_METADATA_KEY: self.cluster_id}
-        if key := self._load_key():
-            metadata[CALLER_METADATA_KEY] = self._name
-            metadata[TOKEN_METADATA_KEY] = _compute_token(key, self._name, str(callee))
+        if self.key:
+            metadata[CALLER_METADATA_KEY] = self.name
+            metadata[TOKEN_METADATA_KEY] = _compute_token(self.key, self.name, str(callee))
         return tuple(metadata.items())
 
     def check_cluster(self, metadata: Mapping[str, str]) -> None:
-        """Third-party clients and nodes of version 0.2 send no cluster ID."""
+        """Third-party clients send no cluster ID."""
         cluster_id = metadata.get(CLUSTER_METADATA_KEY, self.cluster_id)
         if cluster_id != self.cluster_id:
             raise InputError(
-                f"the call is for cluster {cluster_id[:40]!r}, but this {self._name} belongs to"
+                f"the call is for cluster {cluster_id[:40]!r}, but this {self.name} belongs to"
                 f" cluster {self.cluster_id!r}"
             )
 
-    def identify_caller(self, metadata: Mapping[str, str]) -> str | None:
-        """Return the token's name, ``OBSERVER`` without a token, or None if there is no key."""
-        if (key := self._load_key()) is None:
-            return None
-        if TOKEN_METADATA_KEY not in metadata:
+    def identify_caller(self, metadata: Mapping[str, str]) -> str:
+        """Return the name that the token proves, or ``OBSERVER`` if it proves none."""
+        if not self.key or TOKEN_METADATA_KEY not in metadata:
             return OBSERVER
         caller = metadata.get(CALLER_METADATA_KEY, "")
-        expected_token = _compute_token(key, caller, self._name)
+        expected_token = _compute_token(self.key, caller, self.name)
         if not hmac.compare_digest(metadata[TOKEN_METADATA_KEY].encode(), expected_token.encode()):
             raise InputError(f"the token of {caller[:40]!r} does not match this cluster's key")
         return caller
 
-    def _load_key(self) -> bytes | None:
-        if self._uses_key and not self._key and (self._is_key_required or self._key_path.exists()):
-            key = read_file(self._key_path, MAX_KEY_BYTES).strip()
-            if len(key) < MIN_KEY_BYTES:
-                raise InputError(
-                    f"{self._key_path} has {len(key)} bytes; expected at least {MIN_KEY_BYTES}"
-                )
-            self._key = key
-        return self._key
+
+def _read_cluster_key(path: Path) -> bytes:
+    if not path.exists():
+        raise InputError(
+            f"{path.parent} has neither certificates nor {path.name}; copy the key from another "
+            "machine of the cluster, or run `geltrun certify`"
+        )
+    key = read_file(path, MAX_KEY_BYTES).strip()
+    if len(key) < MIN_KEY_BYTES:
+        raise InputError(f"{path} has {len(key)} bytes; expected at least {MIN_KEY_BYTES}")
+    return key
 
 
 def _compute_token(key: bytes, caller: str, callee: str) -> str:
@@ -99,9 +100,9 @@ class MetadataChannel:
     gRPC's call credentials require TLS, and its interceptors add a task and a queue to each stream.
     """
 
-    def __init__(self, channel: grpc.aio.Channel, build_metadata: Callable[[], Metadata]) -> None:
+    def __init__(self, channel: grpc.aio.Channel, metadata: Metadata) -> None:
         self._channel = channel
-        self._build_metadata = build_metadata
+        self._metadata = metadata
 
     def __getattr__(self, name: str) -> Any:
         return getattr(self._channel, name)
@@ -116,7 +117,7 @@ class MetadataChannel:
         method = getattr(self._channel, cardinality)(*arguments, **options)
 
         def start_call(*request: Any, metadata: Iterable[Any] | None = None, **options: Any) -> Any:
-            all_metadata = (*(metadata or ()), *self._build_metadata())
+            all_metadata = (*(metadata or ()), *self._metadata)
             return method(*request, metadata=all_metadata, **options)
 
         return start_call

@@ -85,20 +85,18 @@ class NodeContext:
             caller = self._identify_caller(call)
         except InputError as error:
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
-        if caller is not None and caller not in map(str, allowed):
+        if caller not in map(str, allowed):
             detail = f"{caller!r} may not make this call on {self.node}"
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
 
-    def _identify_caller(self, call: Call) -> str | None:
-        """Return None if the cluster has neither certificates nor a key."""
+    def _identify_caller(self, call: Call) -> str:
         authenticator = self.connector.authenticator
         metadata = {key: str(value) for key, value in call.invocation_metadata() or ()}
-        if authenticator:
-            authenticator.check_cluster(metadata)
+        authenticator.check_cluster(metadata)
         peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
         if peer_name or self.connector.credentials:
             return peer_name
-        return authenticator.identify_caller(metadata) if authenticator else None
+        return authenticator.identify_caller(metadata)
 
     def _add_port(self, server: grpc.aio.Server) -> None:
         credentials = self.connector.credentials

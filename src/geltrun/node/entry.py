@@ -67,6 +67,14 @@ class NodeOptions:
                     )
         return entry.address
 
+    def build_connector(self) -> Connector:
+        """Raise ``InputError`` if the node has neither a certificate nor the cluster key."""
+        name = str(self.node)
+        credentials = read_credentials(self.directory.certificate_directory, name)
+        return Connector(
+            self.inventory, credentials, Authenticator.from_directory(self.directory, name)
+        )
+
     @contextmanager
     def lock_node(self, lock_name: str) -> Iterator[None]:
         """Raise ``RunError`` if the node runs already, from this directory or from another."""
@@ -109,14 +117,10 @@ def _run_locked_node(
     if options.node.role is Role.ROUTER:
         _limit_malloc_arenas()
     message_counts = configure_logging(options.node, log_path)
-    directory = options.directory
-    credentials = read_credentials(directory.certificate_directory, str(options.node))
-    authenticator = Authenticator(directory, str(options.node))
-    if not credentials and not directory.key_path.exists():
-        logger.warning("calls are not authenticated until %s exists", directory.key_path)
+    directory, connector = options.directory, options.build_connector()
     if options.node.role is not Role.REPLAYER:
         with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
-            store.bind_owner(f"{options.node} of cluster {authenticator.cluster_id}")
+            store.bind_owner(f"{options.node} of cluster {connector.authenticator.cluster_id}")
     directory.log_directory.mkdir(exist_ok=True)
     serve = load_role(options)
     gc.freeze()
@@ -133,7 +137,7 @@ def _run_locked_node(
             directory.deployment_directory,
             options.data_directory,
             event_log,
-            Connector(options.inventory, credentials, authenticator),
+            connector,
             listen_address,
             has_unix_streams=options.has_unix_streams,
         )

@@ -1,7 +1,6 @@
 """gRPC channels and servers with bounded messages, keepalives, backoff and mutual TLS."""
 
 from dataclasses import dataclass, field
-from functools import partial
 from pathlib import Path
 from typing import cast
 
@@ -75,23 +74,20 @@ class Connector:
 
     inventory: Inventory
     credentials: Credentials | None
-    authenticator: Authenticator | None = None
+    authenticator: Authenticator
 
     @classmethod
     def from_directory(cls, directory: RunDirectory, name: str) -> "Connector":
         return cls(
             read_inventory(directory.inventory_path),
             read_credentials(directory.certificate_directory, name),
-            Authenticator(directory, name),
+            Authenticator.from_directory(directory, name),
         )
 
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         """Return a channel that connects on first use and reconnects until it is closed."""
-        channel = self._create_channel(node)
-        if self.authenticator is None:
-            return channel
-        build_metadata = partial(self.authenticator.build_metadata, node)
-        return cast(grpc.aio.Channel, MetadataChannel(channel, build_metadata))
+        metadata = self.authenticator.build_metadata(node)
+        return cast(grpc.aio.Channel, MetadataChannel(self._create_channel(node), metadata))
 
     def _create_channel(self, node: NodeId) -> grpc.aio.Channel:
         address = self.inventory.get_entry(node).address

@@ -7,7 +7,6 @@ import shutil
 import subprocess
 import sys
 from contextlib import suppress
-from dataclasses import replace
 
 import grpc
 import psutil
@@ -120,7 +119,6 @@ def test_calls_and_stores_are_bound_to_their_cluster(root):
     write_cluster_key(rekeyed / "cluster.key")
     with start_command("node", cluster, ROUTER):
         assert send_fence(build_connector(cluster)) is None
-        assert "may not make" in send_fence(replace(build_connector(cluster), authenticator=None))
         for name in (OBSERVER, OPERATOR):
             assert "may not make" in send_fence(build_connector(cluster, name))
         assert "does not match" in send_fence(build_connector(rekeyed))
@@ -147,19 +145,19 @@ def test_clusters_with_one_authority_refuse_each_other(root):
         assert "belongs to cluster" in send_fence(build_connector(other))
 
 
-def test_a_cluster_of_format_1_authenticates_once_it_has_a_key(root):
+def test_a_cluster_of_format_1_starts_only_with_a_key(root, capsys):
     cluster = configure_cluster(root, "cluster")
     manifest = json.loads((cluster / "run.json").read_text()) | {"format_version": 1}
     del manifest["cluster_id"]
     (cluster / "run.json").write_text(json.dumps(manifest))
     (cluster / "cluster.key").unlink()
-    upgraded_peer = build_connector(cluster)
-    released_peer = replace(upgraded_peer, authenticator=None)
+    for command in ["node", cluster, ROUTER], ["start", cluster, "--host", "127.0.0.1"]:
+        assert run_command(*command) == 2
+        assert "neither certificates nor cluster.key" in capsys.readouterr().err
+    write_cluster_key(cluster / "cluster.key")
     with start_command("node", cluster, ROUTER):
-        assert [send_fence(released_peer), send_fence(upgraded_peer)] == [None, None]
-        write_cluster_key(cluster / "cluster.key")
-        assert send_fence(upgraded_peer) is None
-        assert "may not make" in send_fence(released_peer)
+        assert send_fence(build_connector(cluster)) is None
+        assert "may not make" in send_fence(build_connector(cluster, OBSERVER))
 
 
 @pytest.mark.parametrize(
