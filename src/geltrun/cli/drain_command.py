@@ -23,7 +23,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         preview = await Preview.fetch(client, states, deployment, deployment, links, sites)
         if preview.review_change(arguments):
             async with preview.exclude_conflicts(client, states, links, sites, arguments.force):
-                await set_drain(client, states, topology, links, sites, is_drained=True)
+                await set_drain(client, states, links, sites, is_drained=True)
             preview.print_loss()  # while the routers reroute, so that the solver delays no drain
             await wait_until_drained(client, topology, links, sites)
             print("Drained: every router has rerouted.")

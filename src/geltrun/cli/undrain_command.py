@@ -15,7 +15,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         states = await client.fetch_quorum()
         topology = read_network(client.find_active_directory(states)).topology
         links, sites = find_drain_targets(arguments, topology)
-        await set_drain(client, states, topology, links, sites, is_drained=False)
+        await set_drain(client, states, links, sites, is_drained=False)
         print("Undrained.")
 
     return run_operation(arguments, undrain_targets)

@@ -15,8 +15,9 @@ from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 class OperationsService:
     """The server listens before the core exists; ``attach_core`` must follow with no await."""
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(self, context: NodeContext, deployment_id: str) -> None:
         self._context = context
+        self._deployment_id = deployment_id
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_ControllerOperationsServicer_to_server(self, server)
@@ -30,5 +31,7 @@ class OperationsService:
     ) -> operations_pb2.Freeze:
         await self._context.authorize(call, [OBSERVER, OPERATOR])
         return operations_pb2.Freeze(
-            is_frozen=self._core.is_frozen, software_version=SOFTWARE_VERSION
+            is_frozen=self._core.is_frozen,
+            software_version=SOFTWARE_VERSION,
+            deployment_id=self._deployment_id,
         )

@@ -94,7 +94,7 @@ async def _serve_deployment(
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
         # Listening first keeps a second instance on this machine away from the store.
-        operations = OperationsService(context)
+        operations = OperationsService(context, config.deployment_id)
         await stack.enter_async_context(context.serve(operations.add_to_server))
         store = stack.enter_context(closing(SqliteStore(context.store_path)))
         log, instance_nonce = context.event_log.append, secrets.randbits(63)

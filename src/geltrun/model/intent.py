@@ -123,7 +123,7 @@ class OperationalState:
     live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
     share_mode: ShareMode = ShareMode.STATIC  # in force
     are_shares_settled: bool = True  # it grants what headends assume after the next step
-    software_version: str = ""  # empty for 0.2.0 and earlier, which store no records
+    software_version: str = ""
 
 
 def select_latest(records: Iterable[IntentRecord]) -> dict[IntentKey, IntentRecord]:

@@ -105,6 +105,7 @@ class RouterState:
 class ControllerState:
     is_frozen: bool
     software_version: str
+    deployment_id: str
 
 
 class Refusal(StrEnum):

@@ -1,4 +1,4 @@
-"""The version that a node reports. An empty report means 0.2.0 or earlier."""
+"""The version that a node reports."""
 
 from importlib.metadata import version
 

@@ -419,10 +419,8 @@ def test_commit_waits_for_settled_shares(cluster, monkeypatch):
     assert "finish the migration" in switch_shares(cluster, ShareMode.STATIC)
 
 
-def test_shares_stay_static_unless_every_router_supports_others(cluster, monkeypatch):
+def test_shares_stay_static_unless_every_router_responds(cluster):
     assert not switch_shares(cluster, ShareMode.STATIC)
-    patch_state(monkeypatch, cluster, 0, software_version="")
-    assert "upgrade router-0" in switch_shares(cluster, ShareMode.DYNAMIC)
     assert not run_flag_command(cluster, HUB_DRAIN)
     stop_router(cluster, 0)
     assert "no response from router-0" in switch_shares(cluster, ShareMode.DYNAMIC)

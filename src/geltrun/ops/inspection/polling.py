@@ -32,9 +32,6 @@ MAX_NEW_CALLS = 128
 # Added to the timeout as each call's deadline, which bounds a poll whose responses keep arriving.
 MAX_EXTENSION_S = 60.0
 
-# Release 0.2.0 and earlier report no version.
-UNREPORTED_VERSION = "0.2.0 or earlier"
-
 # A node's state, None from a replayer, or an error.
 Reply = RouterState | ControllerState | str | None
 
@@ -85,7 +82,7 @@ class Poller:
             snapshot,
             frozen_slices=snapshot.frozen_slices
             | {node.index for node, state in controllers.items() if state.is_frozen},
-            software_versions={node: name or UNREPORTED_VERSION for node, name in versions.items()},
+            software_versions=versions,
         )
 
     def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:

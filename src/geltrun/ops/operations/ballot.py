@@ -47,8 +47,6 @@ class Ballot:
 
     def read_states(self) -> Command[None]:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
-        if sites := [site for site, state in self.states.items() if not state.software_version]:
-            raise InputError(f"upgrade {format_routers(sites)} first: version 0.2.0 has no ballots")
         self._read_values()
 
     def acquire(self, version: Version, required_deployment_id: str = "") -> Command[None]:

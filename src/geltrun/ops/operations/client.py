@@ -101,20 +101,6 @@ class OperatorClient:
         call = send_deployment(self._get_channel(node), deployment_id, directory, self._timeout_s)
         await _await_response(node, call)
 
-    async def set_legacy_drain(
-        self, site: int, links: Collection[int], includes_site: bool, is_drained: bool
-    ) -> None:
-        request = operations_pb2.DrainRequest(
-            links=links, includes_site=includes_site, is_drained=is_drained
-        )
-        node = NodeId(Role.ROUTER, site)
-        await self._call_legacy(node, "RouterOperations/SetDrain", request.SerializeToString())
-
-    async def set_legacy_freeze(self, slice_index: int, is_frozen: bool) -> None:
-        request = operations_pb2.Freeze(is_frozen=is_frozen)
-        node = NodeId(Role.CONTROLLER, slice_index)
-        await self._call_legacy(node, "ControllerOperations/SetFreeze", request.SerializeToString())
-
     async def close(self) -> None:
         await asyncio.gather(*(channel.close() for channel in self._channels.values()))
 
@@ -156,14 +142,6 @@ class OperatorClient:
             call = stub.GetOperationalState(request, timeout=self._timeout_s)
         response = await _await_response(node, call)
         return decode_operational_state(response) if response else None
-
-    async def _call_legacy(self, node: NodeId, method: str, request: bytes) -> None:
-        """Call a method that only version 0.2.0 and earlier serve."""
-        channel, path = self._get_channel(node), f"/geltrun.v1.{method}"
-        send_request: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes] = channel.unary_unary(path)
-        call = send_request(request, timeout=self._timeout_s)
-        if await _await_response(node, call) is None:
-            raise RunError(f"no response from {node}; repeat the command")
 
     def _get_channel(self, node: NodeId) -> grpc.aio.Channel:
         if node not in self._channels:

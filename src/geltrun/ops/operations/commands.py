@@ -66,7 +66,7 @@ def write_flags(
     states: States, keys: Collection[IntentKey], is_set: bool, version: Version
 ) -> Command[None]:
     """Set or clear ``keys`` on the routers of ``states``, from ``read_quorum``."""
-    sites = {site for site, state in states.items() if state.software_version}
+    sites = set(states)
     required_count = min(COPY_COUNT, len(sites))
     version = raise_version(states, version)
     records = tuple(IntentRecord(key, version, is_set) for key in keys)

@@ -1,11 +1,10 @@
-"""Drain and freeze on a running cluster, whose nodes may be partly upgraded from version 0.2.0."""
+"""Drain and freeze on a running cluster."""
 
 from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager, suppress
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import IntentKey, IntentKind, OperationalState
-from geltrun.model.link_state import select_own_links
 from geltrun.model.topology import Topology
 from geltrun.ops.operations.client import OperatorClient, create_version
 from geltrun.ops.operations.commands import (
@@ -44,7 +43,6 @@ async def propose_removal(
 async def set_drain(
     client: OperatorClient,
     states: States,
-    topology: Topology,
     links: Collection[int],
     sites: Collection[int],
     is_drained: bool,
@@ -54,10 +52,6 @@ async def set_drain(
     if not is_drained:
         keys += _list_keys(_PROPOSAL_KINDS, links, sites)
     await client.run_command(write_flags(states, keys, is_drained, create_version()))
-    for site, state in states.items():
-        own_links = select_own_links(topology, site, links)
-        if not state.software_version and (own_links or site in sites):
-            await client.set_legacy_drain(site, own_links, site in sites, is_drained)
 
 
 async def wait_until_drained(
@@ -83,14 +77,10 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
         raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
     states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
     await client.run_command(write_flags(states, [key], is_frozen, create_version()))
-    controller = await client.fetch_controller_state(slice_index)
-    sites = states.keys() & network.find_slice_sites(slice_index)
-    if controller and not controller.software_version:
-        await client.set_legacy_freeze(slice_index, is_frozen)
-    elif not any(states[site].software_version for site in sites):
+    if states.keys().isdisjoint(network.find_slice_sites(slice_index)):
         raise RunError(
             f"the command has not reached controller-{slice_index}, since none of its routers "
-            "responds with a version after 0.2.0; repeat it once one does"
+            "responds; repeat it once one does"
         )
 
 

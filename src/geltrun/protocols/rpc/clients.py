@@ -96,20 +96,13 @@ class TelemetryClient:
             call.cancel()
 
 
-async def fetch_freeze(
-    channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
-) -> bool:
-    """Return whether the controller on ``channel`` is frozen."""
-    return (await fetch_controller_state(channel, timeout_s, wait_for_ready)).is_frozen
-
-
 async def fetch_controller_state(
     channel: grpc.aio.Channel, timeout_s: float, wait_for_ready: bool = False
 ) -> ControllerState:
     stub = operations_pb2_grpc.ControllerOperationsStub(channel)
     request = operations_pb2.GetFreezeRequest()
     response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
-    return ControllerState(response.is_frozen, response.software_version)
+    return ControllerState(response.is_frozen, response.software_version, response.deployment_id)
 
 
 def get_causal_context(metadata: Iterable[Any] | None) -> bytes:

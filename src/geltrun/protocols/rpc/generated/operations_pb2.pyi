@@ -69,19 +69,11 @@ class GetFreezeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Freeze(_message.Message):
-    __slots__ = ("is_frozen", "software_version")
+    __slots__ = ("is_frozen", "software_version", "deployment_id")
     IS_FROZEN_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
+    DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     is_frozen: bool
     software_version: str
-    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ...) -> None: ...
-
-class DrainRequest(_message.Message):
-    __slots__ = ("links", "includes_site", "is_drained")
-    LINKS_FIELD_NUMBER: _ClassVar[int]
-    INCLUDES_SITE_FIELD_NUMBER: _ClassVar[int]
-    IS_DRAINED_FIELD_NUMBER: _ClassVar[int]
-    links: _containers.RepeatedScalarFieldContainer[int]
-    includes_site: bool
-    is_drained: bool
-    def __init__(self, links: _Optional[_Iterable[int]] = ..., includes_site: bool = ..., is_drained: bool = ...) -> None: ...
+    deployment_id: str
+    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ...) -> None: ...
