@@ -218,15 +218,6 @@ def test_witness_vouches_for_no_sequence_from_its_own_store():
     assert restarted.synchronizer.build_update(0, 100.0).witnessed_sequence == 0
 
 
-@pytest.mark.parametrize("record", [None, INITIAL_RECORD])
-def test_drain_of_the_released_version_survives_a_lost_or_restored_store(record):
-    earlier = LinkAdvertisement(2, 5, (), drained_links=(2,), is_site_drained=True)
-    router = start_router(record, now_s=100.0)
-    for neighbour in 0, 1:
-        router.receive_response(neighbour, LinkStateUpdate((earlier,), witnessed_sequence=5), 100.0)
-    assert send_request(router, FENCE, 100.0).status.advertisements == (earlier,)
-
-
 def test_restarted_router_supersedes_its_earlier_advertisement():
     router = start_router()
     router.receive_advertisements([LinkAdvertisement(2, 10**12, down_links=(2,))], 0.0)
@@ -250,7 +241,7 @@ def test_settled_policies_do_not_depend_on_the_order_of_inputs():
 def test_drain_waits_for_the_plan_and_a_later_shutdown_changes_nothing():
     router = start_planned_router()
     router.receive_intent(build_write(IntentKind.LINK_DRAIN, 2), 0.0)
-    assert router.synchronizer.database.get_link_advertisement(2).drained_links == (2,)
+    assert router.synchronizer.database.link_state.drained_links == {2}
     assert router.policies is ROUTING.policies
     send_request(router, replace(PLAN, version=11, drained_links=(2,)))
     drained_policies = router.policies

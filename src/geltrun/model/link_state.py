@@ -5,11 +5,12 @@ and idempotent: databases that have synchronized are equal, whatever the order, 
 duplication of messages. An origin that has never had anything to report has no entry.
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Hashable, Iterable
 from dataclasses import astuple, dataclass
 
-from geltrun.model.intent import Intent, IntentKey, IntentKind, IntentRecord
-from geltrun.model.messages import Advertisement, LinkAdvertisement
+from geltrun.model.intent import Intent, IntentRecord
+from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -25,10 +26,11 @@ class LinkState:
 class LinkStateDatabase:
     def __init__(self, topology: Topology) -> None:
         self.topology = topology
-        self.advertisements: dict[int | IntentKey, Advertisement] = {}  # by key
+        self.advertisements: dict[Hashable, Advertisement] = {}  # by key
         self.link_state = LinkState()
         self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
         self.intent = Intent()
+        self.generations: dict[int, Generation] = {}  # by slice
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
@@ -41,6 +43,8 @@ class LinkStateDatabase:
             if self._is_newer(advertisement):
                 self.advertisements[advertisement.key] = advertisement
                 merged.append(advertisement)
+                if isinstance(advertisement, Generation):
+                    self.generations[advertisement.slice_index] = advertisement
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
@@ -59,6 +63,12 @@ class LinkStateDatabase:
             return False
         if isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
+        elif isinstance(advertisement, Generation):
+            is_valid = (
+                0 <= advertisement.slice_index < self.topology.site_count
+                and advertisement.generation_id > 0
+                and math.isfinite(advertisement.until_s)
+            )
         else:
             is_valid = (
                 0 <= advertisement.origin < self.topology.site_count
@@ -74,14 +84,6 @@ class LinkStateDatabase:
         for entry in self.advertisements.values():
             if isinstance(entry, LinkAdvertisement):
                 down_links.update(select_own_links(topology, entry.origin, entry.down_links))
-                for link in select_own_links(topology, entry.origin, entry.drained_links):
-                    if IntentKey(IntentKind.LINK_DRAIN, link) not in self.advertisements:
-                        drained_links.add(link)
-                if (
-                    entry.is_site_drained
-                    and IntentKey(IntentKind.SITE_DRAIN, entry.origin) not in self.advertisements
-                ):
-                    drained_sites.add(entry.origin)
         return LinkState(frozenset(down_links), frozenset(drained_links), frozenset(drained_sites))
 
 

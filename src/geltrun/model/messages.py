@@ -1,5 +1,6 @@
 """Messages between a controller and its routers, and between neighbouring routers."""
 
+import math
 from dataclasses import dataclass
 from enum import StrEnum
 
@@ -16,16 +17,28 @@ class LinkAdvertisement:
     origin: int
     sequence: int
     down_links: tuple[int, ...]
-    # For nodes of version 0.2.0, which have no intent records. A record overrides these two.
-    drained_links: tuple[int, ...] = ()
-    is_site_drained: bool = False
+    # Of every generation that the origin knows, while one of its bundles is wholly down.
+    generation_ids: tuple[int, ...] = ()
 
     @property
     def key(self) -> int:
         return self.origin
 
 
-Advertisement = LinkAdvertisement | IntentRecord
+@dataclass(frozen=True, order=True)
+class Generation:
+    """Revokes the plans of every router of the slice whose last fence did not name this ID."""
+
+    slice_index: int
+    generation_id: int
+    until_s: float  # a revoked router without a new plan admits nothing before this time
+
+    @property
+    def key(self) -> tuple[str, int]:
+        return "generation", self.slice_index
+
+
+Advertisement = LinkAdvertisement | IntentRecord | Generation
 
 
 # The record sequence of a router that is synchronized, but has not verified its store.
@@ -58,6 +71,9 @@ class Fence:
     # The router raises its ID only from this one, so a controller sees every ID that it replaces.
     previous_election_id: int = 0
     request_id: int = 0  # echoed by the reply
+    generation: Generation | None = None  # the highest that the sender knows
+    next_generation_id: int = 0  # of the generation that the sender proposes, if any
+    active_election_id: int = 0  # with election ID 0: a heartbeat of the instance that has this ID
 
 
 RouterRequest = Plan | Fence
@@ -77,7 +93,8 @@ class RouterStatus:
     clock_s: float = 0.0  # the router's clock at its latest input
     software_version: str = SOFTWARE_VERSION
     granted_units: bytes = b""  # see RouterShares
-    abstains: bool = False  # it may have lost a fence, so like an empty router it has no vote
+    abstains: bool = False  # only from version 0.3.0: it has no vote, like an empty router
+    heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
 
 
 @dataclass(frozen=True, eq=False)

@@ -314,13 +314,7 @@ class Router:
         )
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
-        entry = self.synchronizer.build_own_entry()
-        record = replace(
-            record,
-            intent=self._database.intent_records,
-            drained_links=frozenset(entry.drained_links),
-            is_site_drained=entry.is_site_drained,
-        )
+        record = replace(record, intent=self._database.intent_records)
         return PendingWrite(request, record, encode_value(record))
 
     def _follow_intent(self) -> bool:

@@ -165,14 +165,11 @@ class Synchronizer:
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
     def build_own_entry(self, sequence: int = 0) -> LinkAdvertisement:
-        site, link_state = self._site, self.database.link_state
-        drained_links = select_own_links(self.database.topology, site, link_state.drained_links)
+        generation_ids = []
+        if self.down_links and any(links <= self.down_links for links in self.bundles.values()):
+            generation_ids = [each.generation_id for each in self.database.generations.values()]
         return LinkAdvertisement(
-            site,
-            sequence,
-            tuple(sorted(self.down_links)),
-            tuple(sorted(drained_links)),
-            site in link_state.drained_sites,
+            self._site, sequence, tuple(sorted(self.down_links)), tuple(sorted(generation_ids))
         )
 
     def list_awaited_neighbours(self) -> list[int]:

@@ -7,7 +7,14 @@ import pytest
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.flows import FLOW_HEADER, Flows, FlowUpdate, SiteConditions
-from geltrun.model.messages import Fence, LinkAdvertisement, Refusal, RouterReply, RouterStatus
+from geltrun.model.messages import (
+    Fence,
+    Generation,
+    LinkAdvertisement,
+    Refusal,
+    RouterReply,
+    RouterStatus,
+)
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_POLICIES, Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.traffic import CounterReads, Demands, DemandView
@@ -75,7 +82,7 @@ def test_a_value_survives_the_wire_unchanged(case):
 @pytest.mark.parametrize("refusal", [None, *Refusal])
 def test_a_reply_survives_the_wire_unchanged(refusal):
     for kind in ForwardingKind:
-        advertisements = (LinkAdvertisement(2, 2**60, (1,), (0, 1)),)
+        advertisements = (LinkAdvertisement(2, 2**60, (1,), (0, 1)), Generation(1, 2**50, 9.0))
         status = RouterStatus(1, "id", 5, 6, 7, kind, -np.inf, np.inf, advertisements)
         reply = RouterReply(6, 7, status, refusal, "detail")
         assert control_messages.decode_reply(control_messages.encode_reply(reply)) == reply

@@ -5,7 +5,10 @@ plan fits the topology and the router's limits is decided by the router, which r
 refusal.
 """
 
-from collections.abc import Iterable
+import math
+from collections.abc import Collection
+from dataclasses import asdict
+from typing import Any
 
 import numpy as np
 
@@ -14,6 +17,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.messages import (
     Advertisement,
     Fence,
+    Generation,
     LinkAdvertisement,
     Refusal,
     RouterReply,
@@ -23,7 +27,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
-from geltrun.protocols.rpc.generated import control_pb2
+from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
@@ -50,7 +54,7 @@ _KIND_BY_NUMBER = {
 
 def encode_request(request: RouterRequest) -> control_pb2.RouterRequest:
     if isinstance(request, Fence):
-        return control_pb2.RouterRequest(fence=control_pb2.Fence(**vars(request)))
+        return control_pb2.RouterRequest(fence=control_pb2.Fence(**asdict(request)))
     plan = control_pb2.Plan(
         deployment_id=request.deployment_id,
         slice_index=request.slice_index,
@@ -78,6 +82,9 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
             fence.election_id,
             fence.previous_election_id,
             fence.request_id,
+            _decode_generation(fence.generation) if fence.HasField("generation") else None,
+            fence.next_generation_id,
+            fence.active_election_id,
         )
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
@@ -136,12 +143,12 @@ def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
         kind=f"FORWARDING_KIND_{status.kind.name}",
         bridge_at_s=status.bridge_at_s,
         safe_at_s=status.safe_at_s,
-        advertisements=encode_advertisements(status.advertisements),
-        intent=encode_intent(status.advertisements),
         software_version=status.software_version,
         clock_s=status.clock_s,
         abstains=status.abstains,
         granted_units=status.granted_units,
+        heartbeat_age_s=status.heartbeat_age_s,
+        **encode_advertisements(status.advertisements),
     )
 
 
@@ -157,33 +164,33 @@ def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
         kind=_KIND_BY_NUMBER[message.kind],
         bridge_at_s=message.bridge_at_s,
         safe_at_s=message.safe_at_s,
-        advertisements=(
-            *map(decode_advertisement, message.advertisements),
-            *decode_intent(message.intent),
-        ),
+        advertisements=decode_advertisements(message),
         software_version=message.software_version,
         clock_s=message.clock_s,
         abstains=message.abstains,
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
+        heartbeat_age_s=message.heartbeat_age_s
+        if message.HasField("heartbeat_age_s")
+        else math.inf,
     )
 
 
-def encode_advertisements(entries: Iterable[Advertisement]) -> list[control_pb2.LinkAdvertisement]:
-    """Encode the link advertisements among ``entries``."""
-    return [
-        control_pb2.LinkAdvertisement(**vars(entry))
-        for entry in entries
-        if isinstance(entry, LinkAdvertisement)
-    ]
+def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
+    """Return the fields that hold ``entries`` in a status or in a link-state update."""
+    return {
+        "advertisements": [vars(each) for each in entries if isinstance(each, LinkAdvertisement)],
+        "intent": encode_intent(entries),
+        "generations": [vars(each) for each in entries if isinstance(each, Generation)],
+    }
 
 
-def decode_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:
-    return LinkAdvertisement(
-        message.origin,
-        message.sequence,
-        tuple(message.down_links),
-        tuple(message.drained_links),
-        message.is_site_drained,
+def decode_advertisements(
+    message: control_pb2.RouterStatus | forwarding_pb2.LinkStateUpdate,
+) -> tuple[Advertisement, ...]:
+    return (
+        *map(_decode_link_advertisement, message.advertisements),
+        *decode_intent(message.intent),
+        *map(_decode_generation, message.generations),
     )
 
 
@@ -241,6 +248,16 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         delivered_gbps=message.delivered_gbps,
         policer_share=share,
     )
+
+
+def _decode_link_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAdvertisement:
+    return LinkAdvertisement(
+        message.origin, message.sequence, tuple(message.down_links), tuple(message.generation_ids)
+    )
+
+
+def _decode_generation(message: control_pb2.Generation) -> Generation:
+    return Generation(message.slice_index, message.generation_id, message.until_s)
 
 
 def _decode_routing(message: control_pb2.Plan | control_pb2.RouterReply) -> Routing:

@@ -18,11 +18,10 @@ from geltrun.model.flows import (
     TrafficReading,
 )
 from geltrun.model.link_state import MAX_SEQUENCE
-from geltrun.model.messages import Advertisement, LinkStateUpdate
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.protocols.rpc.control_messages import decode_advertisement, encode_advertisements
+from geltrun.protocols.rpc.control_messages import decode_advertisements, encode_advertisements
 from geltrun.protocols.rpc.generated import forwarding_pb2
-from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
 from geltrun.protocols.rpc.packed_arrays import (
     FLOAT64,
     INT32,
@@ -71,8 +70,7 @@ def decode_flow_update(
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
     return forwarding_pb2.LinkStateUpdate(
-        advertisements=encode_advertisements(update.advertisements),
-        intent=encode_intent(update.advertisements),
+        **encode_advertisements(update.advertisements),
         record_sequence=update.record_sequence,
         witnessed_sequence=update.witnessed_sequence,
         needs_confirmation=update.needs_confirmation,
@@ -87,17 +85,16 @@ def decode_link_state(
     if len(message.advertisements) > topology.site_count:
         raise InputError(f"{len(message.advertisements)} advertisements exceed the site count")
     for entry in message.advertisements:
-        if max(len(entry.down_links), len(entry.drained_links)) > topology.link_count:
+        if len(entry.down_links) > topology.link_count:
             raise InputError(f"origin {entry.origin} lists more than {topology.link_count} links")
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
-    advertisements: tuple[Advertisement, ...] = (
-        *map(decode_advertisement, message.advertisements),
-        *decode_intent(message.intent),
-    )
     return LinkStateUpdate(
-        advertisements, *sequences, message.needs_confirmation, message.clock_s or None
+        decode_advertisements(message),
+        *sequences,
+        message.needs_confirmation,
+        message.clock_s or None,
     )
 
 

@@ -105,20 +105,36 @@ class Plan(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
     ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     PREVIOUS_ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     REQUEST_ID_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_FIELD_NUMBER: _ClassVar[int]
+    NEXT_GENERATION_ID_FIELD_NUMBER: _ClassVar[int]
+    ACTIVE_ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
     election_id: int
     previous_election_id: int
     request_id: int
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ...) -> None: ...
+    generation: Generation
+    next_generation_id: int
+    active_election_id: int
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ...) -> None: ...
+
+class Generation(_message.Message):
+    __slots__ = ("slice_index", "generation_id", "until_s")
+    SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_ID_FIELD_NUMBER: _ClassVar[int]
+    UNTIL_S_FIELD_NUMBER: _ClassVar[int]
+    slice_index: int
+    generation_id: int
+    until_s: float
+    def __init__(self, slice_index: _Optional[int] = ..., generation_id: _Optional[int] = ..., until_s: _Optional[float] = ...) -> None: ...
 
 class RouterReply(_message.Message):
     __slots__ = ("election_id", "version", "status", "refusal", "detail", "request_id", "policies", "allowance", "safe_allowance")
@@ -143,18 +159,16 @@ class RouterReply(_message.Message):
     def __init__(self, election_id: _Optional[int] = ..., version: _Optional[int] = ..., status: _Optional[_Union[RouterStatus, _Mapping]] = ..., refusal: _Optional[_Union[Refusal, str]] = ..., detail: _Optional[str] = ..., request_id: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., safe_allowance: _Optional[_Union[Allowance, _Mapping]] = ...) -> None: ...
 
 class LinkAdvertisement(_message.Message):
-    __slots__ = ("origin", "sequence", "down_links", "drained_links", "is_site_drained")
+    __slots__ = ("origin", "sequence", "down_links", "generation_ids")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
-    DRAINED_LINKS_FIELD_NUMBER: _ClassVar[int]
-    IS_SITE_DRAINED_FIELD_NUMBER: _ClassVar[int]
+    GENERATION_IDS_FIELD_NUMBER: _ClassVar[int]
     origin: int
     sequence: int
     down_links: _containers.RepeatedScalarFieldContainer[int]
-    drained_links: _containers.RepeatedScalarFieldContainer[int]
-    is_site_drained: bool
-    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., drained_links: _Optional[_Iterable[int]] = ..., is_site_drained: bool = ...) -> None: ...
+    generation_ids: _containers.RepeatedScalarFieldContainer[int]
+    def __init__(self, origin: _Optional[int] = ..., sequence: _Optional[int] = ..., down_links: _Optional[_Iterable[int]] = ..., generation_ids: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class IntentRecord(_message.Message):
     __slots__ = ("kind", "target", "sequence", "nonce", "step", "is_set", "selections", "share_mode")
@@ -191,7 +205,7 @@ class WatchStatusRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class RouterStatus(_message.Message):
-    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains")
+    __slots__ = ("site", "deployment_id", "boot_nonce", "election_id", "version", "kind", "bridge_at_s", "safe_at_s", "advertisements", "clock_s", "intent", "software_version", "granted_units", "abstains", "generations", "heartbeat_age_s")
     SITE_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     BOOT_NONCE_FIELD_NUMBER: _ClassVar[int]
@@ -206,6 +220,8 @@ class RouterStatus(_message.Message):
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     GRANTED_UNITS_FIELD_NUMBER: _ClassVar[int]
     ABSTAINS_FIELD_NUMBER: _ClassVar[int]
+    GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    HEARTBEAT_AGE_S_FIELD_NUMBER: _ClassVar[int]
     site: int
     deployment_id: str
     boot_nonce: int
@@ -220,7 +236,9 @@ class RouterStatus(_message.Message):
     software_version: str
     granted_units: bytes
     abstains: bool
-    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ...) -> None: ...
+    generations: _containers.RepeatedCompositeFieldContainer[Generation]
+    heartbeat_age_s: float
+    def __init__(self, site: _Optional[int] = ..., deployment_id: _Optional[str] = ..., boot_nonce: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., kind: _Optional[_Union[ForwardingKind, str]] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., advertisements: _Optional[_Iterable[_Union[LinkAdvertisement, _Mapping]]] = ..., clock_s: _Optional[float] = ..., intent: _Optional[_Iterable[_Union[IntentRecord, _Mapping]]] = ..., software_version: _Optional[str] = ..., granted_units: _Optional[bytes] = ..., abstains: bool = ..., generations: _Optional[_Iterable[_Union[Generation, _Mapping]]] = ..., heartbeat_age_s: _Optional[float] = ...) -> None: ...
 
 class GetStateRequest(_message.Message):
     __slots__ = ()
