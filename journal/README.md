@@ -19,7 +19,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Allowances and hedging](allowances-and-hedging.md)
 - [Dividing allowances on sampled demands](sampled-allowances.md)
 - [How a headend fits its policies](headend-fitting.md)
-- [Standbys, their allowances, and detours](standbys.md)
+- [Backup paths, their allowances, and detours](backup-paths.md)
 - [A floor that evicts nobody](starvation-floor.md)
 - [The speed of a planning step and of a refit](planner-speed.md)
 - [The weights of the regularizer](regularizer.md)

@@ -23,7 +23,7 @@ under 2 ms are noise. `experiments/planner_ablation.py` has most variants.
 | 6 burst paths and 2 standbys in place of 4 and 1.5 | 25.4 | +0.01 to +0.02 |
 | a gap of 0.1% in place of 0.3% | 24.9 | at most +0.01 |
 | seven utility tiers in place of four | 22.3 | -0.11 fresh under overload; the new tiers start nearer the estimate |
-| no search for [disjoint standbys](standbys.md) | 17.8 | up to 27 times more pairs starve after a failure |
+| no search for [disjoint standbys](backup-paths.md) | 17.8 | up to 27 times more pairs starve after a failure |
 | three classes | 37.7 | |
 
 We expected fewer tiers to save time. They did not, but they recovered what sampled allowances gained for

@@ -139,7 +139,7 @@ class LoopbackCluster:
         return state
 
     async def install_plan(self, version=1, **changes):
-        """Send site 0's traffic through site 1, with the path through site 2 as a standby."""
+        """Send site 0's traffic through site 1, with the path through site 2 as a backup."""
         client = RouterClient(await self.connect("controller-0", "router-0"))
         fence = Fence("square", 0, 0, election_id=1 if version == 1 else 0)
         boot_nonce = (await client.send_request(fence, TIMEOUT_S)).status.boot_nonce

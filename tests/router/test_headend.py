@@ -40,18 +40,18 @@ def test_policies_pool_their_unused_rate():
     assert fit_and_admit(policies, [10, 10], [8, 1]) == pytest.approx([8, 1])
 
 
-def test_excess_spills_over_to_a_standby():
+def test_excess_spills_over_to_a_backup():
     policies = build_policies([[[0], [1, 2]]], [1, 0], [5])
     assert fit_and_admit(policies, [5, 4, 3], [20]) == pytest.approx([5, 3], rel=1e-3)
 
 
-def test_burst_moves_another_policy_to_its_standby():
+def test_burst_moves_another_policy_to_its_backup():
     policies = build_policies([[[0]], [[0, 1], [2]]], [1, 1, 0], [5, 5])
     flow_gbps = fit_and_admit(policies, [10, 10, 10], [9, 5])
     assert policies.paths.sum_by_demand(flow_gbps) == pytest.approx([9, 5], rel=0.1)
 
 
-def test_unaffected_policy_keeps_its_standby_idle():
+def test_unaffected_policy_keeps_its_backup_idle():
     policies = build_policies([[[0]], [[1], [2]]], [1, 1, 0], [5, 5])
     assert fit_and_admit(policies, [10, 10, 10], [9, 4])[2] == 0
 

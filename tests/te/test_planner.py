@@ -124,7 +124,7 @@ def test_light_traffic_takes_the_lowest_latency_path(mode):
     assert policies.paths.compute_arc_load(flow_gbps, LADDER.arc_count)[0] > 0.95
 
 
-def test_headend_repairs_a_failure_with_its_standbys():
+def test_headend_repairs_a_failure_with_its_backups():
     routing = plan_ladder({(0, 3): 8, (1, 3): 1}, path_count=2)[0]
     budget_gbps = routing.allowance.to_dense(LADDER.arc_count) * LADDER.compute_arc_capacity([0])
     offered_gbps = 8 * np.eye(6)[3]

@@ -11,7 +11,7 @@ EPSILON_GBPS = 1e-30
 USABLE_FRACTION = 1 - 1e-9
 # Each demand's floor is served before the rest of any other, so that no pair starves. Its protected
 # part is preferred. Both are capped by a part of one path, so that a large demand evicts no others.
-FLOOR_FRACTION = 0.02
+PAIR_FLOOR_FRACTION = 0.02
 MAX_FLOOR_WIDTH = 0.5
 PROTECTED_FRACTION = 0.2
 _FLOOR_FILL_ROUNDS = 3
@@ -25,7 +25,9 @@ def compute_width(paths: PathSet, budget_gbps: FloatArray) -> FloatArray:
 
 
 def compute_floor(rate_gbps: FloatArray, width_gbps: FloatArray) -> FloatArray:
-    floor_gbps: FloatArray = np.minimum(FLOOR_FRACTION * rate_gbps, MAX_FLOOR_WIDTH * width_gbps)
+    floor_gbps: FloatArray = np.minimum(
+        PAIR_FLOOR_FRACTION * rate_gbps, MAX_FLOOR_WIDTH * width_gbps
+    )
     return floor_gbps
 
 

@@ -37,7 +37,7 @@ class PolicyTable:
     endpoint: IntArray  # [policy], int32 site index
     rate_limit_gbps: FloatArray  # [policy], float64; inf for no limit
     paths: PathSet  # one demand per policy
-    weight: IntArray  # [path], uint32; a path of weight 0 is a standby for the headend
+    weight: IntArray  # [path], uint32; a path of weight 0 is a backup for the headend
     traffic_class: ClassArray = NO_CLASSES  # [policy]
 
     @classmethod

@@ -40,11 +40,11 @@ GROWTH_ROUNDS = 2
 INTERACTIVE_MARGIN = 0.1
 MAX_MARGIN_COST = 0.02  # of all admitted traffic; it keeps promise 5 if most of it is interactive
 SPARE_MARGIN = 0.5  # a further margin, only from unused budget
-# Preferences of a policy's traffic for its standby paths and for being dropped. The preferences
+# Preferences of a policy's traffic for its backup paths and for being dropped. The preferences
 # for its planned paths sum to 1.
-STANDBY_PREFERENCE = 0.03
+BACKUP_PREFERENCE = 0.03
 DROP_PREFERENCE = 0.001
-LATENCY_EXPONENT = 4.0  # a standby's preference falls with this power of its latency
+LATENCY_EXPONENT = 4.0  # a backup's preference falls with this power of its latency
 MIN_LATENCY_MS = 1.0
 LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a change
 
@@ -168,9 +168,9 @@ class _Traffic:
         # Traffic that the paths cannot carry must not strengthen a policy against the others.
         unserved_gbps = np.minimum(unserved_gbps, paths.sum_by_demand(width_gbps))
         split = self.split * (width_gbps > 0)
-        standby = width_gbps * (self.latency_ms + MIN_LATENCY_MS) ** -LATENCY_EXPONENT
+        backup = width_gbps * (self.latency_ms + MIN_LATENCY_MS) ** -LATENCY_EXPONENT
         preference = _normalize_weights(
-            paths, split + STANDBY_PREFERENCE * _normalize_weights(paths, standby)
+            paths, split + BACKUP_PREFERENCE * _normalize_weights(paths, backup)
         )
         added_gbps = _scale_flows(paths, split, preference, unserved_gbps, spare_gbps)
         flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
@@ -254,7 +254,7 @@ def _scale_flows(
 
     This is iterative scaling for maximum flow with a relative-entropy penalty. A demand divides in
     proportion to each path's preference times exp(-price), and an arc's price rises until its load
-    fits. So one policy's burst moves others to their standbys.
+    fits. So one policy's burst moves others to their backups.
     """
 
     def divide_demands(weight: FloatArray) -> FloatArray:
@@ -273,13 +273,13 @@ def _scale_flows(
         new_price = np.minimum(np.maximum(price + step, 0.0), MAX_ARC_PRICE)
         last_step = np.minimum(np.maximum(new_price - price, -MAX_MOMENTUM_STEP), MAX_MOMENTUM_STEP)
         price, weight = new_price, preference * np.exp(paths.sum_along_paths(-new_price))
-    # A standby stays idle unless congestion has raised its part above its preference.
-    is_minor = weight <= STANDBY_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
+    # A backup stays idle unless congestion has raised its part above its preference.
+    is_minor = weight <= BACKUP_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
     return divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
 
 
 def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTable:
-    """Move traffic to each policy's live paths, or to its live standbys if it has no others."""
+    """Move traffic to each policy's live paths, or to its live backups if it has no others."""
     paths = policies.paths
     is_live = paths.compute_path_minimum(is_arc_live.astype(np.float64)) > 0
     if np.all(is_live | (policies.weight == 0)):

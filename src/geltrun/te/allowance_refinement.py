@@ -26,7 +26,7 @@ _MAX_LOG_ERROR = 2.0
 # The samples omit rare bursts and failures, so only this fraction of the change is applied.
 _APPLIED_FRACTION = 0.8
 _MIN_RELATIVE_RATE = 0.1  # a pair below this fraction of the mean rate keeps its flows
-_MIN_SPLIT = 0.05  # an idle path with a lower mean split remains a standby
+_MIN_SPLIT = 0.05  # an idle path with a lower mean split remains a backup
 
 
 def refine_division(

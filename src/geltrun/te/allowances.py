@@ -92,9 +92,9 @@ def _divide_budget(
     selection: PolicyPaths,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its load, parts for standbys and headroom, and an even rest.
+    """Return each entry's Gbps: its load, parts for backups and headroom, and an even rest.
 
-    The standbys' parts can exceed the budget of a full arc. The caller then scales that arc.
+    The backups' parts can exceed the budget of a full arc. The caller then scales that arc.
     """
     budget_gbps = selection.allocation.budget_gbps
 
@@ -108,23 +108,21 @@ def _divide_budget(
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
     variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
-    # An allowance scales with the slice's share, so a standby needs a part of the arc beforehand.
-    standby_gbps = np.maximum(
-        settings.standby_fraction * spare_gbps, settings.min_standby_fraction * budget_gbps
+    # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.
+    backup_gbps = np.maximum(
+        settings.backup_fraction * spare_gbps, settings.min_backup_fraction * budget_gbps
     )
-    standby_claim = entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
-    entry_gbps += divide_by_claim(standby_gbps, standby_claim**settings.standby_exponent)
-    spare_gbps *= 1 - settings.standby_fraction
+    backup_claim = entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
+    entry_gbps += divide_by_claim(backup_gbps, backup_claim**settings.backup_exponent)
+    spare_gbps *= 1 - settings.backup_fraction
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
     entry_gbps += divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
-    if traffic.has_classes and settings.interactive_standby_fraction:
+    if traffic.has_classes and settings.interactive_backup_fraction:
         fraction = traffic.class_gbps[0] / traffic.demands.rate_gbps
         repair_gbps = repair_gbps * fraction[entry_paths.path_demand]
-        min_gbps = (
-            selection.class_flow_gbps[0] + settings.interactive_standby_fraction * repair_gbps
-        )
+        min_gbps = selection.class_flow_gbps[0] + settings.interactive_backup_fraction * repair_gbps
         entry_gbps = np.maximum(entry_gbps, entry_paths.compute_arc_load(min_gbps, len(entry_arc)))
     return entry_gbps
 

@@ -10,6 +10,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
+from geltrun.solver.backup_paths import find_backup_paths
 from geltrun.solver.compiled_paths import compile_paths
 from geltrun.solver.paths import (
     concatenate_paths,
@@ -18,7 +19,6 @@ from geltrun.solver.paths import (
     merge_paths,
     search_paths,
 )
-from geltrun.solver.standbys import find_standbys
 from geltrun.te.latency import compute_relative_latency
 
 
@@ -96,14 +96,14 @@ class PathFinder:
 
         return self._search_around_drains(search, arc_weight)
 
-    def find_standbys(
+    def find_backup_paths(
         self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
     ) -> PathSet:
         """Return up to ``path_count[demand]`` paths that avoid the risks of their primary."""
         topology, depth = self.network.topology, self.network.max_segment_depth
 
         def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
-            return find_standbys(
+            return find_backup_paths(
                 topology,
                 weight,
                 primaries.select_paths(is_searched.take(primaries.path_demand)),

@@ -35,8 +35,8 @@ class PlannerSettings:
     network_solver: SolverSettings = SolverSettings(2e-4, 400)  # noqa: RUF009 (immutable)
 
     # Paths of weight 0, for a pair of the mean rate. Counts follow the square root of the rate.
-    standby_count: float = 1.5  # they avoid the primary's bundles, groups and sites
-    max_standby_count: int = 6
+    backup_path_count: float = 1.5  # they avoid the primary's bundles, groups and sites
+    max_backup_path_count: int = 6
     burst_path_count: float = 4.0  # they have distinct last hops
     max_burst_path_count: int = 12
     narrowness_cost: float = 0.012  # of an arc with the mean budget; steers them to wide arcs
@@ -44,10 +44,10 @@ class PlannerSettings:
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
     variance_exponent: float = 0.6
     max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
-    standby_fraction: float = 0.15  # of the spare budget; divided by the standbys' traffic
-    min_standby_fraction: float = 0.003  # of the budget, so that a full arc's standbys have a part
-    standby_exponent: float = 0.35  # below 1, so that small pairs survive a failure too
-    interactive_standby_fraction: float = 0.0  # of its standbys' traffic, reserved before bulk
+    backup_fraction: float = 0.15  # of the spare budget; divided by the backups' traffic
+    min_backup_fraction: float = 0.003  # of the budget, so that a full arc's backups have a part
+    backup_exponent: float = 0.35  # below 1, so that small pairs survive a failure too
+    interactive_backup_fraction: float = 0.0  # of its backups' traffic, reserved before bulk
     # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
     # and nothing at peak load, but double the planning time, so only safe plans use them. Enable
     # them where plans are rarely replaced. See journal/sampled-allowances.md.

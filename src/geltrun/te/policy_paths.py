@@ -20,7 +20,7 @@ MAX_PATHS_PER_POLICY = 16
 class PolicyPaths(NamedTuple):
     paths: PathSet  # of each pair of sites; its classes have the same paths
     class_flow_gbps: FloatArray  # [class, path]
-    repair_gbps: FloatArray  # [path], what a standby receives if the primary fails
+    repair_gbps: FloatArray  # [path], what a backup receives if the primary fails
     arc_cost: FloatArray  # [arc], of latency
     allocation: Allocation  # has the budget and its prices
 
@@ -28,7 +28,7 @@ class PolicyPaths(NamedTuple):
 def select_policy_paths(
     finder: PathFinder, allocation: Allocation, budget_gbps: FloatArray, settings: PlannerSettings
 ) -> PolicyPaths:
-    """Add the lowest-latency path, standbys for failures, and paths for bursts."""
+    """Add the lowest-latency path, backups for failures, and paths for bursts."""
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
     arc_cost = settings.latency_cost * compute_relative_latency(finder.network.topology)
@@ -36,24 +36,26 @@ def select_policy_paths(
     # Large pairs lose the most to failures and bursts, and get the most paths.
     rate_gbps = finder.demands.rate_gbps
     size = np.sqrt(rate_gbps * len(rate_gbps) / rate_gbps.sum())
-    standby_count = np.ceil(settings.standby_count * size).clip(max=settings.max_standby_count)
+    backup_count = np.ceil(settings.backup_path_count * size).clip(
+        max=settings.max_backup_path_count
+    )
     burst_count = (settings.burst_path_count * size).clip(max=settings.max_burst_path_count)
 
     expected_gbps = _compute_expected_flows(finder, allocation, settings.max_stretch)
     flow_gbps = expected_gbps.sum(axis=0)
     primaries, primary_gbps = _select_primaries(allocation.paths, flow_gbps)
-    standbys = finder.find_standbys(arc_weight, primaries, standby_count.astype(np.int32))
+    backups = finder.find_backup_paths(arc_weight, primaries, backup_count.astype(np.int32))
     # A burst is limited by the cut around its target, so each burst path has another last hop.
     bursts = finder.find_last_hop_paths(arc_weight, budget_gbps, burst_count.astype(np.int32))
 
     is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
-    paths, kept_index, standby_index = merge_paths(allocation.paths.select_paths(is_kept), standbys)
+    paths, kept_index, backup_index = merge_paths(allocation.paths.select_paths(is_kept), backups)
     paths, index, _ = merge_paths(paths, bursts)
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
     class_flow_gbps[:, index[kept_index]] = expected_gbps.compress(is_kept, axis=1)
-    standby_gbps = primary_gbps / np.maximum(np.diff(standbys.demand_offset), 1)
+    backup_gbps = primary_gbps / np.maximum(np.diff(backups.demand_offset), 1)
     repair_gbps = sum_by_index(
-        index[standby_index], standby_gbps.take(standbys.path_demand), paths.path_count
+        index[backup_index], backup_gbps.take(backups.path_demand), paths.path_count
     )
     return _limit_path_count(PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation))
 

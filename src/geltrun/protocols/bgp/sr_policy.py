@@ -40,7 +40,7 @@ def encode_policies(
 ) -> dict[bytes, bytes]:
     """Return the encoded binding SID and segment lists of each policy, by NLRI.
 
-    A segment list of weight 0 is invalid (RFC 9256, section 5.1), so standby paths are omitted, as
+    A segment list of weight 0 is invalid (RFC 9256, section 5.1), so backup paths are omitted, as
     is a policy that has no other. A policy too large for an UPDATE is omitted, never truncated.
     So is a policy with an arc that has no SID.
     """

@@ -21,11 +21,11 @@ LOG_DEVIATION = 0.27
 # No replan follows a failure, and the time to compute is no concern.
 SAFE_SETTINGS = PlannerSettings(
     round_gain=1e-4,
-    standby_count=6.0,
+    backup_path_count=6.0,
     burst_path_count=6.0,
-    standby_fraction=0.3,
-    min_standby_fraction=0.02,
-    interactive_standby_fraction=0.6,
+    backup_fraction=0.3,
+    min_backup_fraction=0.02,
+    interactive_backup_fraction=0.6,
     refinement_steps=40,
 )
 # A safe plan serves static and dynamic shares. It is computed for a weighted mean of the static

@@ -8,8 +8,8 @@ import pytest
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.router.headend import fit_policies
+from geltrun.solver.backup_paths import find_backup_paths
 from geltrun.solver.paths import compute_distances, find_shortest_paths
-from geltrun.solver.standbys import find_standbys
 from geltrun.te.planner import Planner
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.provision.stress import FAILURES, draw_samples
@@ -51,7 +51,7 @@ def test_training_samples_fail_whole_groups():
 
 
 @pytest.mark.parametrize("seed", range(10))
-def test_standby_is_disjoint_whenever_a_disjoint_path_exists(seed):
+def test_backup_is_disjoint_whenever_a_disjoint_path_exists(seed):
     rng, site_count = np.random.default_rng(seed), 12
     links = [(*rng.choice(site_count, 2, replace=False), 10, rng.uniform(1, 3)) for _ in range(24)]
     groups = {str(index): tuple(rng.choice(24, 3, replace=False)) for index in range(4)}
@@ -59,15 +59,15 @@ def test_standby_is_disjoint_whenever_a_disjoint_path_exists(seed):
     source, target = np.nonzero(~np.eye(site_count, dtype=bool))
     primaries = find_shortest_paths(topology, topology.arc_latency_ms, source, target)
     count = np.ones(len(source), np.int32)
-    standbys = find_standbys(topology, topology.arc_latency_ms, primaries, count, site_count)
+    backups = find_backup_paths(topology, topology.arc_latency_ms, primaries, count, site_count)
     for demand in primaries.path_demand[:, None]:
-        primary, standby = (paths.select_demands(demand).arc for paths in (primaries, standbys))
-        sites = [*source[demand], *topology.arc_head[standby]]
-        assert sites == [*topology.arc_tail[standby], *target[demand]]
+        primary, backup = (paths.select_demands(demand).arc for paths in (primaries, backups))
+        sites = [*source[demand], *topology.arc_head[backup]]
+        assert sites == [*topology.arc_tail[backup], *target[demand]]
         assert len(set(sites)) == len(sites)
         members = [topology.link_bundle[list(each)] for each in groups.values()]
         shared = [each for each in members if np.isin(each, primary // 2).any()]
         is_risky = np.isin(np.arange(topology.arc_count) // 2, np.hstack([primary // 2, *shared]))
         weight = np.where(is_risky, np.inf, 1.0)
         (distance,) = compute_distances(topology, weight, source[demand], target[demand])
-        assert is_risky[standby].any() == np.isinf(distance)
+        assert is_risky[backup].any() == np.isinf(distance)

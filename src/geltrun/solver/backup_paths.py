@@ -21,7 +21,7 @@ from geltrun.solver.paths import build_graph, compute_distances
 # In units of the mean weight of a shortest path.
 RISK_PENALTY = 30.0
 SITE_PENALTY = 1.5  # delays the expansion of the primary's transit sites
-REUSE_PENALTY = 0.5  # for an arc of the demand's earlier standbys
+REUSE_PENALTY = 0.5  # for an arc of the demand's earlier backups
 HEURISTIC_FACTOR = 2.0  # overstates the remaining distance, so that fewer sites are expanded
 
 
@@ -52,19 +52,19 @@ def _find_shared_risks(topology: Topology) -> SharedRisks:
     return SharedRisks(table.path_offset, table.arc)
 
 
-def find_standbys(
+def find_backup_paths(
     topology: Topology,
     arc_weight: FloatArray,
     primaries: PathSet,
-    standby_count: IntArray,
+    path_count: IntArray,
     max_hops: int,
 ) -> PathSet:
-    """Return ``standby_count[demand]`` paths, which repeat a path if there is no other.
+    """Return ``path_count[demand]`` paths, which repeat a path if there is no other.
 
     A demand has at most one primary. It has a finite weight and at most ``max_hops`` arcs.
     """
     primaries, site_count = compile_paths(primaries), topology.site_count
-    standby_count = standby_count * np.diff(primaries.demand_offset)
+    path_count = path_count * np.diff(primaries.demand_offset)
     source = topology.arc_tail[primaries.arc[primaries.path_offset[:-1]]]
     sources, source_row = np.unique(source, return_inverse=True)
     pairs = np.repeat(sources, site_count), np.tile(np.arange(site_count), len(sources))
@@ -83,15 +83,15 @@ def find_standbys(
         np.empty((5, site_count), np.uint32),
         np.empty(site_count, np.uint32),
     )
-    path_offset = np.zeros(standby_count.sum() + 1, np.int32)
-    arc = np.empty(standby_count.sum() * min(max_hops, site_count), np.int32)
+    path_offset = np.zeros(path_count.sum() + 1, np.int32)
+    arc = np.empty(path_count.sum() * min(max_hops, site_count), np.int32)
     risks = _find_shared_risks(topology)
-    _search_standbys(
+    _search_backup_paths(
         workspace, risks, HEURISTIC_FACTOR / unit * distance, hop_distance, source_row,
-        primaries.path_offset, primaries.arc, standby_count[primaries.path_demand].astype(np.int32),
+        primaries.path_offset, primaries.arc, path_count[primaries.path_demand].astype(np.int32),
         int(max_hops), path_offset, arc,
     )  # fmt: skip
-    return CompiledPathSet(build_offsets(standby_count), path_offset, arc[: path_offset[-1]])
+    return CompiledPathSet(build_offsets(path_count), path_offset, arc[: path_offset[-1]])
 
 
 @compile_inline
@@ -113,7 +113,7 @@ def _penalize_primary(
 
 
 @compile_in_place
-def _search_standbys(
+def _search_backup_paths(
     workspace: _Workspace,
     risks: SharedRisks,
     remaining_weight: FloatArray,
@@ -121,20 +121,20 @@ def _search_standbys(
     source_row: IntArray,
     primary_offset: IntArray,
     primary_arc: IntArray,
-    standby_count: IntArray,
+    path_count: IntArray,
     max_hops: int,
     path_offset: IntArray,
     arc: IntArray,
 ) -> None:
-    """Fill the last two arrays. ``source_row`` and ``standby_count`` are by primary."""
+    """Fill the last two arrays. ``source_row`` and ``path_count`` are by primary."""
     graph, arc_edge, distance, priority, scratch, edges = workspace
     path = end = 0
-    for index in range(len(standby_count)):
+    for index in range(len(path_count)):
         primary = primary_arc[primary_offset[index] : primary_offset[index + 1]]
         source, target = graph.head[arc_edge[primary[0]]], graph.head[arc_edge[primary[-1] ^ 1]]
         row, start = source_row[index], end
         _penalize_primary(workspace, risks, primary, remaining_weight[row], 1.0)
-        for _ in range(standby_count[index]):
+        for _ in range(path_count[index]):
             hop_count = search_guided(
                 graph, target, source, remaining_weight[row], remaining_hops[row],
                 max_hops, distance, priority, scratch, edges,
