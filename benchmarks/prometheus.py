@@ -15,7 +15,7 @@ from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.model.errors import RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.traffic import BYTES_PER_GIGABIT
-from geltrun.ops.prometheus.client import CounterQuery
+from geltrun.shadow.prometheus.client import CounterQuery
 
 METRIC_NAME = "policy_bytes_total"
 LABEL_NAMES = ("ingress", "egress", "queue")

@@ -11,9 +11,9 @@ from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import read_table
 from geltrun.ops.formats.topology_csv import index_names
 from geltrun.ops.formats.traffic_samples import index_class_labels
-from geltrun.ops.prometheus.client import CounterQuery
-from geltrun.ops.prometheus.matrix import LabelMapping
-from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.shadow.prometheus.client import CounterQuery
+from geltrun.shadow.prometheus.matrix import LabelMapping
+from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.identifiers import IdentifierTables
 
 DEFAULT_POLL_S = 30.0

@@ -12,7 +12,6 @@ from geltrun.cli.import_options import add_file_options, build_topology_options,
 from geltrun.cli.prometheus_options import add_prometheus_options, build_traffic_source
 from geltrun.cli.run_options import add_announcement_arguments, add_deployment_argument
 from geltrun.cli.shadow_text import SamplePrinter
-from geltrun.lab.shadow.cluster import create_cluster, run_cluster, write_source
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.settings import ClusterSettings
@@ -22,8 +21,9 @@ from geltrun.node.entry import run_until_terminated
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import get_default_slice_count
 from geltrun.ops.formats.topology_import import import_topology
-from geltrun.ops.prometheus.matrix import Measurement
-from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.shadow.cluster import create_cluster, run_cluster, write_source
+from geltrun.shadow.prometheus.matrix import Measurement
+from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.files import hold_lock
 from geltrun.storage.identifiers import write_identifiers

@@ -7,12 +7,12 @@ from tabulate import tabulate
 
 from geltrun.cli import inspection_options
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.lab.shadow.archive import ArchiveRow, read_comparisons
-from geltrun.lab.shadow.report import PeriodFigures, RoutingFigures, summarize_rows
 from geltrun.model.errors import InputError
 from geltrun.model.formatting import format_number
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
+from geltrun.shadow.archive import ArchiveRow, read_comparisons
+from geltrun.shadow.report import PeriodFigures, RoutingFigures, summarize_rows
 from geltrun.storage.run_directory import RunDirectory, write_json
 
 

@@ -1,1 +1,1 @@
-"""Everything that stands in for a real network, or judges a run. Only ``cli`` imports it."""
+"""Everything that stands in for a real network, or judges a run. No production node needs it."""

@@ -16,6 +16,7 @@ import psutil
 from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_changes
 from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
+from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
 from geltrun.model.events import FaultChanged, NodesStopped
 from geltrun.model.node import NodeId, Role
@@ -56,7 +57,10 @@ class _Child:
 
 @asynccontextmanager
 async def supervise_nodes(
-    nodes: Sequence[NodeOptions], log_name: str, on_loaded: OnLoaded | None = None
+    nodes: Sequence[NodeOptions],
+    log_name: str,
+    on_loaded: OnLoaded | None = None,
+    load_role: RoleLoader = load_emulated_role,
 ) -> AsyncIterator["Supervisor"]:
     """Keep ``nodes`` running during the block. If ``on_loaded`` is given, none serves earlier."""
     with ExitStack() as stack:
@@ -64,7 +68,7 @@ async def supervise_nodes(
         directory.log_directory.mkdir(exist_ok=True)
         event_log = EventLogWriter(directory.get_event_log_path(log_name))
         stack.callback(event_log.close)
-        group = stack.enter_context(closing(ProcessGroup()))
+        group = stack.enter_context(closing(ProcessGroup(load_role)))
         supervisor = stack.enter_context(closing(Supervisor(directory, group, event_log)))
         await supervisor.start_nodes(nodes, on_loaded)
         try:

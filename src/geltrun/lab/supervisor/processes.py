@@ -13,11 +13,10 @@ import resource
 import signal
 import sys
 from collections.abc import Sequence
-from functools import partial
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
-from geltrun.lab.supervisor.roles import load_emulated_role
+from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
@@ -31,7 +30,8 @@ logger = logging.getLogger(__name__)
 
 
 class ProcessGroup:
-    def __init__(self) -> None:
+    def __init__(self, load_role: RoleLoader = load_emulated_role) -> None:
+        self._load_role = load_role
         self._context = multiprocessing.get_context("forkserver")
         self._context.set_forkserver_preload(["geltrun.lab.supervisor.preload"])
         self._watchdog_pipe, child_pipe = self._context.Pipe()
@@ -48,7 +48,7 @@ class ProcessGroup:
         """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
         process = self._context.Process(
             target=_run_child,
-            args=(options, self._group_id, barrier, rogue_faults),
+            args=(options, self._load_role, self._group_id, barrier, rogue_faults),
             name=str(options.node),
         )
         process.start()
@@ -86,7 +86,11 @@ def _run_watchdog(supervisor_pipe: Connection) -> None:
 
 
 def _run_child(
-    options: NodeOptions, group_id: int, barrier: Connection | None, rogue_faults: Sequence[Fault]
+    options: NodeOptions,
+    load_role: RoleLoader,
+    group_id: int,
+    barrier: Connection | None,
+    rogue_faults: Sequence[Fault],
 ) -> None:
     os.setpgid(0, group_id)
     if options.node.role is Role.ROUTER:
@@ -100,8 +104,10 @@ def _run_child(
                 barrier.recv()
 
     try:
-        load_role = partial(load_emulated_role, rogue_faults=rogue_faults)
-        run_node(options, load_role, wait_for_start, options.data_directory / NODE_LOG_NAME)
+        log_path = options.data_directory / NODE_LOG_NAME
+        run_node(
+            options, lambda options: load_role(options, rogue_faults), wait_for_start, log_path
+        )
     except (InputError, RunError) as error:
         logger.error("%s", error)
         sys.exit(1)

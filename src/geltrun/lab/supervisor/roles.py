@@ -1,13 +1,15 @@
 """The roles of an emulated cluster. A role's modules are imported only for that role."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from functools import partial
 
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
 from geltrun.node.entry import NodeOptions, Serve
 from geltrun.router.role import load_router
-from geltrun.storage.run_directory import read_json
+
+# Called in the node's process with its options and its controller_rogue faults.
+RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
 
 
 def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ()) -> Serve:
@@ -25,12 +27,6 @@ def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ())
             from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
 
             return partial(serve_rogue_periods, faults=rogue_faults)
-        case Role.REPLAYER if options.directory.is_shadow:
-            from geltrun.lab.shadow.replayer import serve_live_replayer
-            from geltrun.ops.prometheus.source import TrafficSource
-
-            source = read_json(options.directory.traffic_source_path, TrafficSource)
-            return partial(serve_live_replayer, source=source)
         case Role.REPLAYER:
             from geltrun.lab.emulator.replayer import serve_replayer
             from geltrun.ops.formats.scenario import read_scenario

@@ -6,15 +6,15 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.lab.emulator.readings import MAX_READINGS_PER_CYCLE
 from geltrun.model.arrays import FloatArray
 from geltrun.model.flows import SiteConditions, TrafficReading
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
-from geltrun.ops.prometheus.matrix import build_demands
+from geltrun.shadow.prometheus.matrix import build_demands
 
 # A pair whose series are missing keeps its last rate for this long, and is idle afterwards.
 HOLD_CYCLES = 3
+MAX_READINGS_PER_POLL = 90  # bounds the size of one SiteConditions message
 
 
 class LiveTraffic:
@@ -57,7 +57,7 @@ class LiveTraffic:
     def build_conditions(self, site: int) -> SiteConditions:
         """A router reads its traffic once per share epoch, so it gets one poll several times."""
         reading_gbps = np.where(self._is_held[site], np.nan, self.offered_gbps[site])
-        count = min(math.ceil(self._poll_s / self._settings.share_epoch_s), MAX_READINGS_PER_CYCLE)
+        count = min(math.ceil(self._poll_s / self._settings.share_epoch_s), MAX_READINGS_PER_POLL)
         readings = tuple(
             TrafficReading(self.polled_at_s + self._poll_s * index / count, reading_gbps)
             for index in range(count)

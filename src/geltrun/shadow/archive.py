@@ -9,9 +9,9 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import NamedTuple
 
-from geltrun.lab.shadow.comparison import Comparison
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import RunError
+from geltrun.shadow.comparison import Comparison
 
 MAX_ROW_COUNT = 50_000
 

@@ -3,12 +3,12 @@ import pytest
 
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.generator.presets import generate_scenario
-from geltrun.lab.shadow import archive
-from geltrun.lab.shadow.comparison import Comparison, Outcome, PeakLoad
-from geltrun.lab.shadow.report import summarize_rows
-from geltrun.lab.shadow.shortest_path import ShortestPathRouting
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.shadow import archive
+from geltrun.shadow.comparison import Comparison, Outcome, PeakLoad
+from geltrun.shadow.report import summarize_rows
+from geltrun.shadow.shortest_path import ShortestPathRouting
 from geltrun.solver.paths import find_shortest_paths
 
 # A reaches D through B, with 100 Gbps, and through C, with 40 Gbps. E has no link.

@@ -5,12 +5,12 @@ from functools import lru_cache
 
 import numpy as np
 
-from geltrun.lab.shadow.shortest_path import ShortestPathRouting
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.topology import compute_utilization
 from geltrun.ops.inspection.snapshot import Snapshot
+from geltrun.shadow.shortest_path import ShortestPathRouting
 
 _build_routing = lru_cache(maxsize=1)(ShortestPathRouting)
 

@@ -9,9 +9,9 @@ import pytest
 
 from geltrun.model.errors import RunError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
-from geltrun.ops.prometheus.client import CounterQuery, Series
-from geltrun.ops.prometheus.matrix import LabelMapping, compute_rate, measure_matrix
-from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.shadow.prometheus.client import CounterQuery, Series
+from geltrun.shadow.prometheus.matrix import LabelMapping, compute_rate, measure_matrix
+from geltrun.shadow.prometheus.source import TrafficSource
 
 MAPPING = LabelMapping("from", "to", None, 2, {"A": 0, "B": 1}, {})
 

@@ -15,7 +15,7 @@ from geltrun.model.limits import MAX_RATE_GBPS
 from geltrun.model.traffic import BYTES_PER_GIGABIT, Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
-from geltrun.ops.prometheus.client import Series
+from geltrun.shadow.prometheus.client import Series
 
 
 @dataclass(frozen=True)

@@ -8,9 +8,6 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from geltrun.lab.evaluation.report import write_slices
-from geltrun.lab.shadow.archive import ArchiveRow, add_comparison
-from geltrun.lab.shadow.comparison import compare_routings
-from geltrun.lab.shadow.report import PeriodFigures, summarize_rows
 from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, reserve_loopback_ports
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
@@ -24,7 +21,11 @@ from geltrun.node.inventory import list_nodes
 from geltrun.node.monitoring.targets import write_targets
 from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
-from geltrun.ops.prometheus.source import TrafficSource
+from geltrun.shadow.archive import ArchiveRow, add_comparison
+from geltrun.shadow.comparison import compare_routings
+from geltrun.shadow.prometheus.source import TrafficSource
+from geltrun.shadow.report import PeriodFigures, summarize_rows
+from geltrun.shadow.roles import load_shadow_role
 from geltrun.storage.deployment import read_network, write_deployment
 from geltrun.storage.files import stage_files
 from geltrun.storage.run_directory import (
@@ -86,7 +87,7 @@ async def run_cluster(
             )
             for node in nodes
         ]
-        async with supervise_nodes(options, SUPERVISOR_NAME, write_settings):
+        async with supervise_nodes(options, SUPERVISOR_NAME, write_settings, load_shadow_role):
             await _sample_forever(Cluster.from_directory(directory), poll_s, on_sample)
 
 

@@ -11,8 +11,13 @@ from tqdm import tqdm
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.prometheus.client import CounterQuery
-from geltrun.ops.prometheus.matrix import LabelMapping, Measurement, build_demands, measure_matrix
+from geltrun.shadow.prometheus.client import CounterQuery
+from geltrun.shadow.prometheus.matrix import (
+    LabelMapping,
+    Measurement,
+    build_demands,
+    measure_matrix,
+)
 
 # A query covers this many poll intervals, which leaves a valid increment beside a reset's three.
 WINDOW_POLL_COUNT = 5

@@ -3,12 +3,12 @@
 from collections.abc import Sequence
 from dataclasses import dataclass
 
-from geltrun.lab.shadow.archive import ArchiveRow
-from geltrun.lab.shadow.comparison import Comparison, Outcome
 from geltrun.lab.verification.traffic import compute_ratio
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.settings import ClusterSettings
 from geltrun.ops.inspection.times import Calendar
+from geltrun.shadow.archive import ArchiveRow
+from geltrun.shadow.comparison import Comparison, Outcome
 
 
 @dataclass(frozen=True)

@@ -9,10 +9,10 @@ import logging
 import math
 import time
 from collections.abc import AsyncGenerator, Iterator
+from pathlib import Path
 
 import numpy as np
 
-from geltrun.lab.shadow.live_traffic import LiveTraffic
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import TrafficPolled
 from geltrun.model.flows import SiteConditions
@@ -20,11 +20,13 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.traffic import CounterReads
 from geltrun.node.context import NodeContext
 from geltrun.node.metrics import Metric, Sample, label_samples
-from geltrun.ops.prometheus.matrix import Measurement, build_demands
-from geltrun.ops.prometheus.source import TrafficSource
 from geltrun.protocols.rpc.live_feed import LiveFeedService
 from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.shadow.live_traffic import LiveTraffic
+from geltrun.shadow.prometheus.matrix import Measurement, build_demands
+from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import read_json
 
 # Traffic is stale after this many poll intervals, even if no query has timed out yet.
 STALE_POLL_COUNT = 3
@@ -32,8 +34,9 @@ STALE_POLL_COUNT = 3
 logger = logging.getLogger(__name__)
 
 
-async def serve_live_replayer(context: NodeContext, source: TrafficSource) -> None:
+async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     """Run the replayer until the task is cancelled."""
+    source = read_json(source_path, TrafficSource)
     sites = read_network(context.deployment_directory).find_slice_sites(context.node.index)
     replayer = _LiveReplayer(context, source, sites)
     context.sample_sources.append(replayer.collect_samples)

@@ -9,8 +9,8 @@ import pytest
 
 from benchmarks.inspection import scrape_metrics
 from benchmarks.prometheus import Exporter, start_prometheus
-from geltrun.lab.shadow.archive import read_comparisons
 from geltrun.model.events import RouterStarted, TrafficPolled
+from geltrun.shadow.archive import read_comparisons
 from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
 from tests.programs import require_program
