@@ -13,13 +13,13 @@ from geltrun.controller.core import Controller
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig, Deployment, Network, PlanningModel
 from geltrun.model.events import EventSink
+from geltrun.model.node import Instance
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, PolicyTable, Routing
 from geltrun.model.scenario import Scenario, TelemetryModel, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate, TrafficSeries
-from geltrun.storage.store import Store
 from geltrun.te.planner import SliceRouting
 
 EDGE_SLICE, HUB_SLICE = 0, 1
@@ -86,13 +86,12 @@ class AdversarialPlanner:
 def build_adversarial_controller(
     config: ControllerConfig,
     settings: ClusterSettings,
-    store: Store,
     log: EventSink,
     now_s: float,
-    instance_nonce: int,
+    instance: Instance,
 ) -> Controller:
-    planner = AdversarialPlanner(instance_nonce)
-    return Controller(config, settings, store, log, now_s, instance_nonce, planner)
+    planner = AdversarialPlanner(instance.nonce)
+    return Controller(config, settings, log, now_s, instance, planner)
 
 
 def _build_topology(edge_count: int) -> Topology:

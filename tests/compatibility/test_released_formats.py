@@ -15,7 +15,9 @@ from geltrun.controller.core import Controller
 from geltrun.model import events
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.intent import Intent
+from geltrun.model.node import Instance
 from geltrun.router.lease import RouterRecord
+from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import SqliteStore
@@ -87,8 +89,6 @@ def test_released_controller_store_opens_whole_and_stays_frozen(released_run):
     path = released_run / "nodes/controller-1/store.sqlite"
     config = read_controller_config(released_run / "deployment", 1)
     settings = RunDirectory(released_run).read_manifest().settings
-    logged = []
-    with closing(SqliteStore(path)) as store:
-        controller = Controller(config, settings, store, logged.append, settings.epoch_s + 20, 1)
-    assert logged[0].has_store
+    controller = Controller(config, settings, [].append, settings.epoch_s, Instance(1))
+    controller.receive_stored_intent(read_stored_freeze(path, config), settings.epoch_s)
     assert controller.is_frozen

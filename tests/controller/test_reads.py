@@ -15,6 +15,7 @@ from geltrun.controller.core import Controller
 from geltrun.controller.service import ControllerRuntime
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.node import Instance
 from geltrun.model.scenario import TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 
@@ -48,9 +49,8 @@ def test_the_simulation_reads_on_request():
 def test_the_process_reads_on_request():
     settings = ClusterSettings(epoch_s=time.time() + 0.2, cycle_s=3, clock_error_s=0.1)
     feed = TelemetryFeed(SCENARIO, DEPLOYMENT.network.site_slice, 0)
-    store = SimpleNamespace(load=lambda: None, save=lambda record: None)
     config = DEPLOYMENT.build_controller_config(0)
-    core = ReadingController(config, settings, store, [].append, time.time(), 1)
+    core = ReadingController(config, settings, [].append, time.time(), Instance(1))
     core.advance, core.get_next_deadline = lambda now_s: [], lambda: math.inf
 
     async def read_feed(first_cycle, last_cycle, timeout_s, offset_s):

@@ -16,6 +16,7 @@ from geltrun.controller.core import Controller
 from geltrun.controller.planning_job import PlanningInputs, PlanningResult
 from geltrun.controller.reservations import ReservationTable
 from geltrun.model.messages import Fence, Refusal, RouterReply, RouterStatus
+from geltrun.model.node import Instance
 from geltrun.model.plan import NO_POLICIES, Allowance, Plan, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.lease import RouterRecord
@@ -28,11 +29,6 @@ SHARE = 1.0
 MAX_TOTAL = SHARE + 1e-9
 SEEDS = range(101, 401)
 STEP_COUNT = 8
-
-
-class EmptyStore:
-    def load(self):
-        return None
 
 
 @dataclass
@@ -103,7 +99,7 @@ class ModelRouter:
 
 
 @dataclass
-class Instance:
+class ModelInstance:
     controller: Controller
     clock_offset_s: float
     reachable_sites: list
@@ -149,10 +145,10 @@ class Model:
 
     def start_instance(self):
         offset_s, nonce = self.draw_clock_offset(), self.random.getrandbits(24)
-        arguments = self.config, SETTINGS, EmptyStore(), lambda _: None, self.now_s + offset_s
-        controller = Controller(*arguments, nonce, planner=object())
+        arguments = self.config, SETTINGS, lambda _: None, self.now_s + offset_s
+        controller = Controller(*arguments, Instance(nonce), planner=object())
         reachable_sites = self.draw_majority() if self.instances else list(self.sites)
-        self.instances.append(Instance(controller, offset_s, reachable_sites))
+        self.instances.append(ModelInstance(controller, offset_s, reachable_sites))
         self.start_rollout(self.instances[-1])
 
     def start_rollout(self, instance):

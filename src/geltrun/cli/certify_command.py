@@ -7,7 +7,7 @@ from geltrun.cli.argument_types import build_range_parser
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.model.errors import InputError
 from geltrun.node.certificates import AUTHORITY_VALIDITY_DAYS, issue_certificates
-from geltrun.node.inventory import get_node_slice, list_nodes
+from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
@@ -37,7 +37,8 @@ def run_command(arguments: argparse.Namespace) -> int:
     catalog = DeploymentCatalog(directory.deployment_directory)
     slice_by_name: dict[str, int | None] = {OBSERVER: None, OPERATOR: None}
     for network in map(read_network, catalog.list_directories()):
-        slice_by_name |= {str(node): get_node_slice(network, node) for node in list_nodes(network)}
+        nodes = read_inventory(directory.inventory_path).list_nodes(network)
+        slice_by_name |= {str(node): get_node_slice(network, node) for node in nodes}
     output_directory = directory.certificate_directory
     issue_certificates(
         slice_by_name, output_directory, arguments.authority_directory, arguments.days

@@ -17,7 +17,7 @@ from geltrun.storage.run_directory import RunDirectory
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
-    parser.add_argument("node", help="controller-N, router-N or replayer-N")
+    parser.add_argument("node", help="controller-N, controller-N-I, router-N or replayer-N")
     parser.add_argument(
         "--data-plane",
         default="geltrun.lab.dataplane.emulated:EmulatedDataPlane",

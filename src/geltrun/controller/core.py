@@ -11,7 +11,6 @@ import logging
 import math
 from collections import Counter
 from collections.abc import Callable, Iterable
-from dataclasses import dataclass
 
 import numpy as np
 
@@ -30,15 +29,15 @@ from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.controller.session import RouterSession
 from geltrun.model import events
-from geltrun.model.codec import compute_digest, decode_value, encode_value
+from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate, Telemetry
-from geltrun.storage.store import Store
 from geltrun.te.planner import Planner
 
 # Replies are acted on together: after the last one, or once none has arrived for this long. So a
@@ -51,32 +50,18 @@ MAX_VERSIONS_PER_S = 1000
 logger = logging.getLogger(__name__)
 
 
-@dataclass(frozen=True)
-class ControllerRecord:
-    """A controller's durable state. Safety does not depend on it."""
-
-    deployment_id: str
-    is_frozen: bool = False  # set only by version 0.2.0 and earlier; an intent record overrides it
-
-
-def build_initial_record(config: ControllerConfig) -> bytes:
-    return encode_value(ControllerRecord(config.deployment_id))
-
-
 class Controller:
     def __init__(
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        store: Store,
         log: events.EventSink,
         now_s: float,
-        instance_nonce: int,
+        instance: Instance,
         planner: RoutingPlanner | None = None,
     ) -> None:
         self._config = config
         self._settings = settings
-        self._store = store
         self._log = log
         self._now_s = now_s
         self._estimator = Estimator(config, settings.interval_s)
@@ -96,16 +81,13 @@ class Controller:
         self._batch_at_s = now_s
         self._timer_at_s = math.inf
 
-        content = store.load()
-        record = decode_value(content, ControllerRecord) if content else ControllerRecord("")
-        has_store = record.deployment_id == config.deployment_id
-        log(events.ControllerStarted(now_s, has_store))
-        self.is_frozen = self._is_frozen_by_store = has_store and record.is_frozen
-        if record.is_frozen and not has_store:
-            store.save(build_initial_record(config))  # or a migration back would restore the freeze
+        self._stored_intent: list[IntentRecord] = []
+        self.is_frozen = False
+
+        log(events.ControllerStarted(now_s))
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
         self._reservation_table = ReservationTable(config, settings, version)
-        self._election = Election(config, settings, self._reservation_table, instance_nonce)
+        self._election = Election(config, settings, self._reservation_table, instance.nonce)
         self._sessions = self._election.sessions
         self._election.start_campaign(now_s)
         self._update_frozen_routings(now_s)
@@ -121,6 +103,11 @@ class Controller:
             if 2 * site_count > len(sites.union(self._migrated_sites)):
                 return deployment_id
         return None
+
+    def receive_stored_intent(self, records: list[IntentRecord], now_s: float) -> None:
+        self._stored_intent = records
+        self._database.merge_advertisements(records)
+        self._apply_database(now_s)
 
     def receive_telemetry(self, samples: Iterable[Telemetry], now_s: float) -> None:
         """Take samples, oldest first. Those before cycle 0 only warm up the estimator."""
@@ -240,7 +227,7 @@ class Controller:
         self._update_isolated_sites(now_s)
         key = IntentKey(IntentKind.FREEZE, self._config.slice_index)
         freeze = self._database.advertisements.get(key)
-        is_frozen = freeze.is_set if isinstance(freeze, IntentRecord) else self._is_frozen_by_store
+        is_frozen = isinstance(freeze, IntentRecord) and freeze.is_set
         if is_frozen != self.is_frozen:
             self.is_frozen, self._timer_at_s = is_frozen, now_s
 
@@ -302,7 +289,11 @@ class Controller:
     def _rebuild_database(self, status: RouterStatus, now_s: float) -> None:
         """Forget advertisements that only stopped routers held: no origin would supersede them."""
         self._restarted_sites.discard(status.site)
-        entries = {*self._reported_intent.collect_records(), *status.advertisements}
+        entries = {
+            *self._stored_intent,
+            *self._reported_intent.collect_records(),
+            *status.advertisements,
+        }
         for site, session in self._sessions.items():
             if session.status and site != status.site:
                 entries.update(session.status.advertisements)
@@ -355,5 +346,5 @@ class Controller:
 
 
 BuildController = Callable[
-    [ControllerConfig, ClusterSettings, Store, events.EventSink, float, int], Controller
+    [ControllerConfig, ClusterSettings, events.EventSink, float, Instance], Controller
 ]

@@ -1,20 +1,12 @@
 """Prepares a node process to run as a controller."""
 
-from geltrun.controller.core import build_initial_record
 from geltrun.controller.service import load_kernels, serve_controller
-from geltrun.node.entry import (
-    NodeOptions,
-    Serve,
-    find_deployment,
-    initialize_store,
-    is_before_first_cycle,
-)
+from geltrun.node.entry import NodeOptions, Serve, find_deployment, is_before_first_cycle
 from geltrun.storage.deployment import read_controller_config
 
 
 def load_controller(options: NodeOptions) -> Serve:
     config = read_controller_config(find_deployment(options), options.node.index)
-    initialize_store(options, build_initial_record(config))
     if is_before_first_cycle(options.directory):
         load_kernels(config, options.directory.read_manifest().settings)
     return serve_controller

@@ -4,7 +4,7 @@ import asyncio
 import logging
 import secrets
 import time
-from contextlib import AsyncExitStack, closing, suppress
+from contextlib import AsyncExitStack, suppress
 
 import grpc
 
@@ -17,7 +17,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerIdle, EventSink
 from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import Selection
-from geltrun.model.node import NodeId, Role
+from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.settings import ClusterSettings
@@ -26,10 +26,10 @@ from geltrun.node.context import NodeContext
 from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
+from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.storage.store import SqliteStore
 from geltrun.te.planner import Planner, PlanningError
 
 # The core retries on its own, shorter timers. This deadline only bounds the calls in flight.
@@ -93,12 +93,13 @@ async def _serve_deployment(
         else:
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
-        # Listening first keeps a second instance on this machine away from the store.
         operations = OperationsService(context, config.deployment_id)
         await stack.enter_async_context(context.serve(operations.add_to_server))
-        store = stack.enter_context(closing(SqliteStore(context.store_path)))
-        log, instance_nonce = context.event_log.append, secrets.randbits(63)
-        core = build_controller(config, context.settings, store, log, time.time(), instance_nonce)
+        instance_count = len(context.connector.inventory.list_controllers(config.slice_index))
+        instance = Instance(secrets.randbits(63), context.node.instance, instance_count)
+        log = context.event_log.append
+        core = build_controller(config, context.settings, log, time.time(), instance)
+        core.receive_stored_intent(read_stored_freeze(context.store_path, config), time.time())
         identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
         operations.attach_core(core)

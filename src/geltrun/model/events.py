@@ -121,7 +121,23 @@ class GrantsChanged(Event, frozen=True):
 
 
 class ControllerStarted(Event, frozen=True):
-    has_store: bool = msgspec.field(name="has_ledger")  # False after a lost or corrupt store
+    """A controller process started, or restarted its core."""
+
+
+class LeadershipChanged(Event, frozen=True):
+    """A controller became its slice's leader, or a standby. One without peers starts as leader."""
+
+    is_standby: bool
+
+
+class RoutersRevoked(Event, frozen=True):
+    """A controller released the reservations of disconnected routers.
+
+    From their next contact with the others they admit nothing, until a new plan or ``until_s``.
+    """
+
+    sites: tuple[int, ...]
+    until_s: float
 
 
 class DemandEstimated(Event, frozen=True):
@@ -188,6 +204,7 @@ class FaultChanged(Event, frozen=True):
     target: int
     is_active: bool
     is_external: bool = False
+    instance: int = 0  # of a controller
 
 
 class NodesStopped(Event, frozen=True):

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from enum import StrEnum
 
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 
 
 class Role(StrEnum):
@@ -17,13 +18,33 @@ class Role(StrEnum):
 class NodeId:
     role: Role
     index: int  # the site of a router; the slice of a controller or replayer
+    instance: int = 0  # which of a slice's controllers
 
     @classmethod
     def from_name(cls, name: str) -> "NodeId":
-        match = re.fullmatch(rf"({'|'.join(Role)})-([0-9]{{1,6}})", name.lower())
+        match = re.fullmatch(rf"({'|'.join(Role)})-([0-9]{{1,6}})", strip_instance(name.lower()))
         if match is None:
-            raise InputError(f"node {name!r} is not controller-N, router-N or replayer-N")
-        return cls(Role(match[1]), int(match[2]))
+            raise InputError(
+                f"node {name!r} is not controller-N, router-N, replayer-N,"
+                f" or controller-N-I with I from 1 to {MAX_CONTROLLERS_PER_SLICE - 1}"
+            )
+        return cls(Role(match[1]), int(match[2]), int(name[match.end() + 1 :] or 0))
 
     def __str__(self) -> str:
-        return f"{self.role}-{self.index}"
+        suffix = f"-{self.instance}" if self.instance else ""
+        return f"{self.role}-{self.index}{suffix}"
+
+
+@dataclass(frozen=True)
+class Instance:
+    """One run of one of a slice's controllers."""
+
+    nonce: int  # differs between the runs of all of them
+    index: int = 0  # of several that could take over, the lowest one does
+    count: int = 1  # the slice's controllers in the inventory
+
+
+def strip_instance(name: str) -> str:
+    """Return ``controller-N`` for ``controller-N-I``, and any other name unchanged."""
+    match = re.fullmatch(rf"(controller-[0-9]+)-[1-{MAX_CONTROLLERS_PER_SLICE - 1}]", name)
+    return match[1] if match else name

@@ -9,7 +9,7 @@ from typing import Any
 import grpc
 
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.node import NodeId
+from geltrun.model.node import NodeId, strip_instance
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.decoding import DecodingInterceptor
 from geltrun.node.inventory import Inventory, read_inventory
@@ -80,12 +80,15 @@ class NodeContext:
             await server.stop(grace=None)
 
     async def authorize(self, call: Call, allowed: Collection[NodeId | str]) -> None:
-        """Abort ``call`` unless it is for this cluster and its caller is one of ``allowed``."""
+        """Abort ``call`` unless it is for this cluster and its caller is one of ``allowed``.
+
+        A slice's controllers all have the rights of its first one.
+        """
         try:
             caller = self._identify_caller(call)
         except InputError as error:
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
-        if caller not in map(str, allowed):
+        if strip_instance(caller) not in map(str, allowed):
             detail = f"{caller!r} may not make this call on {self.node}"
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.run_directory import read_json
 
@@ -44,14 +45,30 @@ class Inventory:
             raise InputError(f"host {host!r} has no node in the inventory")
         return [NodeId.from_name(name) for name in names]
 
+    def list_controllers(self, slice_index: int) -> list[NodeId]:
+        nodes = (
+            NodeId(Role.CONTROLLER, slice_index, each) for each in range(MAX_CONTROLLERS_PER_SLICE)
+        )
+        return [node for node in nodes if str(node) in self.entries]
 
-def list_nodes(network: Network) -> list[NodeId]:
+    def list_nodes(self, network: Network) -> list[NodeId]:
+        """Return the nodes that ``network`` needs, and the further controllers of its slices."""
+        nodes = list_nodes(network, MAX_CONTROLLERS_PER_SLICE)
+        return [node for node in nodes if not node.instance or str(node) in self.entries]
+
+
+def list_nodes(network: Network, controllers_per_slice: int = 1) -> list[NodeId]:
     counts = {
         Role.CONTROLLER: network.slice_count,
         Role.REPLAYER: network.slice_count,
         Role.ROUTER: network.topology.site_count,
     }
-    return [NodeId(role, index) for role, count in counts.items() for index in range(count)]
+    return [
+        NodeId(role, index, instance)
+        for role, count in counts.items()
+        for index in range(count)
+        for instance in range(controllers_per_slice if role is Role.CONTROLLER else 1)
+    ]
 
 
 def get_node_slice(network: Network, node: NodeId) -> int:

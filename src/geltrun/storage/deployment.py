@@ -149,7 +149,7 @@ def list_node_files(network: Network, node: NodeId) -> list[str]:
     if node.role is Role.ROUTER:
         parts += [str(node), f"share-{network.site_slice[node.index]}"]
     elif node.role is Role.CONTROLLER:
-        parts += [str(node), f"share-{node.index}", "planning-model"]
+        parts += [f"controller-{node.index}", f"share-{node.index}", "planning-model"]
     return [MANIFEST_NAME, *(part + PART_SUFFIX for part in parts)]
 
 

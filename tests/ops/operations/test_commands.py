@@ -154,6 +154,7 @@ def test_certify_includes_the_router_that_a_migration_adds(cluster, tmp_path):
     new_id = read_manifest(cluster.root / "new").deployment_id
     shutil.copytree(cluster.root / "old", directory.deployment_directory)
     shutil.copytree(cluster.root / "new", directory.migration_directory / new_id)
+    directory.inventory_path.write_text('{"entries": {}}')
     assert main(["certify", str(directory.root), str(tmp_path / "authority")]) == 0
     names = {path.stem for path in directory.certificate_directory.glob("router-*.pem")}
     assert names == {f"router-{site}" for site in range(7)}

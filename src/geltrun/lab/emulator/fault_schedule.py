@@ -22,7 +22,7 @@ class FaultChange:
 
 def get_fault_node(fault: Fault) -> NodeId | None:
     """Return None for a link or share fault, which the replayers signal to the routers."""
-    return NodeId(fault.kind.role, fault.target) if fault.kind.role else None
+    return NodeId(fault.kind.role, fault.target, fault.instance) if fault.kind.role else None
 
 
 def list_fault_changes(faults: Iterable[Fault], settings: ClusterSettings) -> list[FaultChange]:

@@ -16,11 +16,11 @@ from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import EventSink
+from geltrun.model.node import Instance
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import WEIGHT_TOTAL, Allowance, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import DemandEstimate
-from geltrun.storage.store import Store
 from geltrun.te.planner import Planner, SliceRouting
 
 BUSY_ARC_COUNT = 8
@@ -32,15 +32,14 @@ class RogueController(Controller):
         self,
         config: ControllerConfig,
         settings: ClusterSettings,
-        store: Store,
         log: EventSink,
         now_s: float,
-        instance_nonce: int,
+        instance: Instance,
         is_creeping: bool = False,
     ) -> None:
         planner = _RoguePlanner(config, settings.mode, CREEP_PER_CYCLE if is_creeping else 1.0)
         unchecked_config = replace(config, share=np.full_like(config.share, np.inf))
-        super().__init__(unchecked_config, settings, store, log, now_s, instance_nonce, planner)
+        super().__init__(unchecked_config, settings, log, now_s, instance, planner)
         # Only the reservations are unchecked. The scheduler scales capacities by the true share.
         self._scheduler = PlanningScheduler(config, settings, planner)
 

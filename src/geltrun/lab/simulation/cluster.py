@@ -13,7 +13,6 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
-from geltrun.controller import core as controller_core
 from geltrun.controller.core import BuildController, Controller
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.environment import Environment, Machine
@@ -177,7 +176,7 @@ class SimulatedCluster:
         deployment = self.deployment
         if node.role is Role.ROUTER:
             return router_core.build_initial_record(deployment.build_router_config(node.index))
-        return controller_core.build_initial_record(deployment.build_controller_config(node.index))
+        return b""  # a controller has no store
 
     def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
         """A cluster with several deployments overrides this."""

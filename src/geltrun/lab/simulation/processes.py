@@ -30,13 +30,12 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.migration import Selection
-from geltrun.model.node import NodeId, Role
+from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
-from geltrun.storage.store import StoreError
 
 # One input of a core. Its argument is the node's clock.
 Step = Callable[[float], object]
@@ -252,27 +251,17 @@ class RouterProcess(Process):
 
 
 class ControllerProcess(Process):
-    """Also its core's ``Store``. A write takes no virtual time, because the core blocks on it."""
-
     def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
         super().__init__(cluster, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
         self._read_schedule = ReadSchedule(cluster.settings)
 
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
-        """The first step. It writes to the disk, so the process can crash in it."""
         config = self.cluster.deployment.build_controller_config(self.node.index)
-        nonce = self.cluster.create_nonce(self.node)
+        instance = Instance(self.cluster.create_nonce(self.node))
         self.core = build_controller(
-            config, self.cluster.settings, self, self._log_event, now_s, nonce
+            config, self.cluster.settings, self._log_event, now_s, instance
         )
-
-    def load(self) -> bytes | None:
-        return self.machine.record
-
-    def save(self, record: bytes) -> None:
-        if not self._complete_write(record, self.cluster.environment.draw_write_outcome(self.node)):
-            raise StoreError(f"simulated write failure on {self.node}")
 
     def read_telemetry(self, now_s: float) -> None:
         """Pass the core the read that is due, if any."""

@@ -20,6 +20,8 @@ LOG_BACKUP_COUNT = 3
 EVENT_LEVELS: dict[type[events.Event], int] = {
     events.RouterStarted: logging.INFO,
     events.ControllerStarted: logging.INFO,
+    events.LeadershipChanged: logging.INFO,
+    events.RoutersRevoked: logging.WARNING,
     events.FenceAccepted: logging.INFO,
     events.PlanAccepted: logging.INFO,
     events.RolloutFinished: logging.INFO,

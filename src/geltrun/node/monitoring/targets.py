@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 from geltrun.model.node import Role
-from geltrun.node.inventory import get_node_slice, list_nodes, read_inventory
+from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory, write_json
 
@@ -13,7 +13,7 @@ def write_targets(directory: RunDirectory) -> None:
     network = read_network(directory.deployment_directory)
     inventory = read_inventory(directory.inventory_path)
     groups = []
-    for node in list_nodes(network):
+    for node in inventory.list_nodes(network):
         entry = inventory.get_entry(node)
         if entry.metrics_port is None:
             continue

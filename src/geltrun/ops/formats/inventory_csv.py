@@ -6,21 +6,23 @@ from pathlib import Path, PurePosixPath
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PORT
-from geltrun.model.node import NodeId
+from geltrun.model.node import NodeId, strip_instance
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.ops.formats.table import Row, read_table
 
 
 def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
-    """Each of ``nodes`` must have one row, with an address and a data directory of its own."""
-    missing_names = dict.fromkeys(map(str, nodes))
+    """Each of ``nodes`` must have one row, with an address and a data directory of its own.
+
+    A slice may have further controllers.
+    """
+    required_names = dict.fromkeys(map(str, nodes))
     entries: dict[str, InventoryEntry] = {}
     owners: dict[tuple[str, object], tuple[str, str]] = {}
     for row in read_table(path, ["node", "host", "port", "data_directory"]):
         name = row.get_text("node").lower()
-        if name not in missing_names:
+        if name in entries or strip_instance(name) not in required_names:
             raise row.build_error("node", "a node of the deployment that has no earlier row")
-        del missing_names[name]
         port = _parse_port(row, "port")
         metrics_port = _parse_port(row, "metrics_port") if row.get_text("metrics_port") else None
         if not row.get_text("data_directory") or "\0" in row.get_text("data_directory"):
@@ -34,10 +36,10 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
                 expected = f"a value that {owner[0]} does not use on {entry.host}"
                 raise row.build_error(column, expected)
         entries[name] = entry
-    if missing_names:
+    if missing_names := [name for name in required_names if name not in entries]:
         raise InputError(
             f"{path} has no row for {len(missing_names)} of the {len(nodes)} nodes,"
-            f" the first being {next(iter(missing_names))}"
+            f" the first being {missing_names[0]}"
         )
     return Inventory(entries)
 
