@@ -13,7 +13,12 @@ from msgspec import Meta
 
 from geltrun.model.classes import LatencyBound
 from geltrun.model.errors import InputError
-from geltrun.model.limits import MAX_PATHS_PER_DEMAND, MAX_TIME_S, check_count
+from geltrun.model.limits import (
+    MAX_CONTROLLERS_PER_SLICE,
+    MAX_PATHS_PER_DEMAND,
+    MAX_TIME_S,
+    check_count,
+)
 from geltrun.model.node import Role
 from geltrun.model.scenario import (
     ROUTER_CRASHES,
@@ -40,7 +45,6 @@ MAX_SETTINGS_BYTES = 2 * 2**20  # about 30,000 events
 MAX_DOT_COUNT = 100_000
 MAX_DOTS_PER_LINE = 64
 MAX_ROWS_PER_CYCLE = 3600
-MAX_CONTROLLERS_PER_SLICE = 8
 MAX_CLOCK_STEP_S = 2.0**32
 
 _TELEMETRY_TYPES = {
