@@ -135,20 +135,15 @@ class CheckedCluster(SimulatedCluster):
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
     def set_router_paused(self, router: RouterProcess, is_paused: bool) -> None:
-        def update_liveness() -> None:
-            if router.is_alive and self._pauses_s[site] is pause_s:
-                self.link_layer.set_unresponsive(site, is_paused)
-
         if not router.is_alive:
             return
         now_s, site = self.scheduler.now_s, router.node.index
         start_s, end_s = self._pauses_s.get(site, (now_s, now_s))
         start_s = now_s if end_s + REPAIR_DEADLINE_S <= now_s else start_s
-        self._pauses_s[site] = pause_s = start_s, math.inf if is_paused else now_s
+        self._pauses_s[site] = start_s, math.inf if is_paused else now_s
         self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_paused)
-        router.set_paused(is_paused)
+        self.link_layer.set_paused(site, is_paused)
         delay_s = PAUSE_DETECTION_S * is_paused
-        self.scheduler.call_later(delay_s, update_liveness)
         self.scheduler.call_later(delay_s + REPAIR_DEADLINE_S, self._checked_states.clear)
 
     def crash_process(self, process: Process) -> None:

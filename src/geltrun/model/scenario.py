@@ -40,7 +40,7 @@ class FaultKind(StrEnum):
     ROUTER_RESTART = "router_restart"
     ROUTER_DISK_LOSS = "router_disk_loss"
     ROUTER_POWER_LOSS = "router_power_loss"
-    ROUTER_PAUSE = "router_pause"  # only observed; a scenario cannot schedule it
+    ROUTER_PAUSE = "router_pause"
     CLOCK_STEP = "clock_step"
     SHARE_OUTAGE = "share_outage"
     SHARE_ROGUE = "share_rogue"
@@ -64,7 +64,6 @@ ROUTER_CRASHES = frozenset(
     {FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS, FaultKind.ROUTER_POWER_LOSS}
 )
 SHARE_FAULTS = frozenset({FaultKind.SHARE_OUTAGE, FaultKind.SHARE_ROGUE})
-SCHEDULABLE_FAULTS = tuple(kind for kind in FaultKind if kind is not FaultKind.ROUTER_PAUSE)
 
 
 @dataclass(frozen=True)

@@ -14,11 +14,15 @@ from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.lab.simulation.cluster import SimulatedCluster
-from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, HOP_PROCESSING_S
+from geltrun.lab.simulation.flooding import (
+    DETECTION_DELAY_S,
+    HOP_PROCESSING_S,
+    PAUSE_DETECTION_DELAY_S,
+)
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
 from geltrun.model.codec import compute_digest
-from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged
+from geltrun.model.events import ClockStepped, CycleTimed, DemandEstimated, ForwardingChanged
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
@@ -100,6 +104,34 @@ def test_a_router_is_empty_after_a_lost_disk_but_not_after_a_restart():
     logs = simulate_contended_network(faults)
     assert list_change_times(logs["router-2"], ForwardingKind.EMPTY) == [300]
     assert list_change_times(logs["router-3"], ForwardingKind.EMPTY) == []
+
+
+def test_a_power_loss_discards_the_unsynced_log_records_and_a_restart_does_not():
+    def list_repairs(kind):
+        kill = Fault(FaultKind.CONTROLLER_KILL, EDGE_SLICE, 1, offset_s=50.0)  # no later write
+        cut = Fault(FaultKind.LINK_DOWN, 1, 1, offset_s=101.0)
+        log = simulate_contended_network([kill, cut, Fault(kind, 2, 1, offset_s=102.0)])["router-2"]
+        assert any(300 < each < 301 for each in list_change_times(log, ForwardingKind.PLAN))
+        return [each for each in list_change_times(log, ForwardingKind.REPAIR) if 401 < each < 402]
+
+    assert list_repairs(FaultKind.ROUTER_RESTART)
+    assert not list_repairs(FaultKind.ROUTER_POWER_LOSS)
+
+
+def test_overlapping_clock_steps_add_up_and_end():
+    faults = [
+        Fault(FaultKind.CLOCK_STEP, 2, 1, 3, step_s=20.0),
+        Fault(FaultKind.CLOCK_STEP, 2, 2, step_s=-500.0),
+    ]
+    log = simulate_contended_network(faults)["router-2"]
+    steps_s = [event.step_s for event in log if isinstance(event, ClockStepped)]
+    assert steps_s == pytest.approx([20, -500, -20], abs=0.1)
+
+
+def test_a_headend_avoids_a_paused_router_of_another_slice_after_the_hold_time():
+    log = simulate_contended_network([Fault(FaultKind.ROUTER_PAUSE, 0, 1, 2, offset_s=100.0)])
+    times_s = list_change_times(log["router-2"], ForwardingKind.REPAIR)
+    assert times_s[0] == pytest.approx(400 + PAUSE_DETECTION_DELAY_S)
 
 
 def test_a_cluster_of_one_slice_forwards_like_its_part_of_the_whole():

@@ -8,6 +8,7 @@ It can also replay its shares from a ``share_timeline``.
 from collections import Counter
 from collections.abc import Callable, Collection, Iterable
 from functools import partial
+from itertools import product
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -23,6 +24,7 @@ from geltrun.lab.simulation.share_network import ShareNetwork, TransitShareSpeak
 from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import EventSink, FaultChanged
+from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.migration import Selection
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
@@ -68,15 +70,18 @@ class SimulatedCluster:
         self.feeds = {index: TelemetryFeed(scenario, network.site_slice, index) for index in slices}
         self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
         self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
-        self.partitioned_slices: set[int] = set()
+        self.partitioned_controllers: set[NodeId] = set()
         self.supervisor_log = open_log(f"supervisor-{min(slices, default=0)}")
         self.machines: dict[NodeId, Machine] = {}
         self._build_controller = build_controller
-        self._control_delay_s: dict[int, float] = {}  # one way, by site
-        self._start_count: Counter[NodeId] = Counter()
+        self._control_delay_s: dict[tuple[int, int], float] = {}  # by instance and site
+        self._start_count: Counter[tuple[Role, int]] = Counter()
         for index, sites in self.slice_sites.items():
             self._control_delay_s |= compute_control_delays(network.topology, sites)
-            for node in NodeId(Role.CONTROLLER, index), *(NodeId(Role.ROUTER, s) for s in sites):
+            for node in (
+                *self.list_controller_nodes(index),
+                *(NodeId(Role.ROUTER, s) for s in sites),
+            ):
                 record = self.build_initial_record(node)
                 self.machines[node] = Machine(node, open_log(str(node)), record, record)
 
@@ -84,13 +89,21 @@ class SimulatedCluster:
         # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
         return self.settings.get_cycle(self.scheduler.now_s + 1e-9)
 
+    def list_controller_nodes(self, slice_index: int) -> list[NodeId]:
+        instances = range(self.scenario.controllers_per_slice)
+        return [NodeId(Role.CONTROLLER, slice_index, instance) for instance in instances]
+
+    def find_controller(self, node: NodeId) -> ControllerProcess | None:
+        return next((each for each in self.controllers[node.index] if each.node == node), None)
+
     def start_nodes(self) -> None:
         sites = range(self.deployment.network.topology.site_count)
         self.link_layer.attach_speakers(
             {site: self._create_speaker(site, is_first_start=True) for site in sites}
         )
         for index in self.controllers:
-            self.start_controller(self.machines[NodeId(Role.CONTROLLER, index)])
+            for node in self.list_controller_nodes(index):
+                self.start_controller(self.machines[node])
         self._schedule_row(1)
         self._schedule_cycle(1)
 
@@ -135,14 +148,25 @@ class SimulatedCluster:
             if router := self.routers.get(site):
                 router.schedule_step(0.0, router.push_status)
 
+    def erase_memory(self, node: NodeId) -> None:
+        """Discard what survives a restart of the process, but no power loss of its machine."""
+        if self.share_network and node.role is Role.ROUTER:
+            self.share_network.checkpoints.pop(node.index, None)
+        if node in self.machines:
+            self.machines[node].marked_record = None
+
+    def step_wall_clock(self, node: NodeId, step_s: float) -> None:
+        self.machines[node].wall_clock_error_s += step_s
+        is_router = node.role is Role.ROUTER
+        if process := self.routers.get(node.index) if is_router else self.find_controller(node):
+            process.step_clock(step_s)
+
     def crash_process(self, process: Process) -> None:
         """Stop ``process``, and start it again after the environment's restart delay."""
         node, record = process.node, process.machine.record
         process.machine.record = self.environment.draw_surviving_record(process.machine)
         if self.environment.draw_power_loss(node):
-            if self.share_network and node.role is Role.ROUTER:
-                self.share_network.checkpoints.pop(node.index, None)
-            process.machine.marked_record = None
+            self.erase_memory(node)
         start_process: Action
         if isinstance(process, ControllerProcess):
             self.stop_controller(process)
@@ -155,21 +179,25 @@ class SimulatedCluster:
             kind = FaultKind.ROUTER_RESTART if is_intact else FaultKind.ROUTER_DISK_LOSS
 
         def restart_process() -> None:
-            self.log_external_fault(kind, node.index, is_active=False)
+            self.log_external_fault(kind, node.index, is_active=False, instance=node.instance)
             start_process()
 
-        self.log_external_fault(kind, node.index, is_active=True)
+        self.log_external_fault(kind, node.index, is_active=True, instance=node.instance)
         self.scheduler.call_later(self.environment.draw_restart_delay(node), restart_process)
 
-    def log_external_fault(self, kind: FaultKind, target: int, is_active: bool) -> None:
-        self.supervisor_log(FaultChanged(self.scheduler.now_s, kind, target, is_active, True))
+    def log_external_fault(
+        self, kind: FaultKind, target: int, is_active: bool, instance: int = 0
+    ) -> None:
+        self.supervisor_log(
+            FaultChanged(self.scheduler.now_s, kind, target, is_active, True, instance)
+        )
 
     def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None:
         """Carry one message between a controller and one of its routers."""
         controller, router = sorted([sender.node, receiver.node])
-        if controller.index not in self.partitioned_slices:
+        if controller not in self.partitioned_controllers:
             for extra_delay_s in self.environment.draw_message_delays(sender, receiver):
-                delay_s = self._control_delay_s[router.index] + extra_delay_s
+                delay_s = self._control_delay_s[controller.instance, router.index] + extra_delay_s
                 self.scheduler.call_later(delay_s, deliver_message)
 
     def build_initial_record(self, node: NodeId) -> bytes:
@@ -183,8 +211,8 @@ class SimulatedCluster:
         return refuse_migration(selection)
 
     def create_nonce(self, node: NodeId) -> int:
-        self._start_count[node] += 1
-        return self._start_count[node]
+        self._start_count[node.role, node.index] += 1
+        return self._start_count[node.role, node.index]
 
     def _create_speaker(self, site: int, is_first_start: bool = False) -> LinkStateSpeaker:
         machine = self.machines.get(NodeId(Role.ROUTER, site))
@@ -232,12 +260,19 @@ class SimulatedCluster:
         self.scheduler.call_at(self.settings.get_cycle_start(cycle), start_cycle)
 
 
-def compute_control_delays(topology: Topology, sites: list[int]) -> dict[int, float]:
-    """Return the one-way delay to each site from a controller at the most central of them."""
+def compute_control_delays(topology: Topology, sites: list[int]) -> dict[tuple[int, int], float]:
+    """Return the one-way delay between each controller instance and each of ``sites``.
+
+    Instance 0 is at the most central site, and each other one is farthest from those before it.
+    """
     graph = csr_array(
         (topology.arc_latency_ms / 1000, (topology.arc_tail, topology.arc_head)),
         shape=(topology.site_count, topology.site_count),
     )
     delay_s = dijkstra(graph, indices=sites)[:, sites]
     delay_s = np.clip(delay_s, MIN_CONTROL_DELAY_S, MAX_CONTROL_DELAY_S)
-    return dict(zip(sites, delay_s[delay_s.max(axis=1).argmin()].tolist(), strict=True))
+    rows = [delay_s.max(axis=1).argmin()]
+    while len(rows) < MAX_CONTROLLERS_PER_SLICE:
+        rows.append(delay_s[rows].min(axis=0).argmax())
+    keys = product(range(MAX_CONTROLLERS_PER_SLICE), sites)
+    return dict(zip(keys, delay_s[rows].ravel().tolist(), strict=True))

@@ -16,6 +16,7 @@ class Machine:
     log: EventSink
     record: bytes | None  # the content of the disk
     marked_record: bytes | None = None  # what the write marker names; lost with the power
+    wall_clock_error_s: float = 0.0  # the sum of its steps
 
 
 @dataclass(frozen=True)

@@ -12,10 +12,16 @@ from typing import Protocol
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
+from geltrun.router.clock import MAX_READING_INTERVAL_S
+from geltrun.router.liveness import HOLD_TIME_S
 from geltrun.router.synchronization import Synchronizer
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
+PAUSE_DETECTION_DELAY_S = HOLD_TIME_S + MAX_READING_INTERVAL_S
 HOP_PROCESSING_S = 0.001
+
+# One input of a core. Its argument is the node's clock.
+Step = Callable[[float], object]
 
 
 class LinkStateSpeaker(Protocol):
@@ -25,8 +31,10 @@ class LinkStateSpeaker(Protocol):
 
     def read_clock(self) -> float: ...
 
-    def run_step(self, step: Callable[[float], object]) -> None:
+    def run_step(self, step: Step) -> None:
         """Call ``step`` with the router's clock, as soon as the router is not paused."""
+
+    def set_paused(self, is_paused: bool) -> None: ...
 
     def set_down_links(self, own_down_links: list[int]) -> None: ...
 
@@ -58,6 +66,7 @@ class LinkLayer:
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
+        self._paused_at_s: dict[int, float] = {}  # by site
         self._unresponsive_sites: set[int] = set()
         self.adjacency_change_count = 0
 
@@ -71,6 +80,7 @@ class LinkLayer:
 
     def detach_speaker(self, site: int) -> None:
         del self._speakers[site]
+        self._paused_at_s.pop(site, None)
         self._unresponsive_sites.discard(site)
         self._update_neighbours(site)
 
@@ -79,6 +89,24 @@ class LinkLayer:
         source, target = self._link_ends[link]
         if source != target:
             self._update_adjacency(source, target)
+
+    def set_paused(self, site: int, is_paused: bool) -> None:
+        """Pause or resume a running router. Its neighbours notice after their hold time."""
+
+        def expire_hold_time() -> None:
+            if self._paused_at_s.get(site) == now_s:
+                self.set_unresponsive(site, True)
+
+        if is_paused == (site in self._paused_at_s):
+            return
+        speaker, now_s = self._speakers[site], self._scheduler.now_s
+        if is_paused:
+            self._paused_at_s[site] = now_s
+            self._scheduler.call_later(PAUSE_DETECTION_DELAY_S, expire_hold_time)
+        else:
+            del self._paused_at_s[site]
+            self._scheduler.call_later(0.0, partial(self.set_unresponsive, site, False))
+        speaker.set_paused(is_paused)
 
     def set_unresponsive(self, site: int, is_unresponsive: bool) -> None:
         """The neighbours' hold time for a paused router expires, while its streams stay open."""
@@ -176,31 +204,46 @@ class TransitSpeaker:
         self.synchronizer = synchronizer
         self._site = site
         self._timer_s = math.inf
+        self._paused_steps: list[Step] | None = None
         self._link_layer = link_layer
         self._scheduler = scheduler
 
     def read_clock(self) -> float:
         return self._scheduler.now_s
 
-    def run_step(self, step: Callable[[float], object]) -> None:
-        step(self.read_clock())
+    def run_step(self, step: Step) -> None:
+        if self._paused_steps is None:
+            step(self.read_clock())
+        else:
+            self._paused_steps.append(step)
+
+    def set_paused(self, is_paused: bool) -> None:
+        steps, self._paused_steps = self._paused_steps or [], [] if is_paused else None
+        for step in steps:
+            self.run_step(step)
 
     def set_down_links(self, own_down_links: list[int]) -> None:
-        self.synchronizer.set_failed_links(own_down_links)
-        self._send_updates()
+        self.run_step(lambda _: self.synchronizer.set_failed_links(own_down_links))
+        self._request_updates()
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
-        self.synchronizer.record_sequences(neighbour, update)
-        self.synchronizer.merge_advertisements(update.advertisements)
-        self._send_updates()
+        def apply_update(now_s: float) -> None:
+            self.synchronizer.record_sequences(neighbour, update)
+            self.synchronizer.merge_advertisements(update.advertisements)
+            self._send_updates()
+
+        self.run_step(apply_update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
-        self.synchronizer.record_response(neighbour, response, self._scheduler.now_s)
+        self.run_step(partial(self.synchronizer.record_response, neighbour, response))
         self.receive_update(neighbour, response)
+
+    def _request_updates(self) -> None:
+        self.run_step(lambda _: self._send_updates())
 
     def _send_updates(self) -> None:
         self.synchronizer.advance(self._scheduler.now_s)
         self._link_layer.send_updates(self._site, self)
         if (deadline_s := self.synchronizer.get_next_deadline()) not in (self._timer_s, math.inf):
             self._timer_s = deadline_s
-            self._scheduler.call_at(deadline_s, self._send_updates)
+            self._scheduler.call_at(deadline_s, self._request_updates)

@@ -8,7 +8,6 @@ from __future__ import annotations
 import math
 import time
 from abc import ABC, abstractmethod
-from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
@@ -17,7 +16,7 @@ from geltrun.controller.core import BuildController
 from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
-from geltrun.lab.simulation.flooding import LinkLayer
+from geltrun.lab.simulation.flooding import LinkLayer, Step
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.lab.simulation.share_network import ShareNetwork
 from geltrun.model.arrays import FloatArray
@@ -31,14 +30,12 @@ from geltrun.model.messages import (
 )
 from geltrun.model.migration import Selection
 from geltrun.model.node import Instance, NodeId, Role
+from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
-
-# One input of a core. Its argument is the node's clock.
-Step = Callable[[float], object]
 
 # A deadline that is still due after a step is retried this much later, so that time advances.
 _TIMER_RESOLUTION_S = 1e-6
@@ -51,6 +48,7 @@ class _CrashError(BaseException):
 class ProcessHost(Protocol):
     """What a process uses of its ``SimulatedCluster``."""
 
+    scenario: Scenario
     deployment: Deployment
     settings: ClusterSettings
     environment: Environment
@@ -61,7 +59,7 @@ class ProcessHost(Protocol):
     machines: dict[NodeId, Machine]
     routers: dict[int, RouterProcess]
     controllers: dict[int, list[ControllerProcess]]
-    partitioned_slices: set[int]
+    partitioned_controllers: set[NodeId]
 
     def create_nonce(self, node: NodeId) -> int: ...
 
@@ -80,6 +78,7 @@ class Process(ABC):
         self.is_alive = True
         self.step_count = 0
         self._clock_offset_s = cluster.environment.draw_clock_offset(self.node)
+        self._clock_offset_s += machine.wall_clock_error_s
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time
         self._paused_at_s = self._total_pause_s = 0.0
@@ -258,7 +257,8 @@ class ControllerProcess(Process):
 
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
         config = self.cluster.deployment.build_controller_config(self.node.index)
-        instance = Instance(self.cluster.create_nonce(self.node))
+        nonce = self.cluster.create_nonce(self.node)
+        instance = Instance(nonce, self.node.instance, self.cluster.scenario.controllers_per_slice)
         self.core = build_controller(
             config, self.cluster.settings, self._log_event, now_s, instance
         )
@@ -268,7 +268,7 @@ class ControllerProcess(Process):
         cluster, read = self.cluster, self._get_next_read()
         due_at_s = cluster.settings.get_time(read.last_cycle, read.offset_s)
         is_due = due_at_s < cluster.scheduler.now_s + _TIMER_RESOLUTION_S
-        if is_due and self.node.index not in cluster.partitioned_slices:
+        if is_due and self.node not in cluster.partitioned_controllers:
             started_s = time.perf_counter()
             feed = cluster.feeds[self.node.index]
             samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s)
@@ -286,7 +286,7 @@ class ControllerProcess(Process):
     def _get_read_deadline(self) -> float:
         """Return when a read inside the cycle is due. The cluster schedules each cycle's own."""
         read = self._get_next_read()
-        if not read.offset_s or self.node.index in self.cluster.partitioned_slices:
+        if not read.offset_s or self.node in self.cluster.partitioned_controllers:
             return math.inf
         return self.cluster.settings.get_time(read.last_cycle, read.offset_s) + self._clock_offset_s
 

@@ -112,12 +112,14 @@ def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path
         cluster = SimulatedCluster(
             job.scenario, job.deployment, settings, [job.slice_index], open_log, job.environment
         )
-        ScenarioFaults(cluster).schedule_faults()
+        faults = ScenarioFaults(cluster)
+        faults.schedule_faults()
         cluster.start_nodes()
         for cycle in range(job.manifest.cycle_count):
             cluster.replay_shares(timeline.wait_for_cycle(cycle))
             cluster.scheduler.run_until(settings.get_cycle_start(cycle + 1))
             progress_file.write(b".")
+        faults.sync_logs()
 
 
 @contextmanager

@@ -22,7 +22,6 @@ from geltrun.model.limits import (
 from geltrun.model.node import Role
 from geltrun.model.scenario import (
     ROUTER_CRASHES,
-    SCHEDULABLE_FAULTS,
     SHARE_FAULTS,
     Fault,
     FaultKind,
@@ -52,7 +51,11 @@ _TELEMETRY_TYPES = {
     "max_divergence": Annotated[float, Meta(ge=0, le=100)],
     "peak_read_loss": Annotated[float, Meta(ge=0, le=1)],
 }
-_VERSION_3_FAULTS = SHARE_FAULTS | {FaultKind.ROUTER_POWER_LOSS, FaultKind.CLOCK_STEP}
+_VERSION_3_FAULTS = SHARE_FAULTS | {
+    FaultKind.ROUTER_POWER_LOSS,
+    FaultKind.ROUTER_PAUSE,
+    FaultKind.CLOCK_STEP,
+}
 
 logger = logging.getLogger(__name__)
 
@@ -184,8 +187,8 @@ def _parse_event(
     cycle_s: float,
 ) -> list[Fault]:
     """An event on a shared-risk group is one fault per link."""
-    if table.get("kind") not in SCHEDULABLE_FAULTS:
-        kinds = ", ".join(SCHEDULABLE_FAULTS)
+    if table.get("kind") not in list(FaultKind):
+        kinds = ", ".join(FaultKind)
         raise InputError(f"{location}: kind is {table.get('kind')!r}; expected one of {kinds}")
     kind = FaultKind(table["kind"])
     target_key = "srlg" if kind is FaultKind.LINK_DOWN and "srlg" in table else kind.target_key
