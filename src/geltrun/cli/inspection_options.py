@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -118,6 +119,10 @@ def take_snapshot(
 
     if is_live(cluster, arguments):
         return asyncio.run(poll_once())
+    if cluster.can_restart and arguments.cycle is None and arguments.time is None:
+        with suppress(InputError, OSError):  # Reading the logs needs no credentials.
+            if (snapshot := asyncio.run(poll_once())).routers:
+                return snapshot
     recording = Recording(cluster)
     snapshot = recording.read_snapshot(choose_time(recording, arguments))
     if not snapshot.routers and NO_RECORDS in snapshot.node_errors.values():

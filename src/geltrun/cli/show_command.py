@@ -48,8 +48,8 @@ def run_command(arguments: argparse.Namespace) -> int:
 
 
 def _read_matches(cluster: Cluster, arguments: argparse.Namespace) -> _SearchResult:
-    topology = take_snapshot(cluster, arguments).cluster.network.topology
-    return _SearchResult(find_matches(topology, arguments.text, arguments.top))
+    network = take_snapshot(cluster, arguments).cluster.network
+    return _SearchResult(find_matches(network, arguments.text, arguments.top))
 
 
 def _read_router(cluster: Cluster, arguments: argparse.Namespace) -> RouterDetail:

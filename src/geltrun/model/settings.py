@@ -75,7 +75,11 @@ class ClusterSettings:
         return max(SHARE_LEASE_EPOCHS * self.share_epoch_s, MIN_SHARE_LEASE_S)
 
     def get_cycle(self, time_s: float) -> int:
-        return math.floor((time_s - self.epoch_s) / self.cycle_s)
+        return math.floor(self.to_cycles(time_s))
+
+    def to_cycles(self, time_s: float) -> float:
+        """Return the fractional cycles since the start of cycle 0."""
+        return (time_s - self.epoch_s) / self.cycle_s
 
     def get_cycle_start(self, cycle: int) -> float:
         return self.epoch_s + cycle * self.cycle_s

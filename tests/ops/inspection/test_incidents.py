@@ -6,6 +6,7 @@ import numpy as np
 import pytest
 
 from geltrun.model import events
+from geltrun.model.deployment import Network
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.inspection.link_history import read_link_history
@@ -54,9 +55,75 @@ def test_a_bad_time_is_refused(incident, capsys, arguments, expected):
     assert expected in capsys.readouterr().err
 
 
-def test_the_traffic_of_a_slice_without_routers_is_unknown(incident, capsys):
-    rows = read_view(capsys, "status", incident.root)["slices"]
-    assert [row["offered_gbps"] for row in rows] == [None, 20]
+def test_the_traffic_of_a_router_that_is_down_counts_as_lost(incident, capsys):
+    status = read_view(capsys, "status", incident.root)
+    assert [row["offered_gbps"] for row in status["slices"]] == [20, 20]
+    rates_gbps = [status[f"{name}_gbps"] for name in ("offered", "unreachable", "delivered")]
+    assert rates_gbps == [40, 20, 20]
+
+
+@pytest.mark.parametrize(("counted_gbps", "expected_gbps"), [(40, 20), (15, 15)])
+def test_deliveries_exclude_traffic_that_a_paused_router_sent_earlier(
+    tmp_path, capsys, counted_gbps, expected_gbps
+):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    load_gbps, capacity_gbps = np.zeros((2, 2)), np.array([100.0, 40.0])
+    run.log_router(3, events.LinkLoadChanged(1, capacity_gbps, load_gbps, load_gbps, counted_gbps))
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 50)
+    status = read_view(capsys, "status", run.write_directory().root)
+    assert (status["offered_gbps"], status["delivered_gbps"]) == (40, expected_gbps)
+
+
+def test_drops_by_a_policer_and_on_a_failed_link_agree_with_the_report(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 80]], faults=(Fault(FaultKind.LINK_DOWN, 4, 0),))
+    run.install_plan(0, 0, build_table(40, (0, 2, 3), (0, 3)))
+    run.install_plan(1, 0, 75)
+    expected_gbps = run.compute_report().delivered_gbps
+    status = read_view(capsys, "status", tmp_path)
+    rows = status["most_limited_demands"]
+    assert [(row["source"], row["limited_gbps"], row["dropped_gbps"]) for row in rows] == [
+        ("s1", 5, pytest.approx(25)),
+        ("s0", 0, 10),
+    ]
+    assert status["delivered_gbps"] == pytest.approx(expected_gbps)
+
+
+def test_only_a_lasting_delay_is_an_incomplete_rollout(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]] * 4)
+    for planned_at_s, end_s, sites in (
+        (99.9, 100.1, (1, 2, 3)),  # replaced by the next cycle's plan
+        (100.1, 100.2, ()),
+        (200, 240, (2,)),
+        (240, 280, (2, 3)),
+        (280, 281, ()),
+    ):
+        cycle, times_s = int(planned_at_s // 100), [planned_at_s] * 2
+        run.log_controller(
+            1, events.RolloutFinished(end_s, cycle, "telemetry", *times_s, sites, {})
+        )
+    [entry] = read_view(capsys, "events", run.write_directory().root)["events"]
+    assert (entry["kind"], entry["detail"]) == ("rollout_incomplete", "plan not acknowledged: s2")
+    assert (entry["start_cycle"], entry["end_cycle"]) == (2, 2.8)
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_sites", "expected_nodes"),
+    [
+        (FaultKind.ROUTER_POWER_LOSS, ["s1"], ["router-1"]),
+        (FaultKind.CLOCK_STEP, ["s1"], []),
+        (FaultKind.SHARE_OUTAGE, None, []),
+        (FaultKind.SHARE_ROGUE, None, []),
+    ],
+)
+def test_a_fault_names_its_subject_and_the_nodes_that_it_stops(
+    tmp_path, capsys, kind, expected_sites, expected_nodes
+):
+    run = RecordedRun(tmp_path, [[20, 20]])
+    run.log_fault(kind, 1, 50)
+    [entry] = read_view(capsys, "events", run.write_directory().root)["events"]
+    assert (entry["kind"], entry["slice"], entry["sites"]) == (kind, 1, expected_sites)
+    rows = read_view(capsys, "status", tmp_path)["unreachable_nodes"]
+    assert [row["node"] for row in rows] == expected_nodes
 
 
 def test_a_frozen_plan_ages_although_its_lease_is_renewed(tmp_path, capsys):
@@ -99,6 +166,7 @@ def test_the_report_of_a_period_leaves_the_files_alone(incident, capsys):
 def test_a_link_has_its_shares_and_loads_over_time(incident):
     recording = Recording(Cluster.from_directory(incident))
     samples = read_link_history(recording, find_arc(TOPOLOGY, "s2", "s3"), 290)
+    assert [each.cycle for each in samples] == [0, 1, 2]
     assert [(each.share, each.load_gbps, each.capacity_gbps) for each in samples] == [
         ([0.5, 0.5], [20, 20], 100),
         ([0.75, 0.25], [20, 20], 100),
@@ -158,11 +226,16 @@ def test_a_recovering_headend_is_told_apart_from_a_missing_path(tmp_path, capsys
         ("new york zür", "link", [("New York", "Zürich")]),
         ("osl > new", "demand", [("Oslo", "New York")]),
         ("ck-7", "link", [("Oslo", "Zürich")]),
+        ("new-york", "router", [("New York",)]),
+        ("zurich", "router", [("Zürich",)]),
+        ("Router 2", "router", [("Oslo",)]),
+        ("link 4", "link", [("New York", "Zürich")]),
+        ("slice 1", "slice", [()]),
         ("paris", "router", []),
     ],
 )
 def test_search_ignores_case_and_takes_parts_of_names(query, subject, expected_sites):
     names = "New York", "York", "Oslo", "Zürich"
     topology = replace(TOPOLOGY, site_names=names, circuit_ids={2: "CK-77"})
-    matches = find_matches(topology, query, 5)
+    matches = find_matches(Network(topology, 2, np.array([0, 1, 1, 1], np.int32), 8, 8), query, 5)
     assert [match.sites for match in matches if match.subject == subject] == expected_sites

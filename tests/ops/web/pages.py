@@ -1,6 +1,9 @@
 """Serving the web page, and reading what it draws."""
 
+import re
 from contextlib import contextmanager
+
+from playwright.sync_api import expect
 
 from tests.commands import start_command
 
@@ -13,6 +16,24 @@ def serve_page(directory, *options, port=0):
         line = server.stdout.readline()
         assert line.startswith("Serving http://127.0.0.1:"), line
         yield line.split()[-1]
+
+
+def run_operation(*arguments, exit_statuses=(0,)):
+    """Playwright occupies this thread's event loop, so the command needs its own process."""
+    with start_command(*arguments) as process:
+        output, _ = process.communicate()
+        assert process.returncode in exit_statuses, output
+    return output
+
+
+def wait_for_plans(page):
+    expect(page.locator("#phase")).to_have_text("live")
+    expect(get_figure(page, "Routers on plan")).to_contain_text("4 / 4")
+    expect(get_figure(page, "Delivered").locator("strong")).to_have_text(re.compile(r"1\d\d\.\d G"))
+
+
+def get_promise(page, name):
+    return page.locator(".promise", has_text=name).locator(".badge")
 
 
 def get_figure(page, label):

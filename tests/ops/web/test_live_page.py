@@ -1,5 +1,6 @@
 """The page of a running cluster with TLS, in a real browser."""
 
+import json
 import os
 import re
 import shutil
@@ -7,23 +8,18 @@ import signal
 
 from playwright.sync_api import expect
 
+from geltrun.model.events import PlanAccepted
 from tests.bottleneck_network import B, C, D, configure_tls_cluster, start_nodes, start_tls_cluster
-from tests.commands import read_process_ids, start_command
+from tests.commands import list_events, read_process_ids, wait_until
 from tests.ops.web import pages
-from tests.ops.web.pages import get_figure, get_problem, open_match, serve_page
-
-
-def run_operation(*arguments):
-    """Playwright occupies this thread's event loop, so the command needs its own process."""
-    with start_command(*arguments) as process:
-        output, _ = process.communicate()
-        assert process.returncode == 0, output
-
-
-def wait_for_plans(page):
-    expect(page.locator("#phase")).to_have_text("live")
-    expect(get_figure(page, "Routers on plan")).to_contain_text("4 / 4")
-    expect(get_figure(page, "Delivered").locator("strong")).to_have_text(re.compile(r"1\d\d\.\d G"))
+from tests.ops.web.pages import (
+    get_figure,
+    get_problem,
+    open_match,
+    run_operation,
+    serve_page,
+    wait_for_plans,
+)
 
 
 def test_the_page_follows_a_stop_and_a_start(page, tmp_path):
@@ -45,6 +41,29 @@ def test_the_page_follows_a_stop_and_a_start(page, tmp_path):
             expect(page.locator("#warning")).to_have_count(0)
             pages.select_cycle(page, 0)
             expect(page.locator("#warning")).to_contain_text("running, but these figures are from")
+
+
+def test_a_stop_in_copied_logs_does_not_hide_a_running_cluster(page, tmp_path):
+    with configure_tls_cluster(tmp_path) as directory:
+        with start_nodes(directory) as supervisor:
+            wait_until(lambda: list_events(directory, "router-0", PlanAccepted))
+            supervisor.terminate()
+            supervisor.wait()
+        with serve_page(shutil.copytree(directory, tmp_path / "observer")) as url:
+            page.goto(url)
+            expect(page.locator("#phase")).to_have_text("stopped")
+            with start_nodes(directory):
+                wait_for_plans(page)
+                status = json.loads(run_operation("status", tmp_path / "observer", "--json"))
+                assert status["origin"] == "live"
+            expect(page.locator("#phase")).to_have_text("unreachable")
+        shutil.rmtree(tmp_path / "observer" / "certificates")
+        assert (
+            json.loads(run_operation("status", tmp_path / "observer", "--json"))["origin"] == "logs"
+        )
+        with serve_page(tmp_path / "observer") as url:
+            page.goto(url)
+            expect(page.locator("#phase")).to_have_text("stopped")
 
 
 def test_drains_and_freezes_are_named_drawn_and_dated(page, tmp_path):
@@ -90,6 +109,12 @@ def test_without_the_logs_the_polls_supply_the_timeline(page, tmp_path):
             expect(get_problem(page, "controller unreachable")).to_contain_text("slice 1")
             expect(page.locator(".promise", has_text="fallback")).to_contain_text("attention")
             expect(page.locator(".lane a[title='fallback slice 1']").last).to_be_attached()
+            page.locator("#events").get_by_role("link", name="controller unreachable").first.click()
+            expect(page.locator("#detail .controller dd")).to_have_text("unreachable")
+            expect(page.locator("#warning")).to_have_count(0)
+            page.goto(f"{url}#cycle=1")
+            expect(page.locator("#warning")).to_contain_text("a past cycle needs the logs")
+            expect(page.locator(".figure")).to_have_count(6)
 
             page.route("**/state.json?*", lambda _: None)  # a server that hangs
             page.wait_for_event("request", lambda request: "state.json" in request.url)

@@ -6,6 +6,7 @@ import shutil
 from dataclasses import replace
 from urllib.parse import urlsplit
 
+import msgspec
 import numpy as np
 import pytest
 from playwright.sync_api import expect
@@ -14,6 +15,7 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Network
 from geltrun.model.settings import Mode
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.ops.inspection.search import find_matches
 from geltrun.ops.web import export
 from geltrun.ops.web.layout import build_layout
 from tests.bottleneck_network import A, B, C, D, write_bottleneck_scenario
@@ -80,7 +82,7 @@ def test_the_file_says_which_views_exceed_its_limits(page, fault_run, tmp_path, 
     expect(page.locator("#detail .banner")).to_contain_text("does not hold")
     page.get_by_role("slider").press("ArrowRight")
     expect(page.locator("#warning")).to_contain_text("does not hold")
-    page.get_by_role("link", name="Show the latest state").click()
+    page.get_by_role("link", name="Dismiss").click()
     expect(page.locator("#figures h2")).to_have_text("whole run, cycles 0 to 7")
 
 
@@ -212,6 +214,30 @@ def test_the_keyboard_finds_opens_follows_and_closes(page, fault_url):
     expect(page.get_by_role("combobox")).to_be_focused()
 
 
+def test_the_search_box_agrees_with_show_find(page, fault_url):
+    topology = generate_scenario("demo", cycle_count=1).topology
+    topology = replace(topology, circuit_ids={3: "Straße_7"})
+    network = Network(topology, 2, np.arange(topology.site_count, dtype=np.int32) % 2, 8, 8)
+    layout = json.loads(msgspec.json.encode(build_layout(network)))
+    page.goto(fault_url)
+    queries = "new york", "link 74", "slice 1", "router-6", "São > NEW y", "strasse", "7", "o n"
+    for query in queries:
+        matches = page.evaluate("inputs => findMatches(...inputs)", [layout, query, 8])
+        actual = [(each["subject"], tuple(each["sites"]), each.get("alias")) for each in matches]
+        expected = [
+            (each.subject, each.sites, each.alias) for each in find_matches(network, query, 8)
+        ]
+        assert actual == expected != []
+    for query, title in (
+        ("slice 1", "slice 1"),
+        ("router-2", f"site {C}"),
+        ("link 3", f"link {C} → {D}"),
+    ):
+        page.get_by_role("combobox").fill(query)
+        page.keyboard.press("Enter")
+        expect(page.locator("#detail h2")).to_have_text(title)
+
+
 def test_problems_and_details_are_in_view_at_any_window_size(page, fault_url):
     for width, height in (360, 640), (800, 400), (1024, 700), (2560, 1440):
         page.set_viewport_size({"width": width, "height": height})
@@ -239,7 +265,7 @@ def test_no_label_covers_a_site_of_the_backbone(page, fault_url):
     layout = build_layout(Network(topology, 1, np.zeros(topology.site_count, np.int32), 8, 8))
     page.goto(fault_url)
     page.locator(pages.MAP).wait_for()
-    page.evaluate(RENDER_MAP, json.loads(json.dumps(vars(layout))))
+    page.evaluate(RENDER_MAP, json.loads(msgspec.json.encode(layout)))
     site_pixels = np.array(pages.read_site_pixels(page))
     boxes = [label.bounding_box() for label in page.locator(".label span").all()]
     assert len(boxes) >= 10

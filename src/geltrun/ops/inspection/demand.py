@@ -20,6 +20,7 @@ from geltrun.ops.inspection.equipment import get_router
 from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
+from geltrun.ops.inspection.transit import compute_dropped_rates
 
 FULL_USE = 0.95  # of a link's capacity or a slice's budget
 LOW_ESTIMATE = 0.97  # of the offered rate
@@ -81,6 +82,7 @@ class DemandDetail:
     slice: int
     offered_gbps: float
     admitted_gbps: float
+    dropped_gbps: float  # admitted, then lost in transit
     rate_limit_gbps: float  # inf for no limit
     limited_by: Cause
     limiting_link: tuple[str, ...] | None
@@ -106,6 +108,7 @@ def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetai
         int(network.site_slice[source]),
         float(offered_gbps.sum()),
         float(admitted_gbps.sum()),
+        float(compute_dropped_rates(snapshot)[source][..., target].sum()),
         float(router.policies.rate_limit_gbps[router.policies.endpoint == target].sum()),
         cause,
         limiting_path.bottleneck if limiting_path else None,

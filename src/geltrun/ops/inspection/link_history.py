@@ -1,6 +1,7 @@
 """One direction of a bundle over time: each slice's share and load."""
 
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
 from functools import lru_cache
 
 from geltrun.ops.inspection.recording import NO_RECORDS, Recording
@@ -23,10 +24,9 @@ class LinkSample:
 
 
 def sample_link(snapshot: Snapshot, arc: int) -> LinkSample:
-    settings = snapshot.cluster.manifest.settings
     return LinkSample(
         snapshot.calendar.format_time(snapshot.time_s),
-        (snapshot.time_s - settings.epoch_s) / settings.cycle_s,
+        snapshot.cluster.manifest.settings.to_cycles(snapshot.time_s),
         float(snapshot.capacity_gbps[arc]),
         float(snapshot.utilization[arc]),
         snapshot.share[:, arc].tolist(),
@@ -35,16 +35,24 @@ def sample_link(snapshot: Snapshot, arc: int) -> LinkSample:
 
 
 def read_link_history(recording: Recording, arc: int, until_s: float) -> list[LinkSample]:
-    """Return evenly spaced samples that end at ``until_s``. Other arcs then need no reading."""
-    snapshots = _read_link_snapshots(recording, until_s)
-    return [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
+    """Return evenly spaced samples that end at ``until_s``. Other arcs then need no reading.
+
+    A sample is read near the end of its interval. Its ``cycle`` is the start, as in the report.
+    """
+    row_count = recording.scenario.rows_per_cycle if recording.scenario else MAX_SAMPLES_PER_CYCLE
+    samples_per_cycle = min(row_count, MAX_SAMPLES_PER_CYCLE)
+    step_s = recording.settings.cycle_s / samples_per_cycle
+    snapshots = _read_link_snapshots(recording, until_s, step_s)
+    samples = [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
+    return [
+        replace(sample, cycle=math.floor(sample.cycle * samples_per_cycle) / samples_per_cycle)
+        for sample in samples
+    ]
 
 
 @lru_cache(maxsize=1)
-def _read_link_snapshots(recording: Recording, until_s: float) -> list[Snapshot]:
+def _read_link_snapshots(recording: Recording, until_s: float, step_s: float) -> list[Snapshot]:
     settings = recording.settings
-    row_count = recording.scenario.rows_per_cycle if recording.scenario else MAX_SAMPLES_PER_CYCLE
-    step_s = settings.cycle_s / min(row_count, MAX_SAMPLES_PER_CYCLE)
     times_s = [until_s - step_s * index for index in reversed(range(MAX_SAMPLE_COUNT))]
     times_s = [time_s for time_s in times_s if time_s >= settings.epoch_s]
     snapshots = recording.read_snapshots(times_s, has_routers=False)

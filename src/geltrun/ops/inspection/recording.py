@@ -32,6 +32,7 @@ from geltrun.storage.event_log import read_events
 from geltrun.storage.selection import DeploymentCatalog
 
 NO_RECORDS = "log_gap"  # the error of a router whose log of that time was deleted
+RESPONSIVE_FAULTS = FaultKind.CONTROLLER_ROGUE, FaultKind.CLOCK_STEP  # the node keeps running
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
 
 
@@ -90,7 +91,18 @@ class Recording:
         return " to ".join(map(self.calendar.format_time, times_s))
 
     def read_snapshot(self, time_s: float) -> Snapshot:
-        return self.read_snapshots([time_s], has_routers=True)[0]
+        [snapshot] = self.read_snapshots([time_s], has_routers=True)
+        traffic_gbps = {
+            site: rate_gbps
+            for site, rate_gbps in self.find_unreachable_traffic(snapshot).items()
+            if snapshot.node_errors[NodeId(Role.ROUTER, site)] != NO_RECORDS
+        }
+        return replace(snapshot, unreachable_gbps=traffic_gbps)
+
+    def find_unreachable_traffic(self, snapshot: Snapshot) -> dict[int, float]:
+        """Return the Gbps offered to each site whose router ``snapshot`` lacks."""
+        sites = snapshot.unreachable_sites
+        return {site: float(self._find_offered_rates(site, snapshot).sum()) for site in sites}
 
     def read_snapshots(self, times_s: Sequence[float], has_routers: bool) -> list[Snapshot]:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
@@ -123,7 +135,7 @@ class Recording:
         node_errors = {
             NodeId(fault.kind.role, fault.target): fault.kind.value
             for fault in faults
-            if fault.kind.role and fault.kind is not FaultKind.CONTROLLER_ROGUE
+            if fault.kind.role and fault.kind not in RESPONSIVE_FAULTS
             if fault.kind.role is not Role.ROUTER or fault.target < topology.site_count
         }
         down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]

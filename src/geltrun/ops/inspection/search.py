@@ -1,13 +1,19 @@
-"""Find sites, links and demands by part of a name, ignoring case."""
+"""Find sites, slices, links and demands by part of a name.
+
+An exported page has no server, so ``ops/web/static/search.js`` repeats ``find_matches`` on the
+result of ``list_named_matches``. A test compares the two.
+"""
 
 import itertools
-from collections.abc import Iterator
+import re
+import unicodedata
+from collections.abc import Iterable, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
-import numpy as np
-
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId, Role
 from geltrun.model.topology import Topology
 
 MAX_QUERY_LENGTH = 200
@@ -15,9 +21,10 @@ MAX_QUERY_LENGTH = 200
 
 @dataclass(frozen=True)
 class Match:
-    subject: Literal["router", "link", "demand"]
+    subject: Literal["router", "slice", "link", "demand"]
     sites: tuple[str, ...]  # the arguments of ``geltrun show SUBJECT``
-    alias: str | None = None  # the circuit ID or shared-risk group that matched
+    alias: str | None = None  # the name that matched, unless it is a site's
+    slice: int | None = None
 
 
 def find_arc(topology: Topology, source_name: str, target_name: str) -> int:
@@ -28,58 +35,63 @@ def find_arc(topology: Topology, source_name: str, target_name: str) -> int:
     return int(is_selected.argmax())
 
 
-def find_matches(topology: Topology, query: str, row_count: int) -> list[Match]:
-    """Return up to ``row_count`` matches of each subject.
-
-    ``query`` is part of a site's name, a circuit ID or a shared-risk group, or parts of two sites'
-    names with a space or ``>`` between them.
-    """
-    if len(query) > MAX_QUERY_LENGTH:
-        raise InputError(f"query has {len(query)} characters; expected at most {MAX_QUERY_LENGTH}")
-    query, names = query.strip().casefold(), topology.site_names
-    sites = _find_sites(topology, query)
-    site_pairs = [
-        (_find_sites(topology, query[:index]), _find_sites(topology, query[index:]))
-        for index, character in enumerate(query)
-        if character in " >" and query[index - 1] not in " >"
-    ]
-    site_pairs.append((sites, list(range(topology.site_count))))
-    links = (
-        Match("link", (names[source], names[target]))
-        for sources, targets in site_pairs
-        for source in sources
-        for target in np.intersect1d(
-            topology.arc_head[topology.find_outgoing_arcs(source)], targets
-        )
-    )
-    demands = (
-        Match("demand", (names[source], names[target]))
-        for sources, targets in site_pairs
-        for source, target in itertools.product(sources, targets)
-        if source != target
-    )
-    routers = (Match("router", (names[site],)) for site in sites)
-    groups = routers, itertools.chain(_find_aliases(topology, query), links), demands
-    return [match for group in groups for match in itertools.islice(group, row_count)]
-
-
-def _find_sites(topology: Topology, part: str) -> list[int]:
-    """Return the sites whose name contains ``part``, the closest match first."""
-    part, names = part.strip(" >"), [name.casefold() for name in topology.site_names]
-    sites = [site for site, name in enumerate(names) if part in name]
-    return sorted(sites, key=lambda site: (names[site].index(part), len(names[site])))
-
-
-def _find_aliases(topology: Topology, part: str) -> Iterator[Match]:
-    aliases = list((topology.circuit_ids or {}).items())
-    aliases += [(link, name) for name, links in topology.group_links.items() for link in links]
-    yield from dict.fromkeys(
-        Match("link", get_link_sites(topology, link), alias)
-        for link, alias in aliases
-        if part in alias.casefold()
-    )
-
-
 def get_link_sites(topology: Topology, link: int) -> tuple[str, str]:
     names = topology.site_names
     return names[topology.link_source[link]], names[topology.link_target[link]]
+
+
+def list_named_matches(network: Network) -> Iterator[Match]:
+    """Yield one match for each name by which the commands, logs and alerts refer to something."""
+    topology = network.topology
+    for site, name in enumerate(topology.site_names):
+        for alias in None, str(NodeId(Role.ROUTER, site)):
+            yield Match("router", (name,), alias)
+    for index in range(network.slice_count):
+        for alias in f"slice {index}", str(NodeId(Role.CONTROLLER, index)):
+            yield Match("slice", (), alias, index)
+    aliases = [(link, f"link {link}") for link in range(topology.link_count)]
+    aliases += (topology.circuit_ids or {}).items()
+    aliases += [(link, name) for name, links in topology.group_links.items() for link in links]
+    yield from dict.fromkeys(
+        Match("link", get_link_sites(topology, link), alias) for link, alias in aliases
+    )
+
+
+def find_matches(network: Network, query: str, row_count: int) -> list[Match]:
+    """Return up to ``row_count`` each of sites, aliases, links and demands, the closest first.
+
+    ``query`` is part of one name, or parts of the names of a source and a target.
+    """
+    if len(query) > MAX_QUERY_LENGTH:
+        raise InputError(f"query has {len(query)} characters; expected at most {MAX_QUERY_LENGTH}")
+    named_matches, words = list(list_named_matches(network)), _split_words(query)
+    sites = [match for match in named_matches if match.alias is None]
+    names, arc_tail = network.topology.site_names, network.topology.arc_tail
+    arcs = {(names[site], names[arc_tail[arc ^ 1]]) for arc, site in enumerate(arc_tail)}
+
+    def list_pairs() -> Iterator[tuple[str, ...]]:
+        for index in range(len(words), 0, -1):
+            ends = _select_matches(sites, words[:index]), _select_matches(sites, words[index:])
+            yield from (a.sites + b.sites for a, b in itertools.product(*ends) if a is not b)
+
+    groups = (
+        _select_matches(sites, words),
+        _select_matches([match for match in named_matches if match.alias], words),
+        (Match("link", pair) for pair in list_pairs() if pair in arcs),
+        (Match("demand", pair) for pair in list_pairs()),
+    )
+    matches = (match for group in groups for match in itertools.islice(group, row_count))
+    return list(dict.fromkeys(matches))
+
+
+def _select_matches(matches: Iterable[Match], words: list[str]) -> list[Match]:
+    text = " ".join(words)
+    names = {match: " ".join(_split_words(match.alias or match.sites[0])) for match in matches}
+    selected = [match for match, name in names.items() if text in name]
+    return sorted(selected, key=lambda match: (names[match].index(text), len(names[match])))
+
+
+def _split_words(text: str) -> list[str]:
+    """Return the words of ``text`` without their case, accents and separators."""
+    text = re.sub("[\u0300-\u036f]", "", unicodedata.normalize("NFKD", text.upper()))
+    return re.findall(r"[^-\s_.>→↔]+", text)

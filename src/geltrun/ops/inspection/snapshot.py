@@ -10,13 +10,13 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
-from geltrun.model.node import NodeId
+from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
-from geltrun.storage.run_directory import RunDirectory, RunManifest
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, RunManifest
 
 
 @dataclass(frozen=True, eq=False)
@@ -42,6 +42,12 @@ class Cluster:
             read_manifest(deployment_directory).deployment_id,
             read_network(deployment_directory),
         )
+
+    @property
+    def can_restart(self) -> bool:
+        """Whether the nodes may run although the logs, perhaps an old copy, end with a stop."""
+        is_run = self.directory.get_event_log_path(RUN_SUPERVISOR_NAME).exists()
+        return self.directory.inventory_path.exists() and not is_run
 
     @cached_property
     def share(self) -> FloatArray:
@@ -97,6 +103,8 @@ class Snapshot:
     policer_drop_gbps: FloatArray  # [slice, arc]
     node_errors: dict[NodeId, str] = field(default_factory=dict)
     delivered_gbps: float | None = None  # only router processes measure it
+    # By site, the last known offered traffic of the unreachable routers.
+    unreachable_gbps: dict[int, float] = field(default_factory=dict)
     frozen_slices: frozenset[int] = frozenset()
     frozen_at_s: dict[int, float] = field(default_factory=dict)  # by slice, where known
     software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
@@ -107,6 +115,11 @@ class Snapshot:
     @property
     def cycle(self) -> int:
         return self.cluster.manifest.settings.get_cycle(self.time_s)
+
+    @property
+    def unreachable_sites(self) -> list[int]:
+        sites = range(self.cluster.network.topology.site_count)
+        return [site for site in sites if NodeId(Role.ROUTER, site) in self.node_errors]
 
     @cached_property
     def usable_capacity_gbps(self) -> FloatArray:

@@ -12,6 +12,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
 from geltrun.ops.inspection.search import get_link_sites
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
+from geltrun.ops.inspection.transit import compute_dropped_rates
 
 # Weights are rounded down to 1/65,536, so a demand that fits can lose this fraction.
 ROUNDING_LOSS = 1e-3
@@ -24,7 +25,7 @@ class SliceRow:
     routers: dict[str, int]  # by lease state, or "unreachable"
     plan_age_cycles: int | None  # of the oldest plan in force; a freeze renews only its lease
     lease_remaining_s: float | None  # until the first router falls back
-    offered_gbps: float | None  # None if no router of the slice responded
+    offered_gbps: float | None  # with the last known traffic of unreachable routers
     limited_gbps: float | None
     policer_drop_gbps: float | None
 
@@ -55,6 +56,7 @@ class DemandRow:
     offered_gbps: float
     admitted_gbps: float
     limited_gbps: float
+    dropped_gbps: float  # admitted, then lost in transit
     traffic_class: ClassName
 
 
@@ -83,6 +85,7 @@ class ClusterStatus:
     software_versions: dict[str, int] | None  # routers and controllers by version
     offered_gbps: float | None
     limited_gbps: float | None
+    unreachable_gbps: float | None  # last offered to the unreachable routers; it counts as lost
     delivered_gbps: float | None
     max_utilization: float | None
     down_links: list[int]
@@ -98,7 +101,6 @@ class ClusterStatus:
 
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
-    """Totals cover the routers that responded."""
     network = snapshot.cluster.network
     names = network.topology.site_names
     router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
@@ -115,7 +117,8 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         software_versions=dict(Counter(snapshot.software_versions.values())) or None,
         offered_gbps=_sum_known(row.offered_gbps for row in slices),
         limited_gbps=_sum_known(row.limited_gbps for row in slices),
-        delivered_gbps=snapshot.delivered_gbps,
+        unreachable_gbps=_sum_known(snapshot.unreachable_gbps.values()),
+        delivered_gbps=_compute_delivered_rate(snapshot),
         max_utilization=float(snapshot.utilization[arcs].max()) if len(arcs) else None,
         down_links=sorted(snapshot.link_state.down_links),
         drained_links=sorted(snapshot.link_state.drained_links),
@@ -184,15 +187,17 @@ def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
 def list_limited_demands(
     snapshot: Snapshot, sources: Iterable[int], row_count: int
 ) -> list[DemandRow]:
-    """Return the demands that lose most at their headends. Self pairs are left out."""
+    """Return the demands that lose most, at their headends and in transit, except self pairs."""
     names, rows = snapshot.cluster.network.topology.site_names, []
     for source in sources:
         router = snapshot.routers[source]
         offered_gbps, admitted_gbps = np.atleast_2d(router.offered_gbps, router.admitted_gbps)
         limited_gbps = offered_gbps - admitted_gbps
-        limited_gbps[:, source] = 0.0
-        is_limited = limited_gbps > ROUNDING_LOSS * offered_gbps
-        largest = np.argwhere(is_limited)[np.argsort(-limited_gbps[is_limited])[:row_count]]
+        dropped_gbps = np.atleast_2d(compute_dropped_rates(snapshot)[source])
+        lost_gbps = limited_gbps + dropped_gbps
+        lost_gbps[:, source] = 0.0
+        is_limited = lost_gbps > ROUNDING_LOSS * offered_gbps
+        largest = np.argwhere(is_limited)[np.argsort(-lost_gbps[is_limited])[:row_count]]
         rows += [
             DemandRow(
                 names[source],
@@ -200,11 +205,25 @@ def list_limited_demands(
                 float(offered_gbps[index, target]),
                 float(admitted_gbps[index, target]),
                 float(limited_gbps[index, target]),
+                float(dropped_gbps[index, target]),
                 CLASS_NAMES[index] if len(offered_gbps) > 1 else NO_CLASSES,
             )
             for index, target in largest
         ]
-    return sorted(rows, key=lambda row: -row.limited_gbps)[:row_count]
+    return sorted(rows, key=lambda row: -row.limited_gbps - row.dropped_gbps)[:row_count]
+
+
+def _compute_delivered_rate(snapshot: Snapshot) -> float | None:
+    """Return what the paths carry, or what the endpoints count if that is less.
+
+    The count alone can exceed the offered traffic, since it includes traffic admitted earlier.
+    """
+    carried_gbps = _sum_known(
+        (snapshot.routers[site].admitted_gbps - dropped_gbps).sum()
+        for site, dropped_gbps in compute_dropped_rates(snapshot).items()
+    )
+    rates_gbps = carried_gbps, snapshot.delivered_gbps
+    return min((each for each in rates_gbps if each is not None), default=None)
 
 
 def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
@@ -229,13 +248,14 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
             age_cycles = max(age_cycles, snapshot.cycle - settings.get_cycle(frozen_at_s))
     if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors:
         controller_state = "unreachable"
+    offered_gbps = [router.offered_gbps.sum() for router in routers]
     return SliceRow(
         slice_index,
         controller_state,
         dict(state_counts),
         age_cycles,
         remaining_s,
-        _sum_known(router.offered_gbps.sum() for router in routers),
+        _sum_known([*offered_gbps, *map(snapshot.unreachable_gbps.get, sites)]),
         _sum_known((router.offered_gbps - router.admitted_gbps).sum() for router in routers),
         float(np.nansum(snapshot.policer_drop_gbps[slice_index])) if snapshot.routers else None,
     )

@@ -11,18 +11,15 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from geltrun.model import events
-from geltrun.model.node import Role
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import get_link_sites
 
+# A newer plan often replaces a rollout in progress, so a shorter delay is no fault.
+MAX_ROLLOUT_CYCLES = 0.5
+
 Subject = Literal["slice", "site", "link", "log"]
-FAULT_SUBJECTS: dict[Role | None, Subject] = {
-    Role.CONTROLLER: "slice",
-    Role.ROUTER: "site",
-    None: "link",
-}
 FAULT_ORIGINS = {
     "scenario": "scheduled by the scenario",
     "external": "seen by a supervisor",
@@ -58,14 +55,7 @@ def list_timeline(
     """Return the entries that overlap the period, ascending in start time."""
     history = recording.history
     intervals = [
-        _Interval(
-            f.start_s,
-            f.end_s,
-            f.kind,
-            FAULT_SUBJECTS[f.kind.role],
-            f.target,
-            FAULT_ORIGINS[f.origin],
-        )
+        _Interval(f.start_s, f.end_s, f.kind, f.kind.target_key, f.target, FAULT_ORIGINS[f.origin])
         for f in history.faults
     ]
     intervals += _list_intent(history)
@@ -105,6 +95,7 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
         return build_interval(kind, detail, event.time_s, event.time_s)
 
     outages = history.find_telemetry_outages(slice_index)
+    rollouts = history.logs.get_controller_log(slice_index).select_events(events.RolloutFinished)
     for site in history.network.find_slice_sites(slice_index):
         log = history.logs.get_router_log(site)
         plans = log.select_events(events.PlanAccepted)
@@ -127,12 +118,22 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
                 site,
             )
-    controller_log = history.logs.get_controller_log(slice_index)
-    # Only a cycle's last rollout counts, because the earlier ones may have been superseded.
-    rollouts = {each.cycle: each for each in controller_log.select_events(events.RolloutFinished)}
-    for rollout in rollouts.values():
-        for site in rollout.unacknowledged_sites:
-            yield build_instant("rollout_incomplete", "plan not acknowledged", rollout), site
+        for start_s, end_s in _list_unacknowledged_periods(rollouts, site):
+            if end_s - start_s > MAX_ROLLOUT_CYCLES * history.manifest.settings.cycle_s:
+                detail = "plan not acknowledged"
+                yield build_interval("rollout_incomplete", detail, start_s, end_s), site
+
+
+def _list_unacknowledged_periods(
+    rollouts: Iterable[events.RolloutFinished], site: int
+) -> Iterator[tuple[float, float]]:
+    """Yield the start and end of each series of ``rollouts`` that ``site`` did not complete."""
+    for is_incomplete, group in itertools.groupby(
+        rollouts, lambda rollout: site in rollout.unacknowledged_sites
+    ):
+        if is_incomplete:
+            series = list(group)
+            yield series[0].planned_at_s, series[-1].time_s
 
 
 def _merge_intervals(
@@ -167,8 +168,8 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
     return TimelineEntry(
         recording.calendar.format_time(start_s),
         recording.calendar.format_time(interval.end_s) if has_ended else None,
-        (start_s - settings.epoch_s) / settings.cycle_s,
-        (interval.end_s - settings.epoch_s) / settings.cycle_s if has_ended else None,
+        settings.to_cycles(start_s),
+        settings.to_cycles(interval.end_s) if has_ended else None,
         str(interval.kind),
         slice_index,
         sites,

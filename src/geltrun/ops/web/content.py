@@ -60,6 +60,11 @@ def build_overview(snapshot: Snapshot) -> Overview:
     )
 
 
+def build_figures(snapshot: Snapshot, status: ClusterStatus) -> CycleFigures:
+    cycle = snapshot.cluster.manifest.settings.to_cycles(snapshot.time_s)
+    return CycleFigures(cycle, status.offered_gbps, status.delivered_gbps, status.max_utilization)
+
+
 def build_detail(snapshot: Snapshot, subject: str, site_names: Sequence[str]) -> Detail:
     topology = snapshot.cluster.network.topology
     try:

@@ -1,6 +1,7 @@
 """Follows a directory while its cluster stops and starts, and while other runs replace it.
 
-One poller feeds all browsers, so viewers add no load to the nodes.
+One poller feeds all browsers, so viewers add no load to the nodes. It also watches a stopped
+cluster, whose next start may leave no trace in this directory.
 """
 
 import asyncio
@@ -15,10 +16,9 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.snapshot import Cluster
-from geltrun.ops.web.live_history import LiveHistory
 from geltrun.ops.web.reports import ComparedRun
 from geltrun.ops.web.source import RunSource
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory
 
 WATCH_INTERVAL_S = 0.5
 RETRY_INTERVAL_S = 10.0
@@ -53,6 +53,8 @@ class DirectoryFollower:
         self._compared_runs = compared_runs
         self._timeout_s = timeout_s
         self._always_polls = always_polls
+        self._has_polled = False
+        self._restart_log_time_ns: int | None = None  # of logs whose stop a poll has disproved
         self._revision = self._read_revision()
         self._source: RunSource | str = self._open_source()  # or why there is none
 
@@ -62,7 +64,8 @@ class DirectoryFollower:
             raise RunError(self._source)
         if _read_change_time(self._directory.manifest_path) != self._revision.manifest_time_ns:
             raise RunError(f"another run is replacing the one in {self._directory.root}")
-        if self._revision.is_live and self._source.samples is None:
+        is_undecided = not self._has_polled and self._source.cluster.can_restart
+        if is_undecided or (self._revision.is_live and self._source.samples is None):
             raise RunError("the first poll of the nodes is in progress")
         return self._source
 
@@ -85,9 +88,14 @@ class DirectoryFollower:
         cluster = Cluster.from_directory(self._directory)
         return RunSource(cluster, self._revision.is_live, self._compared_runs)
 
+    def _read_supervisor_log_time(self) -> int:
+        paths = self._directory.log_directory.glob(f"{RUN_SUPERVISOR_NAME}*")
+        return max((path.stat().st_mtime_ns for path in paths), default=0)
+
     def _read_revision(self) -> _Revision:
         directory = self._directory
-        is_live = self._always_polls or not has_stopped(directory)
+        has_restarted = self._restart_log_time_ns == self._read_supervisor_log_time()
+        is_live = self._always_polls or has_restarted or not has_stopped(directory)
         report_time_ns = None if is_live else _read_change_time(directory.report_path)
         return _Revision(is_live, _read_change_time(directory.manifest_path), report_time_ns)
 
@@ -99,10 +107,12 @@ class DirectoryFollower:
 
     async def _update_until_change(self, source: RunSource) -> None:
         coroutines = [self._wait_for_change()]
+        interval_s = source.cluster.manifest.settings.cycle_s / POLLS_PER_CYCLE
+        interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
         if self._revision.is_live:
-            interval_s = source.cluster.manifest.settings.cycle_s / POLLS_PER_CYCLE
-            interval_s = min(max(interval_s, MIN_POLL_INTERVAL_S), MAX_POLL_INTERVAL_S)
             coroutines += self._poll_nodes(source, interval_s), _refresh_logs(source, interval_s)
+        elif source.cluster.can_restart:
+            coroutines.append(self._watch_stopped_nodes(source, interval_s))
         tasks = list(map(asyncio.create_task, coroutines))
         try:
             done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
@@ -111,12 +121,25 @@ class DirectoryFollower:
             for task in tasks:
                 task.cancel()
 
+    async def _watch_stopped_nodes(self, source: RunSource, interval_s: float) -> None:
+        """Return when a router responds. Reading the logs needs no credentials, unlike a poll."""
+        with suppress(*READ_ERRORS):
+            await self._poll_nodes(source, interval_s)
+            return
+        self._has_polled = True
+        await asyncio.Future()
+
     async def _poll_nodes(self, source: RunSource, interval_s: float) -> None:
-        history = LiveHistory(source.cluster)
         async with open_poller(source.cluster, self._timeout_s) as poller:
             while True:
                 start_s, start_cpu_s = time.monotonic(), time.thread_time()
-                source.samples = history.add_snapshot(await poller.poll_snapshot())
+                snapshot = await poller.poll_snapshot()
+                if self._revision.is_live:
+                    source.add_snapshot(snapshot)
+                elif snapshot.routers:
+                    self._restart_log_time_ns = self._read_supervisor_log_time()
+                    return
+                self._has_polled = True
                 delay_s = max(
                     interval_s, (time.thread_time() - start_cpu_s) / MAX_POLL_CPU_FRACTION
                 )

@@ -7,6 +7,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
+from geltrun.ops.inspection.search import Match, list_named_matches
 
 # Links between slices pull less than links inside one, which keeps each slice together.
 CROSS_SLICE_WEIGHT = 0.3
@@ -21,8 +22,7 @@ class MapLayout:
     is_geographic: bool
     arc_tail: list[int]
     link_bundle: list[int]
-    circuit_ids: dict[int, str]  # by link
-    group_links: dict[str, tuple[int, ...]]  # by shared-risk group
+    named_matches: list[Match]
 
 
 def build_layout(network: Network) -> MapLayout:
@@ -40,8 +40,7 @@ def build_layout(network: Network) -> MapLayout:
         bool(located_sites),
         topology.arc_tail.tolist(),
         topology.link_bundle.tolist(),
-        topology.circuit_ids or {},
-        topology.group_links,
+        list(list_named_matches(network)),
     )
 
 

@@ -1,17 +1,21 @@
-"""What successive snapshots of a running cluster show.
-
-Samples can reveal that a promise is at risk, but only the logs can show that it held.
-"""
+"""What successive snapshots of a running cluster show."""
 
 from collections import deque
 from dataclasses import dataclass, replace
 
+from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
-from geltrun.ops.inspection.status import ClusterStatus
 from geltrun.ops.inspection.timeline import TimelineEntry
-from geltrun.ops.web.content import HistoryPoint, Overview, build_overview, find_worst_state
-from geltrun.ops.web.problems import MAX_LOST_FRACTION, OVERLOAD_UTILIZATION, count_missed_cycles
-from geltrun.ops.web.reports import CycleFigures, PromiseRow
+from geltrun.ops.web.content import (
+    HistoryPoint,
+    Overview,
+    build_figures,
+    build_overview,
+    find_worst_state,
+)
+from geltrun.ops.web.problems import count_missed_cycles
+from geltrun.ops.web.promises import check_promises
+from geltrun.ops.web.reports import PromiseRow
 
 MAX_POINT_COUNT = 720
 MAX_ENDED_ENTRY_COUNT = 500
@@ -39,24 +43,24 @@ class LiveHistory:
         self._open_entries: dict[object, TimelineEntry] = {}  # by kind and subject
         self._ended_entries: deque[TimelineEntry] = deque(maxlen=MAX_ENDED_ENTRY_COUNT)
         self._max_versions: dict[int, int] = {}  # by site
+        self._offered_gbps: dict[int, float] = {}  # by site, when its router last responded
 
-    def add_snapshot(self, snapshot: Snapshot) -> Samples:
+    def add_snapshot(self, snapshot: Snapshot, recording: Recording | None) -> Samples:
+        snapshot = self._add_last_known_traffic(snapshot, recording)
         settings, overview = snapshot.cluster.manifest.settings, build_overview(snapshot)
-        status, cycle = overview.status, (snapshot.time_s - settings.epoch_s) / settings.cycle_s
-        figures = CycleFigures(
-            cycle, status.offered_gbps, status.delivered_gbps, status.max_utilization
-        )
+        status, figures = overview.status, build_figures(snapshot, overview.status)
         slice_states = [
             find_worst_state(row.routers, count_missed_cycles(row, settings.cycle_s))
             for row in status.slices
         ]
         self._points.append(HistoryPoint(figures, slice_states))
         self._link_snapshots.append(replace(snapshot, routers={}))
-        self._update_entries(overview, cycle)
+        self._update_entries(overview, figures.cycle)
+        history = [point.figures for point in self._points]
         return Samples(
             snapshot,
             overview,
-            self._check_promises(snapshot, overview),
+            check_promises(overview, history, self._count_regressed_routers(snapshot)),
             list(self._points),
             [*self._ended_entries, *self._open_entries.values()],
             list(self._link_snapshots),
@@ -71,52 +75,18 @@ class LiveHistory:
         for entry in previous_entries.values():
             self._ended_entries.append(replace(entry, end=time, end_cycle=cycle))
 
-    def _check_promises(self, snapshot: Snapshot, overview: Overview) -> dict[str, PromiseRow]:
-        checks = {
-            "isolation": _check_isolation(overview),
-            "durability": self._check_durability(snapshot),
-            "overload": self._check_overload(),
-            "fallback": _check_fallback(snapshot),
-            "throughput": _check_throughput(overview.status),
-        }
-        if not snapshot.routers:
-            return dict.fromkeys(checks, PromiseRow("unknown", "no router responds"))
-        missing_count = overview.site_states.count("unreachable")
-        passing_status = "unknown" if missing_count else "ok"
-        suffix = f"; unreachable routers: {missing_count}" if missing_count else ""
-        return {
-            name: PromiseRow(passing_status if is_ok else "attention", detail + suffix)
-            for name, (is_ok, detail) in checks.items()
-        }
+    def _add_last_known_traffic(self, snapshot: Snapshot, recording: Recording | None) -> Snapshot:
+        """``recording`` supplies the traffic of a router that no poll has reached."""
+        for site, router in snapshot.routers.items():
+            self._offered_gbps[site] = float(router.offered_gbps.sum())
+        known_gbps = recording.find_unreachable_traffic(snapshot) if recording else {}
+        for site in self._offered_gbps.keys() & snapshot.unreachable_sites:
+            known_gbps[site] = self._offered_gbps[site]
+        return replace(snapshot, unreachable_gbps=known_gbps if snapshot.routers else {})
 
-    def _check_durability(self, snapshot: Snapshot) -> tuple[bool, str]:
+    def _count_regressed_routers(self, snapshot: Snapshot) -> int:
         regressed_count = 0
         for site, router in snapshot.routers.items():
             self._max_versions[site] = max(self._max_versions.get(site, 0), router.version)
             regressed_count += router.version < self._max_versions[site]
-        return not regressed_count, f"routers behind a version they reported: {regressed_count}"
-
-    def _check_overload(self) -> tuple[bool, str]:
-        peak = max(point.figures.max_utilization or 0.0 for point in self._points)
-        detail = f"worst link {peak:.1%} in the last {len(self._points)} samples"
-        return peak <= OVERLOAD_UTILIZATION, detail
-
-
-def _check_isolation(overview: Overview) -> tuple[bool, str]:
-    kinds = [problem.kind for problem in overview.problems]
-    down_count, policed_count = kinds.count("controller_unreachable"), kinds.count("policer_drops")
-    detail = f"unreachable controllers: {down_count}; slices above their shares: {policed_count}"
-    return down_count + policed_count == 0, detail
-
-
-def _check_fallback(snapshot: Snapshot) -> tuple[bool, str]:
-    unleased_count = sum(not router.has_lease for router in snapshot.routers.values())
-    return not unleased_count, f"routers without a lease: {unleased_count}"
-
-
-def _check_throughput(status: ClusterStatus) -> tuple[bool, str]:
-    """No central solver delivers more than is offered, so this ratio is a lower bound."""
-    if not status.offered_gbps or status.delivered_gbps is None:
-        return False, "no traffic is offered"
-    ratio = status.delivered_gbps / status.offered_gbps
-    return ratio >= 1 - MAX_LOST_FRACTION, f"{ratio:.1%} of offered traffic is delivered"
+        return regressed_count

@@ -1,7 +1,7 @@
 """What needs an operator's attention in a snapshot."""
 
 from collections.abc import Iterator
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 
 import numpy as np
@@ -32,6 +32,7 @@ class Problem:
     slice: int | None = None
     sites: tuple[str, ...] | None = None
     link: str | None = None
+    consequences: tuple["Problem", ...] = ()  # the links that are down with a router
 
 
 def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
@@ -39,7 +40,7 @@ def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
     if not snapshot.routers:
         error = next(iter(snapshot.node_errors.values()))
         return [Problem(Severity.CRITICAL, "all_routers_unreachable", error)]
-    problems = [*_list_node_problems(snapshot)]
+    problems = [*_list_node_problems(snapshot, status)]
     for row in status.slices:
         problems += _list_slice_problems(row, snapshot.cluster.manifest.settings.cycle_s)
     problems += _list_link_problems(snapshot, status)
@@ -50,6 +51,7 @@ def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
     if len(status.deployments) > 1:
         detail = f"routers run {len(status.deployments)} deployments"
         problems.append(Problem(Severity.INTENDED, "migration", detail))
+    problems = _group_links_by_router(problems)
     return sorted(problems, key=lambda problem: list(Severity).index(problem.severity))
 
 
@@ -60,15 +62,41 @@ def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
     return int(LEASE_CYCLES - row.lease_remaining_s / cycle_s - 0.5)
 
 
-def _list_node_problems(snapshot: Snapshot) -> Iterator[Problem]:
+def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
     names = snapshot.cluster.network.topology.site_names
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
         if node.role is Role.ROUTER:
             sites = names[node.index : node.index + 1] or None  # a migration may add it later
+            detail = f"{_describe_lost_traffic(snapshot, node.index)} ({detail})"
             yield Problem(Severity.CRITICAL, kind, detail, sites=sites)
+        elif node.role is Role.CONTROLLER and status.slices[node.index].controller != "unreachable":
+            yield Problem(Severity.WARNING, kind, f"another instance is up ({detail})", node.index)
         else:
             yield Problem(Severity.CRITICAL, kind, detail, node.index)
+
+
+def _describe_lost_traffic(snapshot: Snapshot, site: int) -> str:
+    if site not in snapshot.unreachable_gbps:
+        return "its traffic is unknown, and not in the totals"
+    text = f"its last known {format_number(snapshot.unreachable_gbps[site])} Gbps count as lost"
+    arcs = snapshot.cluster.network.topology.find_outgoing_arcs(site)
+    return f"{text}, though it has live links" if snapshot.capacity_gbps[arcs].any() else text
+
+
+def _group_links_by_router(problems: list[Problem]) -> list[Problem]:
+    """Make each link that is down a consequence of the unreachable routers at its ends."""
+    down_links = [problem for problem in problems if problem.kind == "link_down"]
+
+    def add_links(problem: Problem) -> Problem:
+        if problem.kind != "router_unreachable" or not problem.sites:
+            return problem
+        links = tuple(each for each in down_links if problem.sites[0] in (each.sites or ()))
+        return replace(problem, consequences=links)
+
+    problems = list(map(add_links, problems))
+    grouped_links = {link for problem in problems for link in problem.consequences}
+    return [problem for problem in problems if problem not in grouped_links]
 
 
 def _list_slice_problems(row: SliceRow, cycle_s: float) -> Iterator[Problem]:

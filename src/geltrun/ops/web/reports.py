@@ -1,6 +1,7 @@
 """The keys of ``report.json`` that the page displays, and whether two runs are comparable."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from typing import Any
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
@@ -49,6 +50,11 @@ class RunFigures:
     cycles: list[CycleFigures]
     slices: list[SliceFigures]
     link_peak_utilization: list[float]
+    # Format 1 lacks the keys below.
+    excluded_cycle_count: int | None = None
+    worst_of_all_cycles_vs_central: float | None = None
+    worst_of_all_cycles_vs_optimum: float | None = None
+    network_events: list[dict[str, Any]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

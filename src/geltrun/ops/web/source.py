@@ -7,11 +7,12 @@ import math
 import secrets
 import time
 from collections.abc import Sequence
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from enum import StrEnum
 from functools import lru_cache
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.ops.inspection.link_history import LinkSample, read_link_history, sample_link
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import find_arc
@@ -19,7 +20,8 @@ from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
 from geltrun.ops.web import content, reports
 from geltrun.ops.web.layout import MapLayout, build_layout
-from geltrun.ops.web.live_history import Samples
+from geltrun.ops.web.live_history import LiveHistory, Samples
+from geltrun.ops.web.promises import check_promises
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME
 
 MAX_TIMELINE_ENTRY_COUNT = 2000
@@ -54,6 +56,7 @@ class Context:
     layout: MapLayout
     report: reports.RunFigures | None
     compared_runs: list[reports.ComparedRun]
+    snapshot_offset_cycles: float  # from a cycle's start to the instant that represents it
 
 
 @dataclass(frozen=True)
@@ -66,11 +69,11 @@ class PageState:
     detail: content.Detail | None = None
     age_s: float = 0.0  # of a poll
     max_age_s: float | None = None  # after which the next poll is overdue
-    promises: dict[str, reports.PromiseRow] = field(default_factory=dict)
+    promises: dict[str, reports.PromiseRow] = field(default_factory=dict)  # of this instant
     history: list[content.HistoryPoint] = field(default_factory=list)
     timeline: list[TimelineEntry] = field(default_factory=list)
     omitted_entry_count: int = 0
-    logged_cycle_count: int = 0
+    logged_cycles: float = 0.0  # from the start of cycle 0 to the end of the logs
     log_error: str | None = None
 
 
@@ -78,11 +81,12 @@ class RunSource:
     def __init__(
         self, cluster: Cluster, is_live: bool, compared_runs: Sequence[reports.ComparedRun]
     ) -> None:
-        """If ``is_live``, the caller sets ``samples`` and calls ``read_logs`` periodically."""
+        """If ``is_live``, the caller calls ``add_snapshot`` and ``read_logs`` periodically."""
         self.cluster = cluster
         self.samples: Samples | None = None
         self.max_age_s: float | None = None
         self.log_error: str | None = "the logs have not been read yet"
+        self._polls = LiveHistory(cluster)
         self._id = secrets.token_hex(8)
         self._logs: tuple[Recording, list[TimelineEntry]] | None = None
         self._report: reports.RunFigures | None = None
@@ -93,16 +97,19 @@ class RunSource:
             raise RunError(f"the nodes of {cluster.directory.root} are starting")
         if is_live:
             return
-        # Only its report shows that a simulation has written all of its logs.
-        if cluster.manifest.is_simulated or cluster.directory.report_path.exists():
-            self._report = reports.read_report(cluster.directory)
-            if self._runs:
-                self._runs.insert(0, reports.read_compared_run(cluster))
         self.read_logs()
+        if self._report and self._runs:
+            self._runs.insert(0, reports.read_compared_run(cluster))
 
     def read_logs(self) -> None:
+        # Only its report shows that a simulation has written all of its logs.
+        if self.cluster.manifest.is_simulated or self.cluster.directory.report_path.exists():
+            self._report = reports.read_report(self.cluster.directory)
         recording = Recording(self.cluster)
         self._logs, self.log_error = (recording, list_timeline(recording)), None
+
+    def add_snapshot(self, snapshot: Snapshot) -> None:
+        self.samples = self._polls.add_snapshot(snapshot, self._logs[0] if self._logs else None)
 
     def get_recording(self) -> Recording:
         if self._logs is None:
@@ -115,9 +122,14 @@ class RunSource:
             snapshot, overview = self.select_view(query, samples)
         except InputError as error:
             return PageState(self._get_phase(samples), str(error))
-        context_id = f"{self._id}-{snapshot.cluster.deployment_id}"
-        promises = report.promises if report else {}
+        context_id = f"{self._id}-{snapshot.cluster.deployment_id}-{report and report.cycle_count}"
         history = content.list_reported_history(report) if report else []
+        if samples and snapshot.is_live:
+            promises = samples.promises
+        else:
+            figures = [point.figures for point in history if point.figures.cycle == query.cycle]
+            figures = figures or [content.build_figures(snapshot, overview.status)]
+            promises = check_promises(overview, figures)
         timeline = self._merge_timelines(samples)
         return PageState(
             self._get_phase(samples),
@@ -127,11 +139,11 @@ class RunSource:
             detail=content.build_detail(snapshot, query.show, query.site) if query.show else None,
             age_s=time.time() - snapshot.time_s if snapshot.is_live else 0.0,
             max_age_s=self.max_age_s if snapshot.is_live else None,
-            promises=samples.promises if samples else promises,
+            promises=promises,
             history=samples.history if samples else history,
             timeline=timeline[-MAX_TIMELINE_ENTRY_COUNT:],
             omitted_entry_count=max(len(timeline) - MAX_TIMELINE_ENTRY_COUNT, 0),
-            logged_cycle_count=self._logs[0].history.started_cycle_count if self._logs else 0,
+            logged_cycles=max(self._get_log_end(), 0.0),
             log_error=self.log_error,
         )
 
@@ -164,10 +176,18 @@ class RunSource:
         snapshot = self.get_recording().read_snapshot(time_s)
         return snapshot, content.build_overview(snapshot)
 
+    def _get_log_end(self) -> float:
+        """Return the end of the logs in cycles, or -inf without logs."""
+        end_s = self._logs[0].history.end_s if self._logs else -math.inf
+        return self.cluster.manifest.settings.to_cycles(end_s)
+
     def _get_context(self, cluster: Cluster) -> Context:
         if cluster.deployment_id not in self._layouts:
             self._layouts[cluster.deployment_id] = build_layout(cluster.network)
-        return Context(self._layouts[cluster.deployment_id], self._report, self._runs)
+        settings = cluster.manifest.settings
+        offset_cycles = settings.to_cycles(settings.compute_settled_time(0))
+        layout = self._layouts[cluster.deployment_id]
+        return Context(layout, self._report, self._runs, offset_cycles)
 
     def _get_phase(self, samples: Samples | None) -> Phase:
         if samples:
@@ -178,11 +198,20 @@ class RunSource:
 
     def _merge_timelines(self, samples: Samples | None) -> list[TimelineEntry]:
         """The polls cover the time after the logs, or all of it if those are on other machines."""
-        entries: list[TimelineEntry] = []
-        end_cycle = -math.inf
-        if self._logs:
-            (recording, entries), settings = self._logs, self.cluster.manifest.settings
-            end_cycle = (recording.history.end_s - settings.epoch_s) / settings.cycle_s
-        if samples:
-            entries = entries + [each for each in samples.timeline if each.start_cycle > end_cycle]
+        entries, end_cycle = self._logs[1] if self._logs else [], self._get_log_end()
+        if not samples:
+            return entries
+        if entries and samples.snapshot.cycle > end_cycle + LEASE_CYCLES:
+            # The logs are a copy from earlier, and do not show that a fault is still in effect.
+            recording = self.get_recording()
+            end = recording.calendar.format_time(recording.history.end_s)
+            entries = [
+                each
+                if each.end
+                else replace(
+                    each, end=end, end_cycle=end_cycle, detail=f"{each.detail}, until the logs end"
+                )
+                for each in entries
+            ]
+        entries = entries + [each for each in samples.timeline if each.start_cycle > end_cycle]
         return sorted(entries, key=lambda entry: entry.start_cycle)

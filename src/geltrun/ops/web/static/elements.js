@@ -21,6 +21,7 @@ const INITIAL_ROW_COUNT = 100;
 const getSliceColor = (slice) => `oklch(${slice % 2 ? 0.82 : 0.7} 0.15 ${250 + slice * 137.5})`;
 const formatName = (name) => name.replaceAll("_", " ");
 const formatCount = (count) => count.toLocaleString("en");
+const formatGigabits = (gigabits) => `${formatCount(Number(gigabits.toFixed(1)))} Gb`;
 const formatTime = (isoTime) => `${isoTime.slice(0, 19).replace("T", " ")} UTC`;
 
 /** Return null unless both values are known, because null would count as 0. */

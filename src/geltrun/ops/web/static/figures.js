@@ -2,6 +2,7 @@
 
 const describeRunPeriod = (report) => `cycles 0 to ${report.cycle_count - 1}`;
 const getOverloadClass = (utilization) => (utilization > OVERLOAD_UTILIZATION ? "violated" : "");
+const isWholeRun = ({ phase, route }) => phase === "finished" && isLatest(route);
 const hasRouters = (overview) => overview.site_states.some((state) => state !== "unreachable");
 
 function describeInstant(status, route) {
@@ -10,7 +11,23 @@ function describeInstant(status, route) {
   return `cycle ${status.cycle}, ${status.time.slice(11, 19)} UTC`;
 }
 
-function listRunFigures(report) {
+/** The throughput promise excludes the cycles with a controller fault. */
+function describeWorstCycle(report, baseline) {
+  const [included, all] = ["cycle", "of_all_cycles"].map((scope) =>
+    formatPercent(report[`worst_${scope}_vs_${baseline}`], 2),
+  );
+  if (all === UNKNOWN) return `${included} in the worst cycle with all controllers up`;
+  const suffix = report.excluded_cycle_count ? `; ${included} with all controllers up` : "";
+  return `${all} in the worst cycle${suffix}`;
+}
+
+function WorstLink({ report: { link_peak_utilization: peaks }, layout }) {
+  const bundle = layout.link_bundle[peaks.indexOf(Math.max(...peaks))];
+  const sites = listBundleSites(layout)[bundle]?.map((site) => layout.site_names[site]);
+  return sites && html`<${SubjectLink} show="link" sites=${sites}>${sites.join(" ↔ ")}<//><br />`;
+}
+
+function listRunFigures(report, layout) {
   return [
     [
       "Delivered",
@@ -20,17 +37,19 @@ function listRunFigures(report) {
     [
       "Against a central solver",
       formatPercent(report.throughput_vs_central, 2),
-      `${formatPercent(report.worst_cycle_vs_central, 2)} in the worst cycle`,
+      describeWorstCycle(report, "central"),
     ],
     [
       "Against the optimum",
       formatPercent(report.throughput_vs_optimum, 2),
-      `${formatPercent(report.worst_cycle_vs_optimum, 2)} in the worst cycle`,
+      describeWorstCycle(report, "optimum"),
     ],
     [
       "Worst link",
       formatPercent(report.max_utilization),
-      `${report.overloaded_cycle_count} of ${report.cycle_count} cycles overloaded`,
+      html`
+        <${WorstLink} report=${report} layout=${layout} />
+        ${report.overloaded_cycle_count} of ${report.cycle_count} cycles overloaded`,
       getOverloadClass(report.max_utilization),
     ],
     [
@@ -115,11 +134,20 @@ function listEquipmentFigures(overview, instant) {
   ];
 }
 
+function describeMissingRouters({ status, site_states: siteStates }) {
+  const count = siteStates.filter((state) => state === "unreachable").length;
+  const traffic = status.unreachable_gbps
+    ? `whose last known ${formatRate(status.unreachable_gbps)} count as lost`
+    : "whose traffic is not in the totals";
+  return count ? `; unreachable routers: ${count}, ${traffic}` : "";
+}
+
 /** Return the period and the figures that the route asks for. */
-function chooseFigures({ phase, route, overview, context: { report } }) {
-  const { status } = overview;
-  if (phase === "finished" && isLatest(route)) {
-    return [`whole run, ${describeRunPeriod(report)}`, listRunFigures(report)];
+function chooseFigures(state) {
+  const { route, overview } = state;
+  const [{ status }, { report, layout }] = [overview, state.context];
+  if (isWholeRun(state)) {
+    return [`whole run, ${describeRunPeriod(report)}`, listRunFigures(report, layout)];
   }
   const instant = describeInstant(status, route);
   const equipmentFigures = listEquipmentFigures(overview, instant);
@@ -128,8 +156,7 @@ function chooseFigures({ phase, route, overview, context: { report } }) {
     const period = `cycle ${route.cycle}, until ${formatTime(status.time)}`;
     return [period, [...listCycleFigures(cycleFigures), ...equipmentFigures]];
   }
-  const missingCount = overview.site_states.filter((state) => state === "unreachable").length;
-  const period = instant + (missingCount ? `; routers not in the totals: ${missingCount}` : "");
+  const period = instant + describeMissingRouters(overview);
   return [period, [...listInstantFigures(status), ...equipmentFigures]];
 }
 

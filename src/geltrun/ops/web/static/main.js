@@ -24,6 +24,7 @@ function describeWarning(state, hasFailed, staleText) {
   if (hasFailed) return `The web server does not respond. ${staleText}`;
   if (staleText) return `No recent poll of the nodes has arrived. ${staleText}`;
   if (!state.overview) return state.error;
+  if (state.error) return `The latest state is shown, because ${state.error}.`;
   const { origin, time } = state.overview.status;
   const logTime = origin === "logs" && formatTime(time);
   return {
@@ -44,16 +45,23 @@ function Dashboard({ state, route, isStale }) {
       <${TrafficPanels} state=${state} />
       <${HistoryPanels} state=${state} />
       <${SlicePanel} state=${state} />
+      <${CostPanel} state=${state} />
       <${EventPanel} state=${state} />
       <${ComparisonPanel} state=${state} />
     </main>`;
 }
 
+/** The state's route is that of its figures: the latest instant, if route's is unavailable. */
+async function fetchState(route) {
+  const state = { ...(await client.fetchState(route)), route };
+  if (state.overview || state.phase === "waiting" || isLatest(route)) return state;
+  return { ...(await fetchState({ ...route, ...LATEST })), error: state.error };
+}
+
 function Page() {
   const route = useRoute();
   const key = formatQuery(route);
-  // Panels take their labels from state.route, which is the route of their figures.
-  const response = usePolledValue(async () => ({ ...(await client.fetchState(route)), route }), key);
+  const response = usePolledValue(() => fetchState(route), key);
   const state = response.value ?? { phase: "waiting" };
   const ageS = useElapsedSeconds(response.receivedAtMs) + state.age_s;
   const isStale = response.hasFailed || ageS > (state.max_age_s ?? REQUEST_TIMEOUT_MS / 1000);
@@ -81,7 +89,9 @@ function Page() {
           <p id="warning" class="banner" role="status">
             ${warning}${" "}
             ${!isStale && !isLatest(route) && html`
-              <${RouteLink} changes=${LATEST}>Show the latest state<//>`}
+              <${RouteLink} changes=${LATEST}>
+                ${state.error ? "Dismiss" : "Show the latest state"}
+              <//>`}
           </p>`
         }
       </header>

@@ -2,15 +2,32 @@
 
 function Problem({ problem }) {
   const [changes, name] = describeSubject(problem);
+  const links = problem.consequences ?? [];
   return html`
     <li>
       <span class="badge ${problem.severity}">${formatName(problem.kind)}</span>${" "}
       ${name && html`<${RouteLink} changes=${changes}>${name}<//>`}
       <p>${problem.detail}</p>
+      ${
+        links.length > 0 &&
+        html`
+        <details>
+          <summary>Links down with it: ${links.length}</summary>
+          <ul>${links.map((link) => html`<${Problem} problem=${link} />`)}</ul>
+        </details>`
+      }
     </li>`;
 }
 
-function AttentionPanel({ state: { overview, promises, timeline, route }, isStale }) {
+/** Return the promises and their period. The report's verdicts describe no single instant. */
+function choosePromises({ promises, overview: { status }, route, context: { report } }) {
+  return report && isLatest(route) && status.origin === "logs"
+    ? [report.promises, `checked from the logs of ${describeRunPeriod(report)}`]
+    : [promises, `${describeInstant(status, route)}; indications, not verdicts`];
+}
+
+function AttentionPanel({ state, isStale }) {
+  const [{ overview, timeline, route }, [promises]] = [state, choosePromises(state)];
   const violations = Object.entries(promises)
     .filter(([, { status }]) => status === "violated")
     .map(([name, { detail }]) => ({
@@ -34,36 +51,25 @@ function AttentionPanel({ state: { overview, promises, timeline, route }, isStal
     <//>`;
 }
 
-function PromisePanel({
-  state: {
-    promises,
-    context: { report },
-  },
-  isStale,
-}) {
+function PromisePanel({ state, isStale }) {
+  const [promises, note] = choosePromises(state);
   const rows = Object.entries(promises).map(
     ([name, { status, detail }]) => html`
     <div class="promise">
       <h3>${name}</h3><${Badge} status=${isStale ? "stale" : status} /><p>${detail}</p>
     </div>`,
   );
-  const note = report
-    ? `checked from the logs of ${describeRunPeriod(report)}`
-    : rows.length
-      ? "from the latest polls; not verified"
-      : "not checked; run `geltrun report`";
   return html`
     <${Panel} id="promises" title="Promises" note=${note}><div class="columns">${rows}</div><//>`;
 }
 
-function HistoryPanels({ state: { history, overview, route, context } }) {
+function HistoryPanels({ state: { history, overview, route } }) {
   const points = history.map((point) => point.figures);
   const markedCycle = isLatest(route) ? null : overview.status.cycle;
   return (
     points.length > 0 &&
     html`
-    <${Panel} id="throughput" title="Throughput"
-      note=${context.report ? "by cycle" : "by cycle, of the routers that responded"}>
+    <${Panel} id="throughput" title="Throughput" note="by cycle">
       <${ThroughputChart} points=${points} markedCycle=${markedCycle} />
     <//>
     <${Panel} id="worst-link" title="Worst link" note="by cycle">
@@ -127,6 +133,7 @@ function SlicePanel({
 const DEMAND_COLUMNS = [
   ["demand", (row) => html`<${SubjectLink} show="demand" sites=${[row.source, row.target]} />`],
   ["limited", (row) => formatRate(row.offered_gbps - row.admitted_gbps), "number"],
+  ["lost in transit", (row) => formatRate(row.dropped_gbps), "number"],
   ["cause", (row) => formatName(row.limited_by)],
   ["limiting link", (row) => renderField("limiting_link", row.limiting_link)],
 ];
@@ -169,7 +176,7 @@ function RunColumn({ run: { name, report }, differences, layout, maxUtilization 
         describeTarget=${(target) => describeMapTarget(layout, scene, target)} />
       <${WorstLinkChart} points=${report.cycles} range=${[0, 1.1 * maxUtilization]}
         isSelectable=${false} />
-      <${Table} rows=${listRunFigures(report)} columns=${columns} />
+      <${Table} rows=${listRunFigures(report, layout)} columns=${columns} />
     </div>`;
 }
 

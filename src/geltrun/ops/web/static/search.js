@@ -1,85 +1,57 @@
-// Finds sites, links and demands by part of a name, ignoring case.
+// The search box. findMatches must agree with find_matches in ops/inspection/search.py.
 
-const MATCHES_PER_SUBJECT = 8;
+const MATCHES_PER_GROUP = 8;
 const MAX_QUERY_LENGTH = 200;
 const SUBJECT_LABELS = { router: "site", link: "link", demand: "demand", slice: "slice" };
 
-/** Return the sites whose name contains part, the closest match first. */
-function findSites(layout, part) {
-  const text = part.replace(/^[\s>→]+|[\s>→]+$/g, "");
-  const names = layout.site_names.map((name) => name.toLowerCase());
-  return [...names.keys()]
-    .filter((site) => names[site].includes(text))
-    .sort(
-      (a, b) =>
-        names[a].indexOf(text) - names[b].indexOf(text) || names[a].length - names[b].length,
-    );
+function splitWords(text) {
+  const plainText = text.toUpperCase().normalize("NFKD");
+  return plainText.replace(/[\u0300-\u036f]/g, "").match(/[^-\s_.>→↔]+/g) ?? [];
 }
 
-/** Yield [source, target] for each way to read query as one name or as two. */
-function* findSitePairs(layout, query) {
-  const parts = [...query.matchAll(/[\s>→]+/g)].map(({ index }) => [
-    query.slice(0, index),
-    query.slice(index),
-  ]);
-  for (const [first, second] of [...parts, [query, ""]]) {
-    const targets = findSites(layout, second);
-    for (const source of findSites(layout, first)) {
-      for (const target of targets) if (source !== target) yield [source, target];
+function selectMatches(matches, words) {
+  const text = words.join(" ");
+  return matches
+    .map((match) => [splitWords(match.alias ?? match.sites[0]).join(" "), match])
+    .filter(([name]) => name.includes(text))
+    .sort(([a], [b]) => a.indexOf(text) - b.indexOf(text) || a.length - b.length)
+    .map(([, match]) => match);
+}
+
+/** Return up to rowCount each of sites, aliases, links and demands, the closest match first. */
+function findMatches(layout, query, rowCount) {
+  const { named_matches: namedMatches, site_names: names, arc_tail: arcTail } = layout;
+  const words = splitWords(query);
+  const sites = namedMatches.filter((match) => match.alias == null);
+  const aliases = namedMatches.filter((match) => match.alias);
+  const arcs = new Set(arcTail.map((site, arc) => `${names[site]}\n${names[arcTail[arc ^ 1]]}`));
+  function* listPairs(subject) {
+    for (let index = words.length; index > 0; index--) {
+      const targets = selectMatches(sites, words.slice(index));
+      for (const a of selectMatches(sites, words.slice(0, index))) {
+        for (const b of targets) if (a !== b) yield { subject, sites: [...a.sites, ...b.sites] };
+      }
     }
   }
-}
-
-/** Yield [source, target, alias]: first by row, circuit ID or shared-risk group, then by site. */
-function* findLinks(layout, query) {
-  const getEnds = (link) => layout.arc_tail.slice(2 * layout.link_bundle[link]).slice(0, 2);
-  if (/^\d+$/.test(query) && query < layout.link_bundle.length) {
-    yield [...getEnds(Number(query)), `link ${Number(query)}`];
-  }
-  const aliases = Object.entries(layout.circuit_ids).map(([link, name]) => [name, [link]]);
-  for (const [alias, links] of [...aliases, ...Object.entries(layout.group_links)]) {
-    if (alias.toLowerCase().includes(query)) yield* links.map((link) => [...getEnds(link), alias]);
-  }
-  const neighbours = layout.site_names.map(() => new Set());
-  layout.arc_tail.forEach((site, arc) => neighbours[site].add(layout.arc_tail[arc ^ 1]));
-  for (const pair of findSitePairs(layout, query)) if (neighbours[pair[0]].has(pair[1])) yield pair;
-}
-
-/** Return up to MATCHES_PER_SUBJECT of each subject, and whether there are more. */
-function findMatches(layout, text) {
-  const query = text.trim().toLowerCase();
-  const candidates = {
-    router: findSites(layout, query).map((site) => [site]),
-    link: findLinks(layout, query),
-    demand: findSitePairs(layout, query),
-  };
-  let hasMore = false;
-  const matches = Object.entries(candidates).flatMap(([show, items]) => {
-    const distinctItems = new Map();
-    for (const item of items) {
-      if (distinctItems.set(String(item), item).size > MATCHES_PER_SUBJECT) break;
-    }
-    hasMore ||= distinctItems.size > MATCHES_PER_SUBJECT;
-    return [...distinctItems.values()]
-      .slice(0, MATCHES_PER_SUBJECT)
-      .map((item) => ({
-        show,
-        sites: item.slice(0, 2).map((site) => layout.site_names[site]),
-        alias: item[2],
-      }));
-  });
-  return [matches, hasMore];
+  const matches = [
+    selectMatches(sites, words).values(),
+    selectMatches(aliases, words).values(),
+    listPairs("link").filter((match) => arcs.has(match.sites.join("\n"))),
+    listPairs("demand"),
+  ].flatMap((group) => [...group.take(rowCount)]);
+  return [...new Map(matches.map((match) => [JSON.stringify(match), match])).values()];
 }
 
 function Search({ layout }) {
   const [{ text, index }, setInput] = useState({ text: "", index: 0 });
-  const [matches, hasMore] = useMemo(
-    () => (text ? findMatches(layout, text) : [[]]),
+  const [matches, moreMatches] = useMemo(
+    () => [0, 1].map((extra) => (text ? findMatches(layout, text, MATCHES_PER_GROUP + extra) : [])),
     [layout, text],
   );
-  const openMatch = ({ show, sites }) => {
+  const hasMore = moreMatches.length > matches.length;
+  const openMatch = ({ subject, sites, slice }) => {
     setInput({ text: "", index: 0 });
-    changeRoute(selectSubject(show, ...sites));
+    changeRoute({ ...selectSubject(subject, ...sites), slice });
   };
   const onKeyDown = (event) => {
     const step = { ArrowDown: 1, ArrowUp: matches.length - 1 }[event.key];
@@ -95,12 +67,12 @@ function Search({ layout }) {
   const renderMatch = (match, row) => html`
     <li id="match-${row}" role="option" aria-selected=${row === index}
       onClick=${() => openMatch(match)}>
-      <small>${SUBJECT_LABELS[match.show]}</small> ${match.sites.join(" → ")}
+      <small>${SUBJECT_LABELS[match.subject]}</small> ${match.slice ?? match.sites.join(" → ")}
       ${match.alias && ` (${match.alias})`}
     </li>`;
   return html`
     <div id="search">
-      <input role="combobox" aria-label="Find a site, link or demand" aria-controls="matches"
+      <input role="combobox" aria-label="Find a site, slice, link or demand" aria-controls="matches"
         aria-expanded=${Boolean(text)} aria-activedescendant="match-${index}" value=${text}
         placeholder="Find a site, link or demand ( / )" maxlength=${MAX_QUERY_LENGTH}
         onInput=${(event) => setInput({ text: event.target.value, index: 0 })}

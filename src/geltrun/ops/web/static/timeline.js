@@ -4,7 +4,7 @@ const LANES = [
   {
     label: "Faults",
     color: COLORS.red,
-    kinds: /^(controller|router)_|_(down|unreachable|outage)$/,
+    kinds: /^(controller|router|clock|share)_|_(down|unreachable|outage)$/,
   },
   { label: "Fallbacks", color: STATE_COLORS.safe, kinds: /^(fallback|no_plan)$/ },
   { label: "Drains, freezes", color: DRAINED_COLOR, kinds: /drain|freeze/ },
@@ -13,16 +13,21 @@ const LANES = [
 
 const getLane = (entry) => LANES.find(({ kinds }) => kinds.test(entry.kind));
 
-/** The end of its first cycle would not show an entry that has ended by then. */
-function selectEntry(entry) {
-  const cycle = Math.max(Math.floor(entry.start_cycle + 1e-6), 0);
+/**
+ * Select the entry's subject, at the first cycle whose snapshot shows the entry, or else at its
+ * middle. Without logs of that instant, select only the subject.
+ */
+function selectEntry(entry, { logged_cycles: loggedCycles, context }) {
+  const [subject] = describeSubject(entry);
+  if (Math.max(entry.start_cycle, 0) >= loggedCycles) return { ...subject, ...LATEST };
+  const cycle = Math.max(Math.ceil(entry.start_cycle - context.snapshot_offset_cycles), 0);
+  const endCycle = Math.min(entry.end_cycle ?? Infinity, loggedCycles);
+  const isInSnapshot = cycle + context.snapshot_offset_cycles < endCycle;
+  if (isInSnapshot) return { ...subject, ...selectCycle(cycle) };
+  if (IS_EXPORTED) return { ...subject, ...selectCycle(Math.floor(entry.start_cycle + 1e-6)) };
   const [startMs, endMs] = [entry.start, entry.end].map(Date.parse);
-  const isShort = entry.end != null && entry.end_cycle < cycle + 1 && startMs < endMs;
-  const instant =
-    isShort && !IS_EXPORTED
-      ? { ...LATEST, time: new Date((startMs + endMs) / 2).toISOString() }
-      : selectCycle(cycle);
-  return { ...describeSubject(entry)[0], ...instant };
+  const timeMs = entry.end == null ? startMs + 1 : (startMs + endMs) / 2;
+  return { ...subject, ...LATEST, time: new Date(timeMs).toISOString() };
 }
 
 function CycleControls({ cycle, cycleCount, route, latestLabel }) {
@@ -45,12 +50,8 @@ function CycleControls({ cycle, cycleCount, route, latestLabel }) {
 
 /** route is the requested one, so that the slider moves before its response arrives. */
 function TimelinePanel({ state, route }) {
-  const {
-    timeline,
-    history,
-    overview: { status },
-    logged_cycle_count: loggedCount,
-  } = state;
+  const [{ timeline, history }, { status }] = [state, state.overview];
+  const loggedCount = Math.ceil(state.logged_cycles - 1e-4);
   const cycleCount = Math.max(loggedCount, Math.floor(history.at(-1)?.figures.cycle ?? 0) + 1, 1);
   const cycle = route.cycle ?? status.cycle;
   const getExtent = (start, end) => ({
@@ -58,7 +59,7 @@ function TimelinePanel({ state, route }) {
     width: `${(100 * (end - start)) / cycleCount}%`,
   });
   const renderBar = (entry) => html`
-    <${RouteLink} changes=${selectEntry(entry)} tabindex="-1"
+    <${RouteLink} changes=${selectEntry(entry, state)} tabindex="-1"
       title="${formatName(entry.kind)} ${describeSubject(entry)[1]}"
       style=${getExtent(Math.max(entry.start_cycle, 0), entry.end_cycle ?? cycleCount)} />`;
   const latestLabel = { finished: "Whole run", stopped: "Last cycle" }[state.phase] ?? "Now";
@@ -88,13 +89,42 @@ function TimelinePanel({ state, route }) {
     <//>`;
 }
 
-function EventPanel({ state: { timeline, omitted_entry_count: omittedCount } }) {
+const describeRepair = ({ repair_s: repairS, window_s: windowS }) =>
+  repairS == null ? `not in ${formatSeconds(windowS)}` : formatSeconds(repairS);
+
+function CostPanel({ state: { timeline, context } }) {
+  const events = context.report?.network_events ?? [];
+  const renderChanges = ({ changes, cycle }) => html`
+    <${RouteLink} changes=${selectCycle(cycle)} title=${changes.join(", ")}>
+      ${changes[0]}${changes.length > 1 && `, and ${changes.length - 1} more`}
+    <//>`;
+  const columns = [
+    ["change", renderChanges],
+    ["cycle", (event) => event.cycle, "number"],
+    ["avoidable loss", (event) => formatGigabits(event.avoidable_gigabits), "number"],
+    ["its peak", (event) => formatRate(event.peak_avoidable_gbps), "number"],
+    ["repair time", describeRepair, "number"],
+  ];
+  const note = context.report
+    ? `loss against the optimum of the remaining network, ${describeRunPeriod(context.report)}`
+    : "not measured yet; run `geltrun report`";
+  return (
+    (events.length > 0 || timeline.some(({ kind }) => /^router_|_down$|drain/.test(kind))) &&
+    html`
+    <${Panel} id="costs" title="Cost of failures and drains" note=${note}>
+      ${context.report && html`<${Table} rows=${events.toReversed()} columns=${columns} />`}
+    <//>`
+  );
+}
+
+function EventPanel({ state }) {
+  const { timeline, omitted_entry_count: omittedCount } = state;
   const formatCycle = (cycle) => (Math.floor(cycle * 100 + 1e-4) / 100).toFixed(2);
   const columns = [
     [
       "event",
       (entry) => html`
-      <${RouteLink} changes=${selectEntry(entry)}>
+      <${RouteLink} changes=${selectEntry(entry, state)}>
         <${LegendItem} label=${formatName(entry.kind)} color=${getLane(entry).color} />
       <//>`,
     ],
