@@ -112,6 +112,7 @@ class RecordedRun:
         fields = {"slice_index": site, "election_id": 1, "version": version, "cycle": cycle}
         fields |= {"bridge_at_s": safe_at_s, "safe_at_s": safe_at_s, "digest": f"d{version}"}
         self.log_controller(site, events.PlanSent(time_s - 0.01, site, 1, version, f"d{version}"))
+        self.log_router(site, events.RecordSaved(time_s + clock_offset_s))
         self.log_router(
             site, events.PlanAccepted(time_s + clock_offset_s, **fields | accepted_fields)
         )

@@ -41,7 +41,7 @@ def test_a_rerouted_flow_is_not_counted_twice():
     assert network.get_peak_load(4, 5) == network.get_delivered(5) == 100
 
 
-def test_deliveries_and_byte_counters_include_replaced_flows_in_transit():
+def test_readings_deliveries_and_byte_counters_include_replaced_flows_in_transit():
     network = build_bottleneck()
     network.send_traffic([0, 2, 4, 5], 40)
     network.run_for(5)
@@ -51,7 +51,8 @@ def test_deliveries_and_byte_counters_include_replaced_flows_in_transit():
     network.send_traffic([1, 3, 4, 5], 10)
     network.run_for(30)
     forwarder = network.forwarders[4]
-    assert network.get_load(4, 5) == 10
+    assert network.get_load(4, 5) == 50
+    assert forwarder.reading.replaced_gbps[forwarder.neighbours.index(5)] == 40
     assert network.get_delivered(5) == 50
     assert forwarder.transmitted.rate_gbps[forwarder.neighbours.index(5)] == 50
 

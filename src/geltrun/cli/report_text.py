@@ -29,6 +29,9 @@ def print_promises(report: Report | Checks) -> ExitStatus:
     print(tabulate(rows, ("promise", "status", "detail")))
     if report.log_gap_counts:
         print(f"\nRecords are missing from the logs of {', '.join(report.log_gap_counts)}.")
+    for each in report.unknown_intervals:
+        period = f"{each.duration_s:.2f} s from {each.offset_s:.0f} s into cycle {each.cycle}"
+        print(f"Unknown for {period}: no records of {textwrap.shorten(', '.join(each.sites), 50)}")
     if any(verdict.status is PromiseStatus.VIOLATED for verdict in verdicts.values()):
         return ExitStatus.PROMISE_VIOLATED
     return ExitStatus.SUCCESS
@@ -41,13 +44,15 @@ def format_cycles(cycles: list[CycleSummary], faults: list[ObservedFault] | None
             cycle.offered_gbps,
             compute_ratio(cycle.delivered_gbps, cycle.offered_gbps),
             cycle.throughput_vs_central,
+            cycle.throughput_vs_optimum,
             cycle.max_utilization,
             *([] if faults is None else [_describe_new_faults(faults, cycle.cycle)]),
         )
         for cycle in cycles
     ]
-    headers = "cycle", "offered Gbps", "delivered", "of central", "worst link", "new faults"
-    return tabulate(rows, headers, floatfmt=("", ",.1f", ".2%", ".2%", ".1%"), missingval="-")
+    ratios = "delivered", "of central", "of optimum"
+    headers = "cycle", "offered Gbps", *ratios, "worst link", "new faults"
+    return tabulate(rows, headers, floatfmt=("", ",.1f", *[".2%"] * 3, ".1%"), missingval="-")
 
 
 def _describe_new_faults(faults: list[ObservedFault], cycle: int) -> str:
@@ -67,6 +72,22 @@ def _describe_class(traffic: ClassTraffic) -> str:
     )
 
 
+def _describe_worst_cycles(report: Report) -> list[tuple[str, str]]:
+    ratios = {
+        "worst cycle": (
+            report.worst_of_all_cycles_vs_central,
+            report.worst_of_all_cycles_vs_optimum,
+        )
+    }
+    if report.excluded_cycle_count:
+        ratios["with controllers up"] = report.worst_cycle_vs_central, report.worst_cycle_vs_optimum
+    return [
+        (label, f"{vs_central:.2%} of central, {vs_optimum:.2%} of the optimum")
+        for label, (vs_central, vs_optimum) in ratios.items()
+        if vs_central is not None
+    ]
+
+
 def _list_totals(report: Report) -> list[tuple[str, str]]:
     throughput = f"{report.throughput_vs_offered:.2%} of offered"
     if report.throughput_vs_central is not None:
@@ -75,6 +96,7 @@ def _list_totals(report: Report) -> list[tuple[str, str]]:
     latency = report.cycle_latency_s
     rows = [
         ("throughput", throughput),
+        *_describe_worst_cycles(report),
         ("latency stretch", f"{report.latency_stretch:.3f} x the lowest-latency paths"),
         ("cycle latency", f"p50 {latency.p50:.3f} s, p99 {latency.p99:.3f} s"),
     ]

@@ -32,6 +32,10 @@ class RecordSaved(Event, frozen=True):
     """A router's store reported a write as durable. Each acceptance must follow one."""
 
 
+class Heartbeat(Event, frozen=True):
+    """A router was running, and its log is complete up to here. It syncs the log after each."""
+
+
 class MigrationStepApplied(Event, frozen=True):
     deployment_id: str  # the router's active deployment after the step
     other_id: str = ""  # the second one that it has loaded, if any
@@ -106,6 +110,8 @@ class LinkLoadChanged(Event, frozen=True):
     slice_load_gbps: FloatArray  # [slice, outgoing arc], before the policer
     policer_drop_gbps: FloatArray  # [slice, outgoing arc]
     delivered_gbps: float  # traffic whose endpoint is this router
+    # [outgoing arc], the part of the load whose headend has since changed its policies
+    replaced_gbps: FloatArray = msgspec.field(default_factory=lambda: np.zeros(1))
 
 
 class SharesChanged(Event, frozen=True):

@@ -13,6 +13,7 @@ record and reports them as a ``LogGap``; an incomplete last record is not report
 still be in the course of being written.
 """
 
+import asyncio
 import itertools
 import logging
 import math
@@ -20,6 +21,7 @@ import mmap
 import os
 import struct
 import threading
+import time
 import zlib
 from collections.abc import Collection, Generator, Iterator, Sequence
 from pathlib import Path
@@ -30,8 +32,9 @@ import zstandard
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import Event, ForwardingChanged, LogGap
+from geltrun.model.events import Event, ForwardingChanged, Heartbeat, LogGap
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.model.settings import ClusterSettings
 from geltrun.storage.files import sync_path
 from geltrun.storage.log_checkpoint import Checkpoint, LoggedState
 from geltrun.storage.log_segments import (
@@ -41,13 +44,17 @@ from geltrun.storage.log_segments import (
     list_segment_indexes,
 )
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 SIGNATURE = b"\xf7GE"
-MAGIC = SIGNATURE + bytes([FORMAT_VERSION])  # an upgraded node's log has records of both versions
+MAGIC = SIGNATURE + bytes(
+    [FORMAT_VERSION]
+)  # an upgraded node's log has records of several versions
 PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
 HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
 _SKIPPED_HEADER = struct.Struct("<3s5xId?4xI")  # PREFIX and HEADER without the checksums
 KEYFRAME_INTERVAL = 64
+HEARTBEAT_INTERVAL_S = 5.0
+MIN_HEARTBEAT_INTERVAL_S = 1.0  # in compressed cycles
 _STORING_LEVEL = -(1 << 17)  # zstd's fastest level, which in effect copies its input
 MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 
@@ -129,10 +136,12 @@ class EventLogWriter:
         self._gap: LogGap | None = None
         self.state = LoggedState()
         self._is_failing = False
+        self._clock_offset_s: float | None = None  # the node clock less the monotonic clock
         self._flush_buffer()
 
     def append(self, event: Event) -> None:
         """Pass ``event`` to the kernel, so that it survives SIGKILL but not yet a power loss."""
+        self._clock_offset_s = event.time_s - time.monotonic()
         with self._lock:
             if self._buffer:
                 self._flush_buffer()
@@ -148,6 +157,15 @@ class EventLogWriter:
                 self._flush_buffer()
             else:
                 self._gap = LogGap(event.time_s, self._gap.since_s if self._gap else event.time_s)
+
+    async def log_heartbeats(self, settings: ClusterSettings) -> None:
+        """Bound the time whose records a power loss can drop to about one interval."""
+        interval_s = HEARTBEAT_INTERVAL_S * min(settings.reaction_scale, 1.0)
+        while True:
+            await asyncio.sleep(max(interval_s, MIN_HEARTBEAT_INTERVAL_S))
+            if self._clock_offset_s is not None:
+                self.append(Heartbeat(time.monotonic() + self._clock_offset_s))
+                await asyncio.to_thread(self.sync)
 
     def sync(self) -> None:
         """Make the appended events durable. Another thread may append meanwhile."""

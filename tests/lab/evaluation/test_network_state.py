@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from geltrun.lab.evaluation.conditions import Conditions
+from geltrun.lab.evaluation.conditions import NetworkConditions
 from geltrun.lab.evaluation.network_state import NetworkState
 from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
 
@@ -15,12 +15,13 @@ from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
 def test_random_changes_through_policing_and_overload(tmp_path, has_policer, down_links):
     deployment, rng = RecordedRun(tmp_path, [[90, 80]]).deployment, np.random.default_rng(1)
     environment = SimpleNamespace(network=deployment.network, has_policer=has_policer)
-    conditions = Conditions(
+    conditions = NetworkConditions(
         TOPOLOGY.compute_arc_capacity(down_links),
         TOPOLOGY.arc_latency_ms,
         is_first_second=np.zeros(TOPOLOGY.arc_count, bool),
         is_down=np.zeros(4, bool),
         is_rogue=np.array([True, False]),
+        is_unknown=np.zeros(4, bool),
     )
     tables, share = list(SAFE_TABLES), deployment.share.copy()
     arguments = environment, conditions, deployment.planning_model.forecast, tables, share

@@ -11,7 +11,6 @@ from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.isolation import check_isolation
 from geltrun.lab.verification.traffic import CycleSummary, check_overload, check_throughput
 from geltrun.model import events
-from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
@@ -59,17 +58,18 @@ def test_a_run_without_plans_or_faults_exercises_nothing(tmp_path):
 )
 def test_accepting_a_bad_plan_violates_durability(run, fields, expected_text):
     assert check_durability(build_history(run)).status == "held"
-    run.log_router(0, events.RecordSaved(50))
     run.install_plan(0, 50, 40, **fields)
     assert_violated(check_durability(build_history(run)), expected_text)
 
 
 def test_a_router_that_never_writes_violates_durability(run):
-    run.install_plan(0, 50, 40, paths_digest=compute_digest(SAFE_TABLES[0].paths))
+    run.install_plan(0, 50, 40)
+    run.events["router-0"].remove(events.RecordSaved(50))
     assert_violated(check_durability(build_history(run)), "its store had not saved")
 
 
 def test_a_plan_below_the_fence_violates_durability(run):
+    run.log_router(0, events.RecordSaved(10))
     run.log_router(0, events.FenceAccepted(10, 2))
     run.install_plan(0, 50, 40)
     assert_violated(check_durability(build_history(run)), "election ID 1 after 2")

@@ -15,8 +15,9 @@ together. It therefore counts no flow that its headend is known to have replaced
 
 What remains is a subset of a causally consistent state of the headends, whatever the delays. The
 rules read neither capacity nor shares, so an overload that the headends do cause is measured in
-full. Their cost is a low load reading until the replacement arrives. Deliveries and byte counters
-are integrated over time, where delays cancel, so they apply rule 3 only. See journal/data-plane.md.
+full. Only those flows can cause a drop. Replaced flows are still on the wire, so a reading adds
+them as far as they fit the share and the capacity. Deliveries and byte counters are integrated over
+time, where delays cancel, so they apply rule 3 only. See journal/data-plane.md.
 """
 
 import itertools
@@ -31,6 +32,7 @@ from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.lab.dataplane.links import (
     compute_pass_fraction,
     limit_by_priority,
+    limit_replaced_load,
     schedule_by_priority,
 )
 from geltrun.lab.dataplane.pacing import StepPacer
@@ -259,7 +261,14 @@ class Forwarder:
         queue = (flow_class * shape[1] + flow_slice) * self._port_count + port
         load_gbps = sum_by_index(queue, rate_gbps * is_current[transit], math.prod(shape))
         delivered_gbps = float(flows.rate_gbps[is_delivered & is_unexpired].sum())
-        pass_fraction = self._apply_links(load_gbps.reshape(shape), delivered_gbps, now_s)
+        is_replaced = (is_unexpired & ~is_current)[transit]
+        replaced_gbps = sum_by_index(queue, rate_gbps * is_replaced, math.prod(shape))
+        pass_fraction = self._apply_links(
+            load_gbps.reshape(shape),
+            replaced_gbps.reshape(shape).sum(axis=0),
+            delivered_gbps,
+            now_s,
+        )
 
         # A replaced flow is forwarded as before: each arc decides for itself what to count.
         rate_gbps *= pass_fraction.ravel()[queue]
@@ -279,27 +288,33 @@ class Forwarder:
         return is_current
 
     def _apply_links(
-        self, load_gbps: FloatArray, delivered_gbps: float, now_s: float
+        self, load_gbps: FloatArray, replaced_gbps: FloatArray, delivered_gbps: float, now_s: float
     ) -> FloatArray:
         """Count and log ``load_gbps[class, slice, port]``, and return the fraction that passes."""
         capacity_gbps = self._capacity_gbps
         policed_gbps = slice_load_gbps = load_gbps.sum(axis=0)
+        share = np.ones_like(slice_load_gbps)
         if self._settings.mode is Mode.BUDGETED:
-            policed_gbps = police_load(slice_load_gbps, self._config.policer_share, capacity_gbps)
+            share = self._config.policer_share
+            policed_gbps = police_load(slice_load_gbps, share, capacity_gbps)
         passed_gbps = schedule_by_priority(
             limit_by_priority(load_gbps, policed_gbps), capacity_gbps
         )
         self.dropped.set_rates((load_gbps - passed_gbps).sum(axis=(0, 1)), now_s)
         # Loss on a bundle without a live member does not count as a policer drop.
         policer_drop_gbps = (slice_load_gbps - policed_gbps) * (capacity_gbps > 0)
+        replaced_gbps = limit_replaced_load(replaced_gbps, slice_load_gbps, share, capacity_gbps)
+        slice_load_gbps = slice_load_gbps + replaced_gbps
         if not (
             capacity_gbps is self.reading.capacity_gbps
             and delivered_gbps == self.reading.delivered_gbps
             and np.array_equal(slice_load_gbps, self.reading.slice_load_gbps)
             and np.array_equal(policer_drop_gbps, self.reading.policer_drop_gbps)
+            and replaced_gbps.any() == self.reading.replaced_gbps.any()
         ):
+            arrays = capacity_gbps, slice_load_gbps, policer_drop_gbps
             self.reading = LinkLoadChanged(
-                now_s, capacity_gbps, slice_load_gbps, policer_drop_gbps, delivered_gbps
+                now_s, *arrays, delivered_gbps, replaced_gbps.sum(axis=0)
             )
             self._log(self.reading)
         return compute_pass_fraction(load_gbps, passed_gbps) * (capacity_gbps > 0)

@@ -26,6 +26,15 @@ def limit_by_priority(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArr
     return np.where(is_conforming, load_gbps, np.minimum(load_gbps, left_gbps))
 
 
+def limit_replaced_load(
+    replaced_gbps: FloatArray, load_gbps: FloatArray, share: FloatArray, capacity_gbps: FloatArray
+) -> FloatArray:
+    """Return the part of ``replaced_gbps[slice, arc]`` that fits beside ``load_gbps``."""
+    fitting_gbps = np.clip(share * capacity_gbps - load_gbps, 0.0, replaced_gbps)
+    spare_gbps = np.maximum(capacity_gbps - load_gbps.sum(axis=0), 0.0)
+    return fitting_gbps * compute_pass_fraction(fitting_gbps.sum(axis=0), spare_gbps)
+
+
 def schedule_by_priority(load_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
     """Return the part of ``load_gbps[class, slice, arc]`` that fits the arcs' priority queues.
 

@@ -8,7 +8,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.lab.evaluation.conditions import Conditions
+from geltrun.lab.evaluation.conditions import NetworkConditions
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.paths import PathSet
 from geltrun.model.policer import POLICER_TOLERANCE
@@ -39,11 +39,19 @@ class _Sums(NamedTuple):
 
 
 class ArcLoads:
-    def __init__(self, conditions: Conditions, share: FloatArray, has_policer: bool) -> None:
+    def __init__(
+        self,
+        conditions: NetworkConditions,
+        share: FloatArray,
+        has_policer: bool,
+        is_share_unknown: BoolArray,
+    ) -> None:
+        """Only its capacity limits an arc for which ``is_share_unknown``."""
         self._conditions = conditions
         self._has_policer = has_policer
-        self.share = share.copy()  # [slice, arc], of the policers
-        self.held_share = share.copy()  # [slice, arc], which bounds the rate limits
+        self._is_share_unknown = is_share_unknown
+        self.share = np.where(is_share_unknown, 1.0, share)  # [slice, arc], of the policers
+        self.held_share = self.share.copy()  # [slice, arc], which bounds the rate limits
         slice_count, arc_count = share.shape
         self._load_gbps = np.zeros((slice_count, arc_count, 2))
         self._sums = _Sums(
@@ -75,6 +83,7 @@ class ArcLoads:
         shape = len(self.share), len(arcs)
         if not share.shape == held_share.shape == shape:
             raise ValueError(f"share has shape {share.shape}, expected {shape}")
+        share, held_share = np.where(self._is_share_unknown[arcs], 1.0, [share, held_share])
         _set_shares(arcs, share, self.share, self._changed)
         _set_shares(arcs, held_share, self.held_share, self._changed)
 

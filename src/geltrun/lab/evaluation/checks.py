@@ -1,12 +1,15 @@
 """The verdicts on a run, or on some of its cycles."""
 
 import dataclasses
+import itertools
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import numpy as np
 
 from geltrun.lab.evaluation.cycle_range import RangeResult
+from geltrun.lab.evaluation.schema import UnknownInterval
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.isolation import check_isolation
@@ -20,8 +23,10 @@ from geltrun.lab.verification.traffic import (
 )
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.events import LogGap
+from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History
+from geltrun.ops.history.interruptions import merge_gaps
 
 # A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
 DOWN_CYCLE_FRACTION = 0.1
@@ -33,6 +38,7 @@ class Checks:
     promises: dict[str, Verdict]
     operations: dict[str, Verdict]
     log_gap_counts: dict[str, int]
+    unknown_intervals: list[UnknownInterval]
 
     @classmethod
     def from_cycles(
@@ -41,18 +47,36 @@ class Checks:
         logs = history.logs.by_writer.items()
         # The start of a cycle, before its rollout, says nothing about its throughput.
         complete_cycles = [each for each in cycles if each.cycle < history.complete_cycle_count]
+        get_start = history.manifest.settings.get_cycle_start
+        start_s, end_s = (
+            get_start(cycles[0].cycle),
+            min(get_start(cycles[-1].cycle + 1), history.end_s),
+        )
         return cls(
             cycles,
             {
                 "isolation": check_isolation(history, cycles, reference),
                 "durability": check_durability(history),
-                "overload": check_overload(cycles),
+                "overload": check_overload(cycles, end_s - start_s),
                 "fallback": check_fallback(history, cycles),
                 "throughput": check_throughput(complete_cycles),
             },
             {"drains": check_drains(history), "freezes": check_freezes(history)},
             dict(Counter(writer for writer, log in logs for _ in log.select_events(LogGap))),
+            list(_list_unknown_intervals(history, start_s, end_s)),
         )
+
+
+def _list_unknown_intervals(
+    history: History, start_s: float, end_s: float
+) -> Iterator[UnknownInterval]:
+    settings, periods = history.manifest.settings, history.unknown_periods
+    for interval in merge_gaps(itertools.chain(*periods.values()), start_s, end_s):
+        since_s, until_s = interval.since_s, interval.time_s
+        sites = [site for site, gaps in periods.items() if merge_gaps(gaps, since_s, until_s)]
+        cycle = settings.get_cycle(since_s + TIME_TOLERANCE_S)
+        names = [history.network.topology.site_names[site] for site in sites]
+        yield UnknownInterval(names, cycle, settings.get_offset(cycle, since_s), until_s - since_s)
 
 
 def list_cycles(history: History, result: RangeResult) -> list[CycleSummary]:
@@ -92,7 +116,7 @@ def bound_central(history: History, result: RangeResult) -> list[int]:
         for each in list_cycles(history, result)
         if each.cycle < history.complete_cycle_count
         and any(
-            ratio is not None and ratio < MIN_THROUGHPUT_VS_CENTRAL
+            ratio is not None and (ratio < MIN_THROUGHPUT_VS_CENTRAL or each.is_throughput_unknown)
             for ratio in (each.throughput_vs_central, each.healthy_slices_vs_central)
         )
     ]

@@ -10,7 +10,7 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.events import GrantsChanged, PlanSent
+from geltrun.model.events import GrantsChanged, LogGap, PlanSent
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
@@ -22,12 +22,13 @@ FIRST_SECOND_S = 1.0  # node clock
 
 
 @dataclass(frozen=True, eq=False)
-class Conditions:
+class NetworkConditions:
     capacity_gbps: FloatArray  # [arc]; 0 on the arcs of a router that is down
     latency_ms: FloatArray  # [arc], of the live members
     is_first_second: BoolArray  # [arc], a member of the bundle has just failed
     is_down: BoolArray  # [site]
     is_rogue: BoolArray  # [slice]
+    is_unknown: BoolArray  # [site], its log lacks the records of this time
 
 
 @dataclass(frozen=True, eq=False)
@@ -43,6 +44,7 @@ class Environment:
     end_s: float = math.inf  # of the logs
     capacity_changes: list[CapacityChange] = dataclasses.field(default_factory=list)
     grant_changes: dict[int, list[GrantsChanged]] = dataclasses.field(default_factory=dict)
+    unknown_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)  # by site
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -64,6 +66,7 @@ class Environment:
                 site: history.logs.get_router_log(site).select_events(GrantsChanged)
                 for site in history.states
             },
+            {site: gaps for site, gaps in history.unknown_periods.items() if gaps},
         )
 
     @property
@@ -84,6 +87,8 @@ class Environment:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
         times_s = {start_s, *(each.since_s for each in self.drains)}
         times_s.update(each.since_s for each in self.capacity_changes)
+        for gaps in self.unknown_periods.values():
+            times_s.update(*((gap.since_s, gap.time_s) for gap in gaps))
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
@@ -100,11 +105,13 @@ class Environment:
             and changes[count - 1].ungranted_arc_count
         ]
 
-    def compute_usable_conditions(self, time_s: float) -> Conditions:
+    def compute_usable_conditions(self, time_s: float) -> NetworkConditions:
         """Return the conditions with no capacity on the links that are drained at ``time_s``."""
         return self.compute_conditions(time_s, self.get_drains(time_s).links)
 
-    def compute_conditions(self, time_s: float, unused_links: Collection[int] = ()) -> Conditions:
+    def compute_conditions(
+        self, time_s: float, unused_links: Collection[int] = ()
+    ) -> NetworkConditions:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
         is_first_second = np.zeros(topology.arc_count // 2, bool)
@@ -118,12 +125,16 @@ class Environment:
                 is_down[fault.target] = True
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
-        return Conditions(
+        is_unknown = np.zeros(topology.site_count, bool)
+        for site, gaps in self.unknown_periods.items():
+            is_unknown[site] = any(gap.since_s <= time_s < gap.time_s for gap in gaps)
+        return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
             np.repeat(is_first_second, 2),
             is_down,
             self.find_rogue_slices(time_s),
+            is_unknown,
         )
 
     def find_rogue_slices(self, time_s: float) -> BoolArray:

@@ -1,6 +1,7 @@
 """Evaluate a range of consecutive cycles. Ranges are independent, so each can run in a worker."""
 
 import dataclasses
+import itertools
 from bisect import bisect_left
 from collections.abc import Collection, Sequence
 from dataclasses import dataclass, field
@@ -32,6 +33,7 @@ from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
 from geltrun.storage.run_directory import RunDirectory
 
 STARVED_FRACTION = 0.01  # a pair that gets less of its demand in a cycle is starved
@@ -186,6 +188,12 @@ class CycleRange:
         for time_s in self.environment.list_link_failure_times(*replay.boundary_s[[0, -1]]):
             settled_at_s = max(self.environment.settings.compute_settled_time(cycle), time_s)
             result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
+        gaps = {
+            site: merge_gaps(site_gaps, traffic.boundary_s[0], traffic.boundary_s[-1])
+            for site, site_gaps in self.environment.unknown_periods.items()
+        }
+        site_gbps = sum_by_index(self.traffic.source, rate_gbps, network.topology.site_count)
+        unknown_gigabits = sum(site_gbps[site] * sum_gaps(gaps[site]) for site in gaps)
         max_utilization = float(replay.peak_utilization.max(initial=0.0))
         result.cycles[cycle] = CycleSummary(
             cycle=cycle,
@@ -206,6 +214,8 @@ class CycleRange:
             latency_stretch=compute_ratio(replay.pair_delay_gbps_ms.sum(), shortest_gbps_ms),
             pair_satisfaction_p1=float(np.percentile(satisfaction, 1)) if len(pairs) else 1.0,
             min_pair_satisfaction=float(satisfaction.min(initial=1.0)),
+            unknown_s=sum_gaps(itertools.chain(*gaps.values())),
+            unknown_gbps=float(unknown_gigabits / (traffic.boundary_s[-1] - traffic.boundary_s[0])),
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
         )
 

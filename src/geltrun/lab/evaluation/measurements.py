@@ -2,8 +2,10 @@
 
 import itertools
 import math
+from bisect import bisect_right
 from dataclasses import dataclass, field
 
+import msgspec
 import numpy as np
 
 from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S, PROPAGATION_CYCLES
@@ -12,6 +14,7 @@ from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.topology import compute_utilization
+from geltrun.ops.history.faults import ROUTER_FAULTS
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
@@ -46,6 +49,7 @@ def read_measurements(
         )
         arcs = topology.find_outgoing_arcs(site)
         records = [_pad_record(e, len(arcs)) for e in events if isinstance(e, LinkLoadChanged)]
+        _insert_outages(records, environment, site)
         _add_router_records(measurements, environment, arcs, records)
         time_s = np.maximum.accumulate([record.time_s for record in records])
         delivered_gbps = np.array([0.0, *(record.delivered_gbps for record in records)])
@@ -77,7 +81,25 @@ def _pad_record(record: LinkLoadChanged, arc_count: int) -> LinkLoadChanged:
     """Append the outgoing arcs that only a larger topology of the run has."""
     arrays = record.capacity_gbps, record.slice_load_gbps, record.policer_drop_gbps
     capacity, load, drop = (resize_with_zeros(array, arc_count) for array in arrays)
-    return LinkLoadChanged(record.time_s, capacity, load, drop, record.delivered_gbps)
+    replaced_gbps = resize_with_zeros(record.replaced_gbps, arc_count)
+    return LinkLoadChanged(
+        record.time_s, capacity, load, drop, record.delivered_gbps, replaced_gbps
+    )
+
+
+def _insert_outages(records: list[LinkLoadChanged], environment: Environment, site: int) -> None:
+    """A router's last reading does not hold while it is down."""
+    for fault in environment.faults:
+        if fault.target == site and fault.kind in ROUTER_FAULTS:
+            index = bisect_right(records, fault.start_s, key=lambda record: record.time_s)
+            for last in records[index - 1 : index] if index else ():
+                no_load_gbps = np.zeros_like(last.slice_load_gbps)
+                arrays = last.capacity_gbps, no_load_gbps, no_load_gbps
+                records.insert(index, LinkLoadChanged(fault.start_s, *arrays, 0.0))
+                if not any(
+                    record.time_s <= fault.end_s for record in records[index + 1 : index + 2]
+                ):
+                    records.insert(index + 1, msgspec.structs.replace(last, time_s=fault.end_s))
 
 
 def _add_router_records(
@@ -96,7 +118,7 @@ def _add_router_records(
         is_rogue = environment.find_rogue_slices(record.time_s)
         is_rogue |= environment.find_rogue_slices(record.time_s - settings.cycle_s / 2)
         load_gbps = record.slice_load_gbps.sum(axis=0) - is_rogue @ record.policer_drop_gbps
-        utilization = compute_utilization(load_gbps, record.capacity_gbps)
+        utilization = compute_utilization(load_gbps - record.replaced_gbps, record.capacity_gbps)
         for cycle, measurement in measurements.items():
             start_s = max(record.time_s, settings.get_cycle_start(cycle))
             end_s = min(replaced_at_s, settings.get_cycle_start(cycle + 1))

@@ -5,6 +5,7 @@ of an event is the loss above its level before the event. Both count until the n
 one cycle at most.
 """
 
+import itertools
 import math
 from collections import defaultdict
 from collections.abc import Iterator, Mapping
@@ -23,6 +24,7 @@ from geltrun.ops.history.faults import ROUTER_FAULTS
 
 STOPPED_FRACTION = 0.9  # of the peak avoidable loss
 SETTLED_FRACTION = 0.005  # of the settled throughput
+NEAR_OPTIMUM_FRACTION = 0.01
 LEVEL_CYCLE_FRACTION = 1 / 30  # the levels before an event and at its end are medians over this
 SIMULTANEOUS_CYCLE_FRACTION = 1e-3  # changes this close to the first one form one event
 # What the floor assumes of the hardware.
@@ -53,6 +55,7 @@ class NetworkEvent:
     repair_s: float | None  # until nine tenths of that peak have stopped for good
     settled_s: float | None
     floor: Floor
+    near_optimum_s: float | None = None  # until the throughput stays within 1% of the optimum
 
 
 @dataclass(frozen=True, eq=False)
@@ -111,20 +114,26 @@ def measure_events(
     changes = list_network_changes(environment, end_s)
     return [
         _measure_event(environment, timeline, changes[time_s], time_s, next_time_s)
-        for time_s, next_time_s in zip(changes, [*list(changes)[1:], end_s], strict=True)
+        for time_s, next_time_s in itertools.pairwise([*changes, end_s])
     ]
 
 
 def _describe_changes(environment: Environment) -> Iterator[tuple[float, str]]:
     topology = environment.network.topology
     for fault in environment.faults:
-        if fault.kind is FaultKind.LINK_DOWN and fault.origin != "migration":
+        verbs = "fail", "heal"
+        if fault.origin == "migration":
+            continue
+        if fault.kind is FaultKind.LINK_DOWN:
             target = f"link {topology.get_link_name(fault.target)}"
-        elif fault.kind in ROUTER_FAULTS and fault.origin != "migration":
+        elif fault.kind is FaultKind.CLOCK_STEP:
+            verbs, target = ("step", "correct"), f"clock {topology.site_names[fault.target]}"
+        elif fault.kind in ROUTER_FAULTS:
             target = f"site {topology.site_names[fault.target]}"
         else:
-            continue
-        yield from ((fault.start_s, f"fail {target}"), (fault.end_s, f"heal {target}"))
+            verbs, target = ("start", "end"), f"{fault.kind} {fault.target}"
+        yield fault.start_s, f"{verbs[0]} {target}"
+        yield fault.end_s, f"{verbs[1]} {target}"
     for old, new in zip(environment.drains, environment.drains[1:], strict=False):
         for verb, first, second in ("drain", new, old), ("undrain", old, new):
             for link in sorted(first.links - second.links):
@@ -157,6 +166,7 @@ def _measure_event(
     # The optimum does not resolve a smaller loss.
     stopped_gbps = max((1 - STOPPED_FRACTION) * peak_gbps, GAP_TOLERANCE * settled_gbps)
     deviation_gbps = np.abs(loss_gbps - _compute_median(loss_gbps, final_s))
+    optimum_gbps = timeline.delivered_gbps + loss_gbps
     cycle = settings.get_cycle(time_s + 1e-5)  # a cycle's start must not round into the one before
     return NetworkEvent(
         changes,
@@ -169,6 +179,7 @@ def _measure_event(
         repair_s=measure_duration(avoidable_gbps > stopped_gbps),
         settled_s=measure_duration(deviation_gbps > SETTLED_FRACTION * settled_gbps),
         floor=_compute_floor(environment, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
+        near_optimum_s=measure_duration(loss_gbps > NEAR_OPTIMUM_FRACTION * optimum_gbps),
     )
 
 

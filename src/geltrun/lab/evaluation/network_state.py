@@ -12,7 +12,7 @@ from geltrun.lab.dataplane.links import (
     schedule_by_priority,
 )
 from geltrun.lab.evaluation.arc_loads import ADMITTED, LIMIT, ArcLoads
-from geltrun.lab.evaluation.conditions import Conditions, Environment
+from geltrun.lab.evaluation.conditions import Environment, NetworkConditions
 from geltrun.lab.evaluation.forwarding import (
     NO_FLOW_CLASSES,
     FlowClasses,
@@ -65,13 +65,14 @@ class NetworkState:
     def __init__(
         self,
         environment: Environment,
-        conditions: Conditions,
+        conditions: NetworkConditions,
         demands: Demands,
         tables: Sequence[PolicyTable],
         share: FloatArray,
     ) -> None:
         self.conditions = conditions
-        self.loads = ArcLoads(conditions, share, environment.has_policer)
+        is_share_unknown = conditions.is_unknown[environment.network.topology.arc_tail]
+        self.loads = ArcLoads(conditions, share, environment.has_policer, is_share_unknown)
         self._environment = environment
         self._demands = demands
         self._pair_offset = np.searchsorted(demands.source, np.arange(len(tables) + 1)).tolist()
@@ -99,9 +100,11 @@ class NetworkState:
     def set_table(self, site: int, table: PolicyTable) -> None:
         table = NO_POLICIES if self.conditions.is_down[site] else table
         slice_index = self._site_slice[site]
+        # The last known policies estimate a headend's deliveries, but they prove no overload.
+        sign = 0.0 if self.conditions.is_unknown[site] else 1.0
         if previous := self._headends.get(site):
             self._count_deliveries(site)
-            self.loads.add_flows(slice_index, previous.flows.paths, previous.flow_gbps, -1.0)
+            self.loads.add_flows(slice_index, previous.flows.paths, previous.flow_gbps, -sign)
         if previous and _has_equal_policy_keys(previous.table, table):
             mapping = previous.mapping
         else:
@@ -116,7 +119,7 @@ class NetworkState:
             self._max_limit_gbps,
         )
         paths, classes = PathSet(*arrays), self._classify_flows(site, table)
-        self.loads.add_flows(slice_index, paths, flow_gbps, 1.0)
+        self.loads.add_flows(slice_index, paths, flow_gbps, sign)
         flows = PathFlows.from_paths(slice_index, paths, flow_gbps[ADMITTED], classes)
         self._headends[site] = _Headend(table, mapping, flow_gbps, flows)
         self._changed_sites.add(site)

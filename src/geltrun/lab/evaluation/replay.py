@@ -81,7 +81,7 @@ def replay_cycle(
         demands = traffic.rows[traffic.find_row(since_s)]
         conditions = environment.compute_conditions(since_s)
         state = NetworkState(environment, conditions, demands, *configuration[:2])
-        state.loads.held_share[:] = configuration.held_share
+        state.loads.set_share(np.arange(len(conditions.capacity_gbps)), *configuration[1:])
         times_s = boundary_s[(boundary_s >= since_s) & (boundary_s <= until_s)].tolist()
         for time_s, next_time_s in itertools.pairwise(times_s):
             for change in changes_by_time[time_s]:

@@ -10,7 +10,7 @@ from geltrun.model.classes import NO_CLASSES, ClassName
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 @dataclass(frozen=True)
@@ -50,6 +50,16 @@ class ObservedFault:
     start_cycle: float
     end_cycle: float | None
     origin: str
+
+
+@dataclass(frozen=True)
+class UnknownInterval:
+    """The logs of ``sites`` lack records of this time, so no verdict covers those routers in it."""
+
+    sites: list[str]
+    cycle: int
+    offset_s: float  # scenario seconds
+    duration_s: float
 
 
 @dataclass(frozen=True)
@@ -141,3 +151,4 @@ class Report:
     operations: dict[str, Verdict] = field(default_factory=dict)
     later_cycles: list[CycleSummary] = field(default_factory=list)
     network_events: list[NetworkEvent] = field(default_factory=list)
+    unknown_intervals: list[UnknownInterval] = field(default_factory=list)  # since format 3

@@ -26,7 +26,7 @@ from geltrun.model.events import PlanRefused
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
-from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
+from geltrun.ops.history.faults import FaultInterval
 from geltrun.ops.history.history import History
 
 LISTED_ITEM_COUNT = 10
@@ -103,6 +103,7 @@ class RunSummary:
             link_failures=self._list_link_failures(rollouts),
             faults=[self._describe_fault(fault) for fault in history.faults],
             log_gap_counts=self.checks.log_gap_counts,
+            unknown_intervals=self.checks.unknown_intervals,
             refusal_counts=self._count_refusals(),
             incomplete_rollout_count=sum(bool(rollout.silent_sites) for rollout in rollouts),
             slowest_rollouts=slowest[:LISTED_ITEM_COUNT],
@@ -217,10 +218,10 @@ class RunSummary:
 
     def _describe_fault(self, fault: FaultInterval) -> schema.ObservedFault:
         settings = self.history.manifest.settings
-        if fault.kind in ROUTER_FAULTS:
+        if fault.kind.target_key == "site":
             target = self.history.network.topology.site_names[fault.target]
         else:
-            target = f"{'slice' if fault.kind in CONTROLLER_FAULTS else 'link'} {fault.target}"
+            target = f"{fault.kind.target_key} {fault.target}"
         start_cycle, end_cycle = (
             round((time_s - settings.epoch_s) / settings.cycle_s, 4)
             for time_s in (fault.start_s, fault.end_s)

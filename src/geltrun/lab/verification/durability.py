@@ -83,13 +83,12 @@ def _check_plan_order(history: History, site: int) -> Iterator[tuple[float, str]
 
 def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
     """Each acceptance follows a durable write of its own."""
-    is_saved = logs_writes = False  # release 0.1.0 logs neither writes nor paths_digest
+    is_saved = False
     for event in log.events:
-        logs_writes |= isinstance(event, PlanAccepted) and bool(event.paths_digest)
         if isinstance(event, RecordSaved | LogGap):
             is_saved = True
         elif isinstance(event, PlanAccepted | FenceAccepted):
-            if logs_writes and not is_saved:
+            if not is_saved:
                 yield event.time_s, "accepted a request that its store had not saved"
             is_saved = False
 

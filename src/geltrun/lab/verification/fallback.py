@@ -13,6 +13,7 @@ from geltrun.model.events import Event, LogGap, PlanAccepted, RouterStarted, Tim
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.ops.history.history import History
+from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 MAX_TIMER_DELAY_S = 1.0  # how late a lease may end if the router logged that it could not run
@@ -83,6 +84,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             start_s = max(state.time_s, deadline_s)
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
             down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
+            down_s += sum_gaps(merge_gaps(history.unknown_periods[site], start_s, end_s))
             overdue_s = end_s - start_s - down_s
             tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
             if overdue_s > tolerance_s and not _is_timer_delay(log, start_s, end_s - tolerance_s):

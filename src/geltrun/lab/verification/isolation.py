@@ -84,7 +84,8 @@ def _compare_policies(
             ]
         for time_s, reference_time_s in times_s:
             expected_digest = _find_digest(reference_states, reference_time_s)
-            if time_s < until_s and _find_digest(states, time_s) != expected_digest:
+            is_different = time_s < until_s and _find_digest(states, time_s) != expected_digest
+            if is_different and (is_exact or history.is_state_known(site, time_s)):
                 yield f"{history.describe_router(site, time_s)} differs from the fault-free run"
                 break
 

@@ -38,6 +38,7 @@ def check_drains(history: History) -> Verdict:
                 use = site_uses[index - 1]
                 if not use.is_leased or rollouts.has_applied(site, use.known_at_s, time_s):
                     due_uses[site] = use
+        due_uses = {s: use for s, use in due_uses.items() if history.is_state_known(s, time_s)}
         if due_uses and (intent.links or intent.sites):
             cycle_count += 1
             violations += _check_transit(history, intent, due_uses, time_s)

@@ -1,5 +1,6 @@
 """Promises 3 and 5, which are checked on the replay of true demand through the logged policies."""
 
+import math
 from collections.abc import Sequence
 from dataclasses import dataclass
 
@@ -53,6 +54,8 @@ class CycleSummary:
     total_churn: float | None = None
     min_pair_satisfaction: float | None = None
     classes: dict[str, ClassCycle] | None = None
+    unknown_s: float = 0.0  # for how long the logs lack the state of some router
+    unknown_gbps: float = 0.0  # offered to those routers meanwhile, so its delivery is an estimate
 
     @property
     def is_overloaded(self) -> bool:
@@ -63,6 +66,27 @@ class CycleSummary:
         if self.central_gbps is None:
             return None
         return compute_ratio(self.delivered_gbps, self.central_gbps)
+
+    @property
+    def throughput_vs_optimum(self) -> float | None:
+        if self.optimum_gbps is None:
+            return None
+        return compute_ratio(self.delivered_gbps, self.optimum_gbps)
+
+    @property
+    def promised_ratio(self) -> float | None:
+        """The throughput over central, of the slices whose controller is up."""
+        if self.are_controllers_up:
+            return self.throughput_vs_central
+        return self.healthy_slices_vs_central
+
+    @property
+    def is_throughput_unknown(self) -> bool:
+        """Whether the verdict on ``promised_ratio`` depends on records that the logs lack."""
+        if self.promised_ratio is None or self.central_gbps is None:
+            return False
+        margin = abs(self.promised_ratio - MIN_THROUGHPUT_VS_CENTRAL)
+        return margin * self.central_gbps < self.unknown_gbps
 
 
 def compute_ratio(value: float, reference: float) -> float:
@@ -82,7 +106,8 @@ def find_worst_cycle(cycles: Sequence[CycleSummary]) -> tuple[float, int] | None
     )
 
 
-def check_overload(cycles: Sequence[CycleSummary]) -> Verdict:
+def check_overload(cycles: Sequence[CycleSummary], duration_s: float = math.inf) -> Verdict:
+    """The promise is not exercised if some router's state is unknown for all of ``duration_s``."""
     peak = max(cycles, key=lambda cycle: cycle.max_utilization)
     overloaded_count = sum(cycle.is_overloaded for cycle in cycles)
     evidence = (
@@ -94,21 +119,27 @@ def check_overload(cycles: Sequence[CycleSummary]) -> Verdict:
         evidence += (
             f"; rate limits exceeded the shares by {excess:.3%} of a link in cycle {excess_cycle}"
         )
+    if unknown_s := sum(cycle.unknown_s for cycle in cycles):
+        unknown = [cycle for cycle in cycles if cycle.unknown_s]
+        evidence += f"; unknown for {unknown_s:.2f} s in {_describe_cycles(unknown)}"
     # The promise covers the worst pattern of demand, which fills every rate limit and share.
     peaks = [max(cycle.max_utilization, 1 + cycle.max_total_excess) for cycle in cycles]
     failed_count = sum(each > 1 + UTILIZATION_TOLERANCE for each in peaks)
     is_violated = max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * len(
         peaks
     )
-    return build_verdict([evidence] if is_violated else [], evidence, True)
+    is_exercised = not math.isclose(unknown_s, duration_s, rel_tol=1e-6)
+    return build_verdict([evidence] if is_violated else [], evidence, is_exercised)
 
 
 def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
     """While a controller is down, the promise is judged on the other slices' traffic."""
+    unknown = [cycle for cycle in cycles if cycle.is_throughput_unknown]
+    cycles = [cycle for cycle in cycles if not cycle.is_throughput_unknown]
     included = [cycle for cycle in cycles if cycle.are_controllers_up]
     excluded = [cycle for cycle in cycles if not cycle.are_controllers_up]
-    ratios = [ratio for c in included if (ratio := c.throughput_vs_central) is not None]
-    other_ratios = [ratio for c in excluded if (ratio := c.healthy_slices_vs_central) is not None]
+    ratios = [ratio for c in included if (ratio := c.promised_ratio) is not None]
+    other_ratios = [ratio for c in excluded if (ratio := c.promised_ratio) is not None]
     details = ["no cycle had both a central baseline and every controller up"]
     if worst := find_worst_cycle(included):
         low_count = sum(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
@@ -120,6 +151,12 @@ def check_throughput(cycles: Sequence[CycleSummary]) -> Verdict:
         other_slices = f" (other slices at least {min(other_ratios):.1%})" if other_ratios else ""
         details.append(f"{len(excluded)} excluded for a controller fault{other_slices}")
         details.append(f"worst of all {worst[0]:.1%} in cycle {worst[1]}")
+    if unknown:
+        details = [*details * bool(cycles), f"unknown in {_describe_cycles(unknown)}"]
     evidence, ratios = "; ".join(details), ratios + other_ratios
     is_violated = any(ratio < MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
     return build_verdict([evidence] if is_violated else [], evidence, bool(ratios))
+
+
+def _describe_cycles(cycles: Sequence[CycleSummary]) -> str:
+    return f"cycle {cycles[0].cycle}" if len(cycles) == 1 else f"{len(cycles)} cycles"

@@ -25,15 +25,18 @@ from geltrun.model.events import (
     RouterStarted,
     TimerDelayed,
 )
-from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.node import Role
+from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.ops.history.interruptions import NO_RESTART, Interruption
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
 from geltrun.storage.run_directory import RunManifest
 
-ROUTER_CRASHES = frozenset({FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS})
-ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}
-CONTROLLER_FAULTS = frozenset(FaultKind) - ROUTER_FAULTS - {FaultKind.LINK_DOWN}
+ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}  # the router forwards nothing
+CONTROLLER_FAULTS = frozenset(kind for kind in FaultKind if kind.role is Role.CONTROLLER)
+# These last until a process has started or resumed, so their times come from the logs.
+PROCESS_FAULTS = ROUTER_FAULTS | CONTROLLER_FAULTS
 INFERRED_STEPS_PER_CYCLE = 50
 PAUSE_DETECTION_DELAY_S = 0.5  # a supervisor finds a stopped router by polling
 
@@ -66,17 +69,19 @@ def find_faults(
     manifest: RunManifest,
     scheduled_faults: Iterable[Fault],
     logs: NodeLogs,
+    interruptions: Sequence[Interruption],
     end_s: float,
 ) -> list[FaultInterval]:
     """Return the faults that overlap the run, ascending in start time."""
     settings = manifest.settings
     faults = [
-        _build_link_interval(fault, network, settings, logs)
+        _build_scheduled_interval(fault, network, settings, logs)
         for fault in scheduled_faults
-        if fault.kind is FaultKind.LINK_DOWN
+        if fault.kind not in PROCESS_FAULTS
     ]
     skew_s = 2 * settings.clock_error_s
     faults += [_correct_end(fault, logs, skew_s) for fault in _pair_fault_changes(logs)]
+    faults += list(_infer_router_outages(interruptions, faults))
     if not manifest.is_simulated:
         topology = network.topology
         losses = [
@@ -84,15 +89,7 @@ def find_faults(
             for site in range(topology.site_count)
         ]
         faults += list(_infer_link_failures(topology, settings, losses, faults))
-        down_sites = {f.target for f in faults if f.kind in ROUTER_FAULTS and f.end_s == math.inf}
-        outages = _infer_final_outages(topology, logs, losses)
-        faults += [fault for fault in outages if fault.target not in down_sites]
         faults += list(_infer_pauses(topology, logs, faults))
-    heard_at_s = _collect_heard_times(logs)
-    for site in range(network.topology.site_count):
-        known = [fault for fault in faults if fault.kind in ROUTER_FAULTS and fault.target == site]
-        known = [dataclasses.replace(each, start_s=each.start_s - skew_s) for each in known]
-        faults += _infer_restarts(logs.get_router_log(site), site, known, heard_at_s[site])
     for index in range(network.slice_count):
         log = logs.get_controller_log(index)
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
@@ -105,13 +102,15 @@ def find_faults(
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
-def _build_link_interval(
+def _build_scheduled_interval(
     fault: Fault, network: Network, settings: ClusterSettings, logs: NodeLogs
 ) -> FaultInterval:
     start_s = settings.get_time(fault.start_cycle, fault.offset_s)
     end_s = (
         math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.offset_s)
     )
+    if fault.kind is not FaultKind.LINK_DOWN:
+        return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
     # A machine whose clock is ahead restores the link early, and routers then use it.
     earliest_end_s = max(start_s, end_s - settings.clock_error_s)
     for site in (
@@ -162,21 +161,31 @@ def _infer_link_failures(
                 yield dataclasses.replace(failure, start_s=start_s, end_s=end_s)
 
 
-def _infer_final_outages(
-    topology: Topology, logs: NodeLogs, losses: Sequence[SignalLosses]
+def find_outage(
+    interruption: Interruption, faults: Iterable[FaultInterval]
+) -> FaultInterval | None:
+    """Return the first of the router's ``faults`` that lasts until the interruption's restart."""
+    outages = (
+        fault
+        for fault in faults
+        if (fault.target, fault.end_s) == (interruption.site, interruption.restart.time_s)
+        and fault.kind in ROUTER_FAULTS
+    )
+    return min(outages, key=lambda fault: fault.start_s, default=None)
+
+
+def _infer_router_outages(
+    interruptions: Iterable[Interruption], known_faults: list[FaultInterval]
 ) -> Iterator[FaultInterval]:
-    """Yield the routers that a neighbour lost for good, and that logged nothing afterwards."""
-    heard_at_s = defaultdict(list)
-    for site, site_losses in enumerate(losses):
-        links = [link for link, each in site_losses.items() if each and each[-1][1] == math.inf]
-        lost_sites = {*topology.link_source[links], *topology.link_target[links]}
-        for timeout in logs.get_router_log(site).select_events(NeighbourLost):
-            for last_event in logs.get_router_log(timeout.neighbour).events[-1:]:
-                if timeout.neighbour in lost_sites and last_event.time_s < timeout.time_s:
-                    heard_at_s[timeout.neighbour].append(max(timeout.heard_at_s, last_event.time_s))
-    for site, times_s in heard_at_s.items():
-        start_s = statistics.median_low(times_s)
-        yield FaultInterval(FaultKind.ROUTER_RESTART, site, start_s, math.inf, "inferred")
+    """Yield the restarts that no supervisor saw, and the routers that neighbours lost for good."""
+    # A pause explains the end of a log, but not a restart.
+    known_faults = [f for f in known_faults if f.kind in ROUTER_CRASHES or f.end_s == math.inf]
+    for each in interruptions:
+        start = each.restart
+        if (each.timeouts or start is not NO_RESTART) and not find_outage(each, known_faults):
+            kind = FaultKind.ROUTER_RESTART if start.has_store else FaultKind.ROUTER_DISK_LOSS
+            start_s = min(each.last_alive_s, start.time_s)
+            yield FaultInterval(kind, each.site, start_s, start.time_s, "inferred")
 
 
 def _infer_pauses(
@@ -264,7 +273,7 @@ def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
     for log in logs.by_writer.values():
         active: dict[tuple[FaultKind, int], FaultInterval] = {}
         for event in log.select_events(FaultChanged):
-            if event.kind is FaultKind.LINK_DOWN and not event.is_external:
+            if event.kind not in PROCESS_FAULTS and not event.is_external:
                 continue
             if fault := active.pop((event.kind, event.target), None):
                 yield dataclasses.replace(fault, end_s=event.time_s)
@@ -290,6 +299,8 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
     events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
     if fault.kind is FaultKind.ROUTER_PAUSE:
         times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
+        # A supervisor that lost power with a paused router never logs the end of the pause.
+        times_s += [e.time_s for e in events if isinstance(e, RouterStarted)]
         return dataclasses.replace(fault, end_s=min([fault.end_s, *times_s]))
     # On the node's clock, a fast restart can precede the supervisor's record of the crash.
     starts = [
@@ -308,34 +319,16 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
     return dataclasses.replace(fault, start_s=min(fault.start_s, start.time_s), end_s=start.time_s)
 
 
-def _collect_heard_times(logs: NodeLogs) -> dict[int, list[float]]:
-    """Return, by site, when each neighbour that lost the router had last heard it."""
-    heard_at_s = defaultdict(list)
-    for log in logs.by_writer.values():
-        for event in log.select_events(NeighbourLost):
-            heard_at_s[event.neighbour].append(event.heard_at_s)
-    return heard_at_s
-
-
 def _infer_restarts(
-    log: NodeLog, target: int, known_faults: list[FaultInterval], heard_at_s: Sequence[float] = ()
+    log: NodeLog, slice_index: int, known_faults: list[FaultInterval]
 ) -> Iterator[FaultInterval]:
-    """Yield each start that no known fault explains.
-
-    The node was down since its last record, unless neighbours heard it later: a power loss drops
-    the end of a log. The median of their times tolerates a wrong clock.
-    """
-    for previous, event in itertools.pairwise(log.events):
-        if isinstance(event, RouterStarted):
-            kind = FaultKind.ROUTER_RESTART if event.has_store else FaultKind.ROUTER_DISK_LOSS
-        elif isinstance(event, ControllerStarted):
-            kind = FaultKind.CONTROLLER_KILL
-        else:
-            continue
-        if all(fault.compute_overlap(previous.time_s, event.time_s) < 0 for fault in known_faults):
-            times_s = [time_s for time_s in heard_at_s if previous.time_s < time_s < event.time_s]
-            start_s = statistics.median_low(times_s or [previous.time_s])
-            yield FaultInterval(kind, target, start_s, event.time_s, "inferred")
+    """Yield each start of a controller that no known fault explains, from its last record on."""
+    for last, event in itertools.pairwise(e for e in log.events if not isinstance(e, LogGap)):
+        period_s = last.time_s, event.time_s
+        if isinstance(event, ControllerStarted) and all(
+            fault.compute_overlap(*period_s) < 0 for fault in known_faults
+        ):
+            yield FaultInterval(FaultKind.CONTROLLER_KILL, slice_index, *period_s, "inferred")
 
 
 def _infer_inactivity(

@@ -2,6 +2,7 @@
 
 import math
 import statistics
+from collections import defaultdict
 from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, reduce
@@ -11,6 +12,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.events import (
     ControllerIdle,
     Event,
+    Heartbeat,
     LogGap,
     NodesStopped,
     PlanAccepted,
@@ -27,8 +29,16 @@ from geltrun.ops.history.faults import (
     ROUTER_FAULTS,
     FaultInterval,
     find_faults,
+    find_outage,
 )
 from geltrun.ops.history.intent import LoggedIntent, list_intent_changes
+from geltrun.ops.history.interruptions import (
+    NO_RESTART,
+    Interruption,
+    find_damaged_periods,
+    find_interruptions,
+    merge_gaps,
+)
 from geltrun.ops.history.migrations import CapacityChange, find_absences, find_capacity_changes
 from geltrun.ops.history.node_logs import (
     ForwardingState,
@@ -36,6 +46,7 @@ from geltrun.ops.history.node_logs import (
     NodeLogs,
     summarize_router_log,
 )
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
 
 
@@ -50,6 +61,7 @@ class History:
     absences: list[FaultInterval]  # of the links and sites that a migration adds or removes
     skew_s: float  # bounds the error between the time of a state and that of a fault
     capacity_changes: list[CapacityChange]
+    unknown_periods: dict[int, list[LogGap]]  # by site, when no record shows the router's state
 
     @classmethod
     def from_logs(
@@ -77,13 +89,19 @@ class History:
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             states |= alignment.states
             has_one_clock &= not alignment.has_offsets
-        faults = find_faults(network, manifest, scheduled_faults, logs, end_s)
+        interruptions = list(find_interruptions(network.topology, logs))
+        faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
         topologies = {name: each.topology for name, each in networks.items()}
         absences = list(find_absences(topologies, logs))
         changes = find_capacity_changes(topologies, network.topology, logs)
         skew_s = 0.0 if has_one_clock else 2 * error_s
         states = dict(sorted(states.items()))
-        return cls(network, manifest, end_s, logs, states, faults, absences, skew_s, changes)
+        unknown = _find_unknown_periods(
+            manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
+        )
+        return cls(
+            network, manifest, end_s, logs, states, faults, absences, skew_s, changes, unknown
+        )
 
     @classmethod
     def from_events(
@@ -145,6 +163,13 @@ class History:
         return [
             f for f in self.faults + self.absences if f.kind in ROUTER_FAULTS and f.target == site
         ]
+
+    def is_state_known(self, site: int, time_s: float) -> bool:
+        """Return whether the router is up at ``time_s``, and its log has that time's records."""
+        is_down = any(fault.covers_time(time_s) for fault in self.find_router_faults(site))
+        return not is_down and not any(
+            g.since_s < time_s <= g.time_s for g in self.unknown_periods[site]
+        )
 
     def has_lost_disk(self, site: int, start: RouterStarted) -> bool:
         """A loss inferred next to a start with a store is the router's erasure of that store."""
@@ -209,6 +234,37 @@ def _list_deleted_periods(manifest: RunManifest, logs: Iterable[NodeLog]) -> lis
         if gap.time_s > settings.get_cycle_start(manifest.cycle_count)
         and settings.epoch_s <= gap.since_s < gap.time_s - settings.cycle_s
     ]
+
+
+def _find_unknown_periods(
+    manifest: RunManifest,
+    logs: NodeLogs,
+    interruptions: list[Interruption],
+    faults: list[FaultInterval],
+    end_s: float,
+    has_stopped: bool,
+) -> dict[int, list[LogGap]]:
+    """A router's state is unknown from its last record until there is evidence that it was down."""
+    gaps: dict[int, list[LogGap]] = defaultdict(list)
+    for each in interruptions:
+        log, outage = logs.get_router_log(each.site), find_outage(each, faults)
+        is_complete = False
+        if each.restart is NO_RESTART:
+            gaps[each.site] += find_damaged_periods(log)
+            is_complete = has_stopped and not _ends_early(log, each.last_record_s, end_s)
+        if manifest.is_simulated:
+            is_complete = not outage or outage.kind is not FaultKind.ROUTER_POWER_LOSS
+        if not is_complete:
+            is_observed = outage and outage.origin != "inferred"
+            until_s = outage.start_s if outage and is_observed else each.detected_at_s
+            gaps[each.site].append(LogGap(until_s, each.last_record_s))
+    return {site: merge_gaps(gaps[site], manifest.settings.epoch_s, end_s) for site in gaps}
+
+
+def _ends_early(log: NodeLog, last_record_s: float, end_s: float) -> bool:
+    """Return whether a log is empty or lacks its last heartbeats. Release 0.3 logs none."""
+    expects_heartbeats = bool(log.select_events(Heartbeat)) or last_record_s == -math.inf
+    return expects_heartbeats and last_record_s < end_s - 2 * HEARTBEAT_INTERVAL_S
 
 
 def _mark_truncated_logs(network: Network, end_s: float, logs: NodeLogs) -> NodeLogs:
