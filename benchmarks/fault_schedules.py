@@ -21,6 +21,7 @@ from checking.exploration import (
 )
 from checking.fuzzing import FaultSchedule
 from checking.invariants import InvariantError
+from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.deployment import Deployment
@@ -54,6 +55,7 @@ def check_schedule(
         print(schedule.cluster.format_history())
     counts["events checked"] = schedule.cluster.event_count
     counts.update({f"fault: {kind}": n for kind, n in schedule.environment.fault_count.items()})
+    counts.update({f"checks: {name}": n for name, n in schedule.liveness.count_checks().items()})
     return counts, violations
 
 
@@ -84,6 +86,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--real-planner", action="store_true", help="on the demo network")
     parser.add_argument("--operator", action="store_true", help="also drain, freeze and migrate")
     parser.add_argument("--migrations", action="store_true", help="--operator with short faults")
+    parser.add_argument("--machines", action="store_true", help="only faults with deadlines")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument(
         "--mixed", action="store_true", help="plain, --operator and --shares by seed"
@@ -106,6 +109,8 @@ def main(argv: Sequence[str] | None = None) -> None:
         types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
         if arguments.migrations:
             types = [MigrationSchedule]
+        elif arguments.machines:
+            types = [MachineSchedule]
         elif not arguments.mixed:
             types = [types[2 if arguments.shares else arguments.operator]]
         network = build_demo_network() if arguments.real_planner else None

@@ -29,9 +29,14 @@ _SATURATING_GBPS = 1000.0
 
 
 @cache
-def build_contended_network(edge_count: int, is_saturated: bool) -> tuple[Scenario, Deployment]:
-    """Without ``is_saturated`` no traffic is offered, which spares the headends their pooling."""
-    topology = _build_topology(edge_count)
+def build_contended_network(
+    edge_count: int, is_saturated: bool, has_chain: bool = False
+) -> tuple[Scenario, Deployment]:
+    """Without ``is_saturated`` no traffic is offered, which spares the headends their pooling.
+
+    ``has_chain`` links each edge site to the next, which adds neighbours but no paths.
+    """
+    topology = _build_topology(edge_count, has_chain)
     site_count, arc_count = topology.site_count, topology.arc_count
     pairs = [(site, hub) for site in range(site_count) for hub in range(HUB_COUNT) if site != hub]
     source, target = np.array(pairs, np.int32).T.copy()
@@ -94,11 +99,13 @@ def build_adversarial_controller(
     return Controller(config, settings, log, now_s, instance, planner)
 
 
-def _build_topology(edge_count: int) -> Topology:
+def _build_topology(edge_count: int, has_chain: bool) -> Topology:
     site_count = HUB_COUNT + edge_count
     links = [(0, 1, 30.0), (0, 1, 70.0)]
     for site in range(HUB_COUNT, site_count):
         links += [(site, hub, _SATURATING_GBPS) for hub in range(HUB_COUNT)]
+    if has_chain:
+        links += [(site, site + 1, _SATURATING_GBPS) for site in range(HUB_COUNT, site_count - 1)]
     source, target, capacity_gbps = np.array(links).T
     return Topology(
         site_names=tuple(f"site-{site}" for site in range(site_count)),

@@ -5,7 +5,6 @@ frequent faults would keep the slice from the states in which the rare ones matt
 """
 
 import random
-from collections import Counter
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -16,22 +15,21 @@ from checking.contended_network import (
     build_adversarial_controller,
     build_contended_network,
 )
-from checking.invariants import CheckedCluster
+from checking.invariants import IS_STRICT, CheckedCluster
+from checking.liveness import LivenessChecker
+from checking.random_environment import MAX_PROBABILITIES, RandomEnvironment
 from geltrun.controller.core import Controller
-from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
+from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.processes import ControllerProcess
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import ShareMessage
 from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
-FAULT_CYCLE_COUNTS = (2, 4, 4, 8, 12)  # faults start in the first cycles; a schedule draws one
-MAX_OUTAGE_CYCLES = 8
 MAX_RECOVERY_CYCLES = 2
 # A deposed instance may be on standby for this long when the other one stops.
 MAX_STANDBY_CYCLES = 6
@@ -42,127 +40,24 @@ MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_RESPONSE_DELAY_S
 StartFault = Callable[[], Action | None]
 
 
-class RandomEnvironment(Environment):
-    def __init__(self, generator: random.Random, get_time: Callable[[], float]) -> None:
-        self._generator = generator
-        self._get_time = get_time
-        self._probabilities = {
-            kind: generator.choice([0.0, 0.0, highest / 8, highest])
-            for kind, highest in {
-                "message_loss": 0.4,
-                "message_delay": 0.3,
-                "message_duplication": 0.3,
-                "share_message_loss": 0.5,
-                "share_message_delay": 0.3,
-                "share_message_duplication": 0.1,
-                "slow_write": 0.2,
-                "failed_write": 0.1,
-                "crash_in_write": 0.06,
-                "crash_between_steps": 0.015,
-                "slow_solve": 0.3,
-                "late_read": 1.0,
-                "empty_disk": 0.6,  # per crash; a store also reports a corrupt disk as empty
-                "restored_disk": 0.6,  # per crash
-                "power_loss": 1.0,  # per crash
-                "clock_error": 8.0,
-            }.items()
-        }
-        # A slow channel leaves time for fewer rounds of prices, which are most of the CPU time.
-        self._share_delay_s = generator.choice([0.0] + [0.4] * 9)
-        self.duration_scales_s = [0.1, 2.0, SETTINGS.cycle_s, MAX_OUTAGE_CYCLES * SETTINGS.cycle_s]
-        self.is_healed = False
-        self.last_fault_end_s = 0.0
-        self.fault_count: Counter[str] = Counter()
-        self.blocked_channels: list[tuple[Machine, Machine]] = []  # (sender, receiver)
-        self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by site
-        self.share_messages: list[tuple[float, int, ShareMessage]] = []  # with time and receiver
-        self.full_disks: list[NodeId] = []
-        self.clock_faults_s: dict[NodeId, float] = {}
-        self.restored_machines: set[Machine] = set()  # at their next crash
-        self.backups: dict[Machine, bytes | None] = {}
-
-    def draw_duration(self) -> float:
-        """Return a time on the scale of a round trip, a retry, a cycle or a lease."""
-        scale_s = self._generator.choice(self.duration_scales_s)
-        duration_s = self._generator.uniform(0, scale_s)
-        self.last_fault_end_s = max(self.last_fault_end_s, self._get_time() + duration_s)
-        return duration_s
-
-    def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
-        return () if (sender, receiver) in self.blocked_channels else self._draw_copies("message")
-
-    def draw_share_delays(self, receiver: int, message: ShareMessage) -> tuple[float, ...]:
-        self.share_messages.append((self._get_time(), receiver, message))
-        is_blocked = (message.sender, receiver) in self.blocked_share_channels
-        delays_s = () if is_blocked else self._draw_copies("share_message")
-        return tuple(self._share_delay_s + each for each in delays_s)
-
-    def draw_write_outcome(self, node: NodeId) -> WriteOutcome:
-        if node in self.full_disks:
-            return WriteOutcome(is_stored=False, is_reported=False)
-        duration_s = WriteOutcome.duration_s + self._draw_delay("slow_write")
-        crashes = self._draw_fault("crash_in_write")
-        if crashes or self._draw_fault("failed_write"):
-            return WriteOutcome(duration_s, self._generator.random() < 0.5, False, crashes)
-        return WriteOutcome(duration_s)
-
-    def draw_solve_duration(self, node: NodeId) -> float:
-        return super().draw_solve_duration(node) + self._draw_delay("slow_solve")
-
-    def draw_read_delay(self, node: NodeId) -> float:
-        return self._generator.uniform(0, SETTINGS.cycle_s) * self._draw_fault("late_read")
-
-    def draw_crash(self, node: NodeId) -> bool:
-        return self._draw_fault("crash_between_steps")
-
-    def draw_surviving_record(self, machine: Machine) -> bytes | None:
-        if machine in self.restored_machines:
-            self.restored_machines.remove(machine)
-            return self.backups[machine]
-        if self._draw_fault("empty_disk"):
-            return None
-        if machine in self.backups and self._draw_fault("restored_disk"):
-            return self.backups[machine]
-        return machine.record
-
-    def draw_power_loss(self, node: NodeId) -> bool:
-        return self._draw_fault("power_loss")
-
-    def draw_restart_delay(self, node: NodeId) -> float:
-        return 0.0 if self.is_healed else self.draw_duration()
-
-    def draw_clock_offset(self, node: NodeId) -> float:
-        fraction = self._generator.choice([-1.0, 1.0, self._generator.uniform(-1, 1)])
-        error_s = fraction * SETTINGS.clock_error_s * self._draw_fault("clock_error")
-        return error_s + self.clock_faults_s.get(node, 0.0)
-
-    def _draw_copies(self, kind: str) -> tuple[float, ...]:
-        if self._draw_fault(f"{kind}_loss"):
-            return ()
-        delay_s = self._draw_delay(f"{kind}_delay")
-        if self._draw_fault(f"{kind}_duplication"):
-            return delay_s, self.draw_duration()
-        return (delay_s,)
-
-    def _draw_fault(self, kind: str) -> bool:
-        if self.is_healed or self._generator.random() >= self._probabilities[kind]:
-            return False
-        self.fault_count[kind] += 1
-        return True
-
-    def _draw_delay(self, kind: str) -> float:
-        return self.draw_duration() if self._draw_fault(kind) else 0.0
-
-
 class FaultSchedule:
     """Adds faults that last for a while to the independent ones of a ``RandomEnvironment``."""
+
+    settings = SETTINGS
+    fault_cycle_counts: tuple[int, ...] = (2, 4, 4, 8, 12)  # in which faults start; one is drawn
+    random_kinds = tuple(MAX_PROBABILITIES)
 
     def __init__(self, seed: int, network: tuple[Scenario, Deployment] | None = None) -> None:
         """On ``network`` the real planner runs; by default, the adversarial one on a small one."""
         generator = self._generator = random.Random(seed)
-        self._fault_cycle_count = generator.choice(FAULT_CYCLE_COUNTS)
-        self.environment = RandomEnvironment(generator, lambda: self.cluster.scheduler.now_s)
+        self._fault_cycle_count = generator.choice(self.fault_cycle_counts)
+        self.environment = RandomEnvironment(
+            generator, lambda: self.cluster.scheduler.now_s, self.settings, self.random_kinds
+        )
         self.cluster: CheckedCluster = self._build_cluster(seed, network)
+        self.liveness = LivenessChecker(self.cluster, self.environment)
+        if IS_STRICT:
+            self.cluster.extra_checks.append(self.liveness.check_state)
         self._spares = {
             index: replace(self.cluster.machines[NodeId(Role.CONTROLLER, index)])
             for index in self.cluster.controllers
@@ -177,7 +72,7 @@ class FaultSchedule:
             for _ in range(generator.choice([0, 0, 1, 3])):
                 self._schedule_fault(kind, start_fault)
         cluster.start_nodes()
-        cluster.run_until(SETTINGS.get_cycle_start(self._fault_cycle_count) - 0.001)
+        cluster.run_until(self.settings.get_cycle_start(self._fault_cycle_count) - 0.001)
         self.environment.is_healed = True
         cluster.run_until(self.environment.last_fault_end_s)
         has_standby = bool(self._started_spares)
@@ -196,12 +91,20 @@ class FaultSchedule:
             "link_failure": self._fail_link,
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
             "split_brain": self._split_slice,
-        }
+        } | ({"mass_reboot": self._reboot_routers} if IS_STRICT else {})
+
+    def _draw_network(self, edge_count: int, is_saturated: bool) -> tuple[Scenario, Deployment]:
+        if not IS_STRICT:
+            return build_contended_network(edge_count, is_saturated)
+        has_chain = self._generator.random() < 0.5
+        scenario, deployment = build_contended_network(edge_count, is_saturated, has_chain)
+        instance_count = self._generator.choice([1, 1, 2, 2, 3])
+        return replace(scenario, controllers_per_slice=instance_count), deployment
 
     def _build_cluster(
         self, seed: int, network: tuple[Scenario, Deployment] | None
     ) -> CheckedCluster:
-        scenario, deployment = network or build_contended_network(
+        scenario, deployment = network or self._draw_network(
             edge_count=self._generator.choice([1, 2, 2, 2, 3, 3, 3, 3, 4, 5]),
             is_saturated=seed % 10 == 0,
         )
@@ -209,7 +112,7 @@ class FaultSchedule:
         return CheckedCluster(
             scenario,
             deployment,
-            SETTINGS,
+            self.settings,
             range(deployment.network.slice_count) if has_all_slices else [EDGE_SLICE],
             self.environment,
             Controller if network else build_adversarial_controller,
@@ -221,16 +124,22 @@ class FaultSchedule:
             if end_fault := start_fault():
                 self.cluster.scheduler.call_later(self.environment.draw_duration(), end_fault)
 
-        # Half of the faults start during a rollout, which follows the solve.
-        offset_s = self._generator.uniform(0, self._generator.choice([0.8, SETTINGS.cycle_s]))
-        cycle_start_s = SETTINGS.get_cycle_start(self._generator.randrange(self._fault_cycle_count))
+        offset_s = self._draw_offset()
+        cycle_start_s = self.settings.get_cycle_start(
+            self._generator.randrange(self._fault_cycle_count)
+        )
         self.cluster.scheduler.call_at(cycle_start_s + offset_s, inject_fault)
+
+    def _draw_offset(self) -> float:
+        """Half of the faults start during a rollout, which follows the solve."""
+        return self._generator.uniform(0, self._generator.choice([0.8, self.settings.cycle_s]))
 
     def _choose_slice(self) -> int:
         return self._generator.choice(list(self.cluster.controllers))
 
     def _list_controller_machines(self, index: int) -> list[Machine]:
-        return [self.cluster.machines[NodeId(Role.CONTROLLER, index)], self._spares[index]]
+        nodes = self.cluster.list_controller_nodes(index)
+        return [*(self.cluster.machines[node] for node in nodes), self._spares[index]]
 
     def _list_router_machines(self, index: int) -> list[Machine]:
         return [
@@ -243,6 +152,13 @@ class FaultSchedule:
     def _crash_process(self) -> None:
         if processes := [*self._list_controllers() * 2, *self.cluster.routers.values()]:
             self.cluster.crash_process(self._generator.choice(processes))
+
+    def _reboot_routers(self) -> None:
+        """Most routers lose power together, and each returns in its own time."""
+        for router in list(self.cluster.routers.values()):
+            if self._generator.random() < 0.8:
+                self.cluster.erase_memory(router.node)
+                self.cluster.crash_process(router)
 
     def _take_backups(self) -> None:
         machines = [*self.cluster.machines.values(), *self._spares.values()]
@@ -339,7 +255,7 @@ class FaultSchedule:
 
     def _start_second_instance(self, index: int) -> None:
         """Start a controller on another machine, with an empty, a new or a cloned disk."""
-        original, spare = self._list_controller_machines(index)
+        original, *_, spare = self._list_controller_machines(index)
         if index not in self._started_spares:
             self._started_spares.add(index)
             spare.record = self._generator.choice([None, spare.record, original.record])

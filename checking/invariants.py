@@ -20,6 +20,7 @@ A failure that only paused routers could flood counts from one second after thei
 """
 
 import math
+import os
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -32,6 +33,7 @@ from geltrun.controller.core import BuildController
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.processes import Process, RouterProcess
+from geltrun.lab.simulation.scheduler import Action
 from geltrun.model import events
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Deployment
@@ -43,6 +45,8 @@ from geltrun.router.clock import MAX_READING_INTERVAL_S
 from geltrun.router.lease import RouterRecord
 from geltrun.router.liveness import HOLD_TIME_S
 
+# Enables the checks and faults that the system does not pass yet.
+IS_STRICT = "GELTRUN_STRICT" in os.environ
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
@@ -86,6 +90,7 @@ class CheckedCluster(SimulatedCluster):
     ) -> None:
         self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
         self.event_count = 0
+        self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
         self._plan_facts: dict[tuple[int, int, int], _RouterFacts] = {}  # of the accepting disk
@@ -257,6 +262,8 @@ class CheckedCluster(SimulatedCluster):
                 self._check_share(router.slice_index)
                 self._check_limits(router)
                 self._check_recovery(router)
+        for check_state in self.extra_checks:
+            check_state()
 
     def _check_recovery(self, router: RouterProcess) -> None:
         site = router.node.index
@@ -338,7 +345,7 @@ class CheckedCluster(SimulatedCluster):
             link
             for link in self.link_layer.failed_links
             if self._failed_at_s[link] <= settled_at_s
-            and not self._is_flooding_blocked(router, link, settled_at_s)
+            and (IS_STRICT or not self._is_flooding_blocked(router, link, settled_at_s))
         ]
         capacity_gbps = self._topology.compute_arc_capacity(failed_links)
         flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()

@@ -20,7 +20,7 @@ from math import inf
 import numpy as np
 
 from checking.command_runner import CommandRunner
-from checking.contended_network import build_adversarial_controller, build_contended_network
+from checking.contended_network import build_adversarial_controller
 from checking.fuzzing import SETTINGS, FaultSchedule
 from checking.invariants import TOLERANCE, CheckedCluster
 from geltrun.lab.simulation.processes import Process, RouterProcess
@@ -276,11 +276,11 @@ class OperatorSchedule(FaultSchedule):
         return cycle_count
 
     def _build_cluster(self, seed: int, network: object) -> CheckedCluster:
-        scenario, first = build_contended_network(self._generator.randint(1, 4), seed % 10 == 0)
+        scenario, first = self._draw_network(self._generator.randint(1, 4), seed % 10 == 0)
         return OperatedCluster(
             scenario,
             MigratingDeployment.from_deployment(first),
-            SETTINGS,
+            self.settings,
             range(first.network.slice_count),
             self.environment,
             build_adversarial_controller,
@@ -318,6 +318,7 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_migration(self, version: Version) -> None:
         generator, deployment = self._generator, self.cluster.deployment
+        self.environment.disturbed_until_s = inf  # Some safe allowances are then empty.
         target_id = generator.choice(list(deployment.deployments))
         steps = [step for step in Step if generator.random() < 0.6]
         slices = generator.choice([[0], [1], [0, 1], [0, 1]])

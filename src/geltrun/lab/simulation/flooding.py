@@ -60,27 +60,27 @@ class LinkLayer:
         )
         delay_s = topology.arc_latency_ms / 1000 + HOP_PROCESSING_S
         self._delay_s = dict(zip(self._arc_ends, delay_s.tolist(), strict=True))
-        self._speakers: dict[int, LinkStateSpeaker] = {}
+        self.speakers: dict[int, LinkStateSpeaker] = {}
         self._adjacencies: dict[tuple[int, int], object] = {}  # a token that is new per connection
         self._open_synchronizations: dict[
             tuple[int, int], object
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
-        self._paused_at_s: dict[int, float] = {}  # by site
+        self.paused_at_s: dict[int, float] = {}  # by site
         self._unresponsive_sites: set[int] = set()
         self.adjacency_change_count = 0
 
     def attach_speakers(self, speakers: dict[int, LinkStateSpeaker]) -> None:
         """Start routers, by site. A starting router reads its interfaces without delay."""
-        self._speakers |= speakers
+        self.speakers |= speakers
         for site in speakers:
             self._report_down_links(site)
         for site in speakers:
             self._update_neighbours(site)
 
     def detach_speaker(self, site: int) -> None:
-        del self._speakers[site]
-        self._paused_at_s.pop(site, None)
+        del self.speakers[site]
+        self.paused_at_s.pop(site, None)
         self._unresponsive_sites.discard(site)
         self._update_neighbours(site)
 
@@ -94,17 +94,17 @@ class LinkLayer:
         """Pause or resume a running router. Its neighbours notice after their hold time."""
 
         def expire_hold_time() -> None:
-            if self._paused_at_s.get(site) == now_s:
+            if self.paused_at_s.get(site) == now_s:
                 self.set_unresponsive(site, True)
 
-        if is_paused == (site in self._paused_at_s):
+        if is_paused == (site in self.paused_at_s):
             return
-        speaker, now_s = self._speakers[site], self._scheduler.now_s
+        speaker, now_s = self.speakers[site], self._scheduler.now_s
         if is_paused:
-            self._paused_at_s[site] = now_s
+            self.paused_at_s[site] = now_s
             self._scheduler.call_later(PAUSE_DETECTION_DELAY_S, expire_hold_time)
         else:
-            del self._paused_at_s[site]
+            del self.paused_at_s[site]
             self._scheduler.call_later(0.0, partial(self.set_unresponsive, site, False))
         speaker.set_paused(is_paused)
 
@@ -121,7 +121,7 @@ class LinkLayer:
 
     def send_updates(self, site: int, speaker: LinkStateSpeaker) -> None:
         """Send the output of ``speaker``'s synchronizer, unless the router has stopped."""
-        if self._speakers.get(site) is speaker:
+        if self.speakers.get(site) is speaker:
             for neighbour, advertisements in speaker.synchronizer.take_updates().items():
                 self._send_update(site, neighbour, advertisements)
             for neighbour in speaker.synchronizer.list_awaited_neighbours():
@@ -141,44 +141,44 @@ class LinkLayer:
             elif (sender, receiver) not in self._adjacencies:
                 self._adjacencies[sender, receiver] = object()
                 self._send_update(sender, receiver)
-                self.send_updates(sender, self._speakers[sender])
+                self.send_updates(sender, self.speakers[sender])
 
     def _list_down_links(self, site: int, neighbour: int) -> list[int]:
         links = self._links[site][neighbour]
-        if site in self._speakers and neighbour in self._speakers:
+        if site in self.speakers and neighbour in self.speakers:
             return [link for link in links if link in self.failed_links]
         return links
 
     def _report_down_links(self, site: int) -> None:
-        if site in self._speakers:
+        if site in self.speakers:
             down_links = []
             for other, links in self._links[site].items():
                 is_unresponsive = other in self._unresponsive_sites
                 down_links += links if is_unresponsive else self._list_down_links(site, other)
-            self._speakers[site].set_down_links(down_links)
+            self.speakers[site].set_down_links(down_links)
 
     def _send_update(
         self, sender: int, receiver: int, advertisements: list[Advertisement] | None = None
     ) -> None:
         def deliver_update() -> None:
-            self._speakers[receiver].receive_update(sender, update)
+            self.speakers[receiver].receive_update(sender, update)
 
-        speaker = self._speakers[sender]
+        speaker = self.speakers[sender]
         update = speaker.synchronizer.build_update(receiver, speaker.read_clock(), advertisements)
         self._transmit_message(sender, receiver, deliver_update)
 
     def _start_synchronization(self, site: int, neighbour: int) -> None:
         def deliver_request() -> None:
-            self._speakers[neighbour].run_step(send_response)
+            self.speakers[neighbour].run_step(send_response)
 
         def send_response(now_s: float) -> None:
-            response = self._speakers[neighbour].synchronizer.build_update(site, now_s)
+            response = self.speakers[neighbour].synchronizer.build_update(site, now_s)
             if self._adjacencies.get((site, neighbour)) is adjacency:
                 self._transmit_message(neighbour, site, partial(deliver_response, response))
 
         def deliver_response(response: LinkStateUpdate) -> None:
             del self._open_synchronizations[site, neighbour]
-            self._speakers[site].receive_response(neighbour, response)
+            self.speakers[site].receive_response(neighbour, response)
 
         adjacency = self._adjacencies.get((site, neighbour))
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:

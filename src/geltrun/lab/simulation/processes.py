@@ -258,9 +258,11 @@ class ControllerProcess(Process):
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
         config = self.cluster.deployment.build_controller_config(self.node.index)
         nonce = self.cluster.create_nonce(self.node)
-        instance = Instance(nonce, self.node.instance, self.cluster.scenario.controllers_per_slice)
+        self.instance = Instance(
+            nonce, self.node.instance, self.cluster.scenario.controllers_per_slice
+        )
         self.core = build_controller(
-            config, self.cluster.settings, self._log_event, now_s, instance
+            config, self.cluster.settings, self._log_event, now_s, self.instance
         )
 
     def read_telemetry(self, now_s: float) -> None:

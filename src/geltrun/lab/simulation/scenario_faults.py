@@ -6,9 +6,10 @@ from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_chang
 from geltrun.lab.emulator.rogue import RogueController
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.scheduler import Scheduler
-from geltrun.model.events import Event, EventSink, FaultChanged, RecordSaved
+from geltrun.model.events import Event, EventSink, FaultChanged, Heartbeat, RecordSaved
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 
 class _UnsyncedLog:
@@ -49,11 +50,19 @@ class ScenarioFaults:
             if node in nodes:
                 log = self._unsynced_logs[node] = _UnsyncedLog(machine.log, cluster.scheduler)
                 machine.log = log.append
+        self._log_heartbeats()
 
     def sync_logs(self) -> None:
         """Call at the end of the run."""
         for log in self._unsynced_logs.values():
             log.sync()
+
+    def _log_heartbeats(self) -> None:
+        for node, log in self._unsynced_logs.items():
+            if (router := self._cluster.routers.get(node.index)) and not router.is_paused:
+                log.append(Heartbeat(router.read_clock()))
+                log.sync()
+        self._cluster.scheduler.call_later(HEARTBEAT_INTERVAL_S, self._log_heartbeats)
 
     def _apply_change(self, fault: Fault, is_active: bool) -> None:
         cluster, node, kind = self._cluster, get_fault_node(fault), fault.kind
