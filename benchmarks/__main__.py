@@ -28,6 +28,7 @@ BENCHMARKS = {
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
     "failure_loss": Arguments("", "demo --count 1"),
+    "fault_day": Arguments("--workers 16", "--workload demo --cycles 6"),
     "fault_schedules": Arguments("", "--schedules 20 --workers 1"),
     "faults": Arguments("", "--workload demo --workers 1"),
     "inspection": Arguments("{run}", "{run} --repeats 1"),
@@ -45,7 +46,6 @@ BENCHMARKS = {
         "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"
     ),
     "provisioning": Arguments("", "--tables deployments --workloads demo --workers 1"),
-    "region_heal": Arguments("", "demo"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),

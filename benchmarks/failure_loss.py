@@ -1,18 +1,17 @@
-"""Avoidable loss and repair time when the busiest bundles, sites and shared-risk groups fail.
+"""Loss and recovery time when the busiest bundles, sites and regions fail, and when they heal.
 
-The traffic is one peak matrix. Each failure starts in mid-cycle, lasts one cycle, and is followed
-by one cycle of recovery. With the controllers down, all are paused for as long as the failure.
+The traffic is one peak matrix. Each fault starts in mid-cycle, lasts one cycle, and is followed by
+one cycle of recovery. Unless the controllers are up, every slice's active instance is paused for as
+long as the fault, with or without a standby.
 """
 
 import argparse
 import itertools
-import json
-import math
 import sys
 import tempfile
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass, replace
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 import numpy as np
@@ -20,12 +19,20 @@ from joblib import Parallel, delayed
 from tabulate import tabulate
 
 from benchmarks.designs import Design
+from benchmarks.fault_events import (
+    FAULT_KINDS,
+    describe_events,
+    find_boundary_links,
+    find_nearest_sites,
+)
+from benchmarks.faults import summarize_safety
 from benchmarks.workloads import CUT_OFFSET_S, build_workload, get_provisioning_workload
+from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.solver.throughput import maximize_throughput
 
-KINDS = "bundle", "site", "group"
+KINDS = "bundle", "group", "power-loss", "pause", "partition", "region-outage"
 FAILURES_PER_RUN = 5
 
 
@@ -35,56 +42,68 @@ class Run:
     seed: int
     kind: str
     controllers: str
-    targets: dict[str, tuple[int, ...]]  # the links or the site, by name
+    targets: dict[str, tuple[int, ...]]  # the links or sites of each failure, by name
 
-    def build_scenario(self, offset_s: float) -> Scenario:
+    def build_scenario(self) -> Scenario:
         scenario = build_workload(self.workload, self.seed, 1)
-        rate_gbps = scenario.traffic.rate_gbps[:1].repeat(2 * len(self.targets) + 1, axis=0)
-        kind = FaultKind.ROUTER_RESTART if self.kind == "site" else FaultKind.LINK_DOWN
-        paused_slices = range(scenario.slice_count if self.controllers == "down" else 0)
-        faults = tuple(
-            Fault(fault_kind, index, 2 * number + 1, 2 * number + 2, offset_s=offset_s)
-            for number, targets in enumerate(self.targets.values())
-            for fault_kind, indexes in (
-                (FaultKind.CONTROLLER_PAUSE, paused_slices),
-                (kind, targets),
+        instance_count = 2 if self.controllers == "standby" else 1
+        paused_slices = range(0 if self.controllers == "up" else scenario.slice_count)
+        faults = []
+        for number, targets in enumerate(self.targets.values()):
+            fault = Fault(
+                FAULT_KINDS[self.kind], 0, 2 * number + 1, 2 * number + 2, offset_s=CUT_OFFSET_S
             )
-            for index in indexes
-        )
+            pause = replace(
+                fault, kind=FaultKind.CONTROLLER_PAUSE, instance=number % instance_count
+            )
+            faults += [replace(pause, target=index) for index in paused_slices]
+            faults += [replace(fault, target=index) for index in targets]
+        rate_gbps = scenario.traffic.rate_gbps[:1].repeat(2 * len(self.targets) + 1, axis=0)
         traffic = replace(scenario.traffic, rate_gbps=rate_gbps)
-        return replace(scenario, traffic=traffic, faults=faults)
+        return replace(
+            scenario, traffic=traffic, faults=tuple(faults), controllers_per_slice=instance_count
+        )
 
-    def measure_failures(self, design: Design, deployment: Path, offset_s: float) -> list[dict]:
+    def measure_events(self, design: Design, deployment: Path) -> list[NetworkEvent]:
+        """Return the start and the end of each failure in turn."""
         options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
-        with design.simulate_scenario(self.build_scenario(offset_s), deployment) as directory:
+        with design.simulate_scenario(self.build_scenario(), deployment) as directory:
             report = compute_report(directory, write_trace=False, options=options)
-        failures = [each for each in report.network_events if each.changes[0].startswith("fail")]
-        case = {key: value for key, value in vars(self).items() if key != "targets"}
-        print(*case.values(), report.promises["overload"].detail, sep=" | ", file=sys.stderr)
-        return [
-            case | asdict(failure) | {"changes": name, "max_utilization": report.max_utilization}
-            for name, failure in zip(self.targets, failures, strict=True)
-        ]
+        case = f"{self.workload}, controllers {self.controllers}, {self.kind}"
+        print(case, summarize_safety(report), file=sys.stderr)
+        labels = itertools.product(self.targets, ("start", "end"))
+        for label, event in zip(labels, report.network_events, strict=True):
+            figures = f"{event.avoidable_gigabits:,.0f} Gb, within 1% after {event.near_optimum_s}"
+            print(case, *label, figures, file=sys.stderr)
+        return report.network_events
 
 
 def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ...]]]:
-    """Order by load under the optimal routing, which depends on no design."""
+    """Order by load under the optimal routing, which depends on no design.
+
+    A region is the quarter of the sites that is nearest to a busy one.
+    """
     topology, demands = scenario.topology, scenario.traffic.get_demands(0)
     solution = maximize_throughput(topology, topology.compute_arc_capacity(), demands)
     load_gbps = solution.paths.compute_arc_load(solution.flow_gbps, topology.arc_count)
     names, link_bundle = topology.site_names, topology.link_bundle
-    if kind == "site":
-        target_gbps = np.bincount(topology.arc_tail, load_gbps, topology.site_count)
-        targets = {name: (site,) for site, name in enumerate(names)}
-    else:
-        target_gbps = (load_gbps.reshape(-1, 2).sum(axis=1) / np.bincount(link_bundle))[link_bundle]
-        ends = enumerate(topology.arc_tail.reshape(-1, 2))
+    if kind in ("bundle", "group"):
+        link_gbps = (load_gbps.reshape(-1, 2).sum(axis=1) / np.bincount(link_bundle))[link_bundle]
         bundles = {
             f"{names[tail]}-{names[head]}": tuple(np.flatnonzero(link_bundle == bundle).tolist())
-            for bundle, (tail, head) in ends
+            for bundle, (tail, head) in enumerate(topology.arc_tail.reshape(-1, 2))
         }
         targets = bundles if kind == "bundle" else topology.group_links
-    return sorted(targets.items(), key=lambda item: -target_gbps[list(item[1])].sum())
+        return sorted(targets.items(), key=lambda item: -link_gbps[list(item[1])].sum())
+    site_gbps = np.bincount(topology.arc_tail, load_gbps, topology.site_count)
+    site_count = topology.site_count // 4 if kind in ("partition", "region-outage") else 1
+    regions: dict[tuple[int, ...], str] = {}
+    for site in np.argsort(-site_gbps):
+        regions.setdefault(find_nearest_sites(topology, site, site_count), names[site])
+    return [
+        (name, find_boundary_links(topology, sites) if kind == "partition" else sites)
+        for sites, name in regions.items()
+    ]
 
 
 def list_runs(arguments: argparse.Namespace) -> list[Run]:
@@ -96,45 +115,20 @@ def list_runs(arguments: argparse.Namespace) -> list[Run]:
             for state in arguments.controllers
             for i in range(0, len(targets), FAILURES_PER_RUN)
         ]
-    shard, shard_count = arguments.shard
-    return runs[shard::shard_count]
+    return runs
 
 
-def measure_runs(runs: list[Run], arguments: argparse.Namespace, root: Path) -> list[dict]:
+def measure_runs(
+    runs: list[Run], arguments: argparse.Namespace, root: Path
+) -> list[list[NetworkEvent]]:
     design, deployments = Design.from_arguments(arguments), {}
     for workload in dict.fromkeys(run.workload for run in runs):
         name = get_provisioning_workload(workload)
         deployments[workload] = root / f"{name}-{arguments.seed}"
         design.provision_scenario(build_workload(name, arguments.seed), deployments[workload])
-    results = Parallel(arguments.jobs, batch_size=1)(
-        delayed(run.measure_failures)(design, deployments[run.workload], arguments.offset)
-        for run in runs
+    return Parallel(arguments.jobs, batch_size=1)(
+        delayed(run.measure_events)(design, deployments[run.workload]) for run in runs
     )
-    return list(itertools.chain(*results))
-
-
-def describe_failures(failures: list[dict]) -> dict[str, object]:
-    def format_times(key: str) -> str:
-        times_s = [math.inf if each[key] is None else each[key] for each in failures]
-        quantiles_s = np.quantile(times_s, [0.5, 0.99], method="inverted_cdf")
-        return ", ".join(f"{each:.2f}" if each < math.inf else "never" for each in quantiles_s)
-
-    avoidable_gigabits = [each["avoidable_gigabits"] for each in failures]
-    floors = [each["floor"] for each in failures]
-    return {
-        "failures": len(failures),
-        "lost Gb, mean": f"{np.mean([each['lost_gigabits'] for each in failures]):,.0f}",
-        "avoidable Gb, mean": f"{np.mean(avoidable_gigabits):,.0f}",
-        "worst": f"{max(avoidable_gigabits):,.0f}",
-        "floor Gb, mean": f"{np.mean([each['gigabits'] for each in floors]):,.0f}",
-        "repair s: p50, p99": format_times("repair_s"),
-        "not repaired": sum(each["repair_s"] is None for each in failures),
-        "settled s: p50, p99": format_times("settled_s"),
-        "floor s: repair, replan": ", ".join(
-            f"{max(each[key] for each in floors):.2f}" for key in ("repair_s", "replan_s")
-        ),
-        "worst link": f"{max(each['max_utilization'] for each in failures):.1%}",
-    }
 
 
 def main(argv: Sequence[str] | None = None) -> None:
@@ -143,28 +137,20 @@ def main(argv: Sequence[str] | None = None) -> None:
     add("workloads", nargs="*", default=["peak", "longhaul"])
     add("--seed", type=int, default=101)
     add("--kinds", nargs="+", choices=KINDS, default=KINDS)
-    add("--controllers", nargs="+", choices=["up", "down"], default=["up", "down"])
+    add("--controllers", nargs="+", choices=["up", "standby", "down"], default=["up"])
     add("--count", type=int, default=20, help="failures of each kind")
-    add("--offset", type=float, default=CUT_OFFSET_S, help="seconds into the cycle; 0 for 0.2.0")
-    add("--shard", type=int, nargs=2, default=(0, 1), metavar=("INDEX", "COUNT"))
-    add("--output", type=Path, help="write every failure's figures as JSON")
-    add("--merge", type=Path, nargs="+", help="summarize these outputs instead of simulating")
     Design.add_arguments(parser)
     arguments = parser.parse_args(argv)
-    if arguments.merge:
-        failures = [each for path in arguments.merge for each in json.loads(path.read_text())]
-    else:
-        with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
-            runs = list_runs(arguments)
-            failures = measure_runs(runs, arguments, arguments.deployments or Path(root))
-    if arguments.output:
-        arguments.output.write_text(json.dumps(failures, indent=1))
-    cases = defaultdict(list)
-    for failure in failures:
-        cases[tuple((key, failure[key]) for key in ("workload", "controllers", "kind"))].append(
-            failure
-        )
-    rows = [dict(case) | describe_failures(cases[case]) for case in sorted(cases)]
+    runs, cases = list_runs(arguments), defaultdict(list)
+    with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
+        results = measure_runs(runs, arguments, arguments.deployments or Path(root))
+    for run, events in zip(runs, results, strict=True):
+        cases[run.workload, run.controllers, run.kind, "start"] += events[::2]
+        cases[run.workload, run.controllers, run.kind, "end"] += events[1::2]
+    rows = [
+        {"workload": workload, "controllers": controllers} | describe_events(kind, phase, events)
+        for (workload, controllers, kind, phase), events in cases.items()
+    ]
     print(tabulate(rows, "keys", "github", disable_numparse=True))
 
 

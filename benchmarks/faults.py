@@ -1,22 +1,31 @@
-"""Isolation, fallback and link failures at the backbone's peak, on the virtual clock."""
+"""Isolation, fallback, recovery and link failures at the backbone's peak, on the virtual clock."""
 
 import argparse
+import math
 from collections.abc import Collection, Iterable, Iterator, Sequence
 from dataclasses import replace
-from functools import cached_property
+from functools import cached_property, partial
+from pathlib import Path
 
 import numpy as np
 from tabulate import tabulate
 
-from benchmarks.simulated_run import provision_scenario, simulate_and_evaluate
-from benchmarks.workloads import WORKLOADS, build_workload
-from geltrun.lab.evaluation.report import EvaluationOptions
+from benchmarks.fault_events import find_nearest_sites
+from benchmarks.simulated_run import (
+    provision_scenario,
+    simulate_and_evaluate,
+    simulate_in_directory,
+)
+from benchmarks.workloads import CUT_OFFSET_S, WORKLOADS, build_workload
+from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.simulation.environment import Environment, Machine
 from geltrun.lab.verification.verdict import PromiseStatus
+from geltrun.model.events import ForwardingChanged, PlanAccepted
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.storage.event_log import read_events
 
 CYCLE_COUNT = 12
 Row = dict[str, object]
@@ -107,6 +116,69 @@ class FaultBenchmark:
                 "cycles / no fault": " ".join(f"{r:.2%}" for r in self._compare_throughput(report)),
             } | summarize_safety(report)
 
+    def measure_recovery(self) -> Iterator[Row]:
+        """Combined faults, in mid-cycle. The other faults of a case last to the end of the run."""
+
+        def build_faults(kind: FaultKind, targets: Iterable[int], *cycles: int) -> list[Fault]:
+            return [Fault(kind, int(each), *cycles, offset_s=CUT_OFFSET_S) for each in targets]
+
+        topology, site_slice = self._network.topology, self._network.site_slice
+        demands = self._scenario.traffic.get_demands(0)
+        small, *others, large = np.argsort(np.bincount(demands.source, demands.rate_gbps))
+        peers = set(self._network.find_slice_sites(site_slice[small])) - {small}
+        neighbour = topology.arc_head[topology.find_outgoing_arcs(large)[0]]
+        machine = find_nearest_sites(topology, large, max(topology.site_count // 30, 1))
+        lose_power = partial(build_faults, FaultKind.ROUTER_POWER_LOSS)
+        down = lose_power([small], 1, CYCLE_COUNT)
+        steps = [replace(f, step_s=20.0) for f in build_faults(FaultKind.CLOCK_STEP, machine, 1)]
+        kills, pauses, partitions = (
+            build_faults(FaultKind(f"controller_{name}"), range(self._network.slice_count), 1)
+            for name in ("kill", "pause", "partition")
+        )
+        cut = build_faults(FaultKind.LINK_DOWN, self._list_busy_bundles()[0], 2)
+        cases = {  # the instances per slice, the earlier faults, and the measured faults
+            "a router is down, and its slice reboots": (1, down, lose_power(peers, 2)),
+            "a router is down, and all others reboot": (1, down, lose_power([*others, large], 2)),
+            "the controllers and a neighbour are down, and a router reboots": (
+                1,
+                kills + lose_power([neighbour], 1, CYCLE_COUNT),
+                lose_power([large], 2),
+            ),
+            "a machine's clock steps by 20 s": (1, [], steps),
+            "it reboots with that clock": (1, steps, lose_power(machine, 2)),
+            "every active controller is killed": (2, [], kills),
+            "every active controller is paused": (2, [], pauses),
+            "every active controller is cut off": (2, [], partitions),
+            "they were killed, and the busiest bundle fails": (2, kills, cut),
+        }
+        for name, (instance_count, earlier_faults, faults) in cases.items():
+            scenario = replace(
+                self._scenario,
+                faults=(*earlier_faults, *faults),
+                controllers_per_slice=instance_count,
+            )
+            yield {"case": name} | self._measure_last_fault(scenario)
+
+    def _measure_last_fault(self, scenario: Scenario) -> Row:
+        cycle, options = scenario.faults[-1].start_cycle, replace(self._options, has_baselines=True)
+        start_s = cycle * scenario.cycle_s + CUT_OFFSET_S
+        with simulate_in_directory(
+            scenario, self._deployment, options.worker_count, cycle + 1
+        ) as directory:
+            report = compute_report(directory, write_trace=False, options=options)
+            sites = range(self._network.topology.site_count)
+            paths = [directory.get_event_log_path(NodeId(Role.ROUTER, site)) for site in sites]
+            admitted_s, fenced_s = np.max([find_recovery_times(p, start_s) for p in paths], axis=0)
+        event, summary = report.network_events[-1], report.cycles[cycle]
+        cycle_gigabits = summary.optimum_gbps * scenario.cycle_s
+        return {
+            "all admit after s": admitted_s - start_s,
+            "takeover s": fenced_s - start_s,
+            "s to 99%": event.near_optimum_s,
+            "loss, of a cycle": f"{event.avoidable_gigabits / cycle_gigabits:.3%}",
+            "cycle / optimum": f"{summary.delivered_gbps / summary.optimum_gbps:.2%}",
+        } | summarize_safety(report)
+
     def measure_safe_plans(self) -> Iterator[Row]:
         report = self._simulate_faults(self._list_controller_kills(0), CYCLE_COUNT)
         worst = min(cycle.delivered_gbps / cycle.offered_gbps for cycle in report.cycles)
@@ -172,6 +244,19 @@ class FaultBenchmark:
         return [np.flatnonzero(topology.link_bundle == bundle).tolist() for bundle in bundles]
 
 
+def find_recovery_times(log_path: Path, start_s: float) -> tuple[float, float]:
+    """Return since when a router admits traffic, and has plans of its last controller instance."""
+    admitted_s, planned_s, election_id = start_s, start_s, 0
+    for event in read_events(log_path, [ForwardingChanged, PlanAccepted]):
+        time_s = max(event.time_s, start_s)
+        if isinstance(event, ForwardingChanged):
+            is_admitting = event.policies.rate_limit_gbps.any()
+            admitted_s = min(admitted_s, time_s) if is_admitting else math.inf
+        elif isinstance(event, PlanAccepted) and event.election_id != election_id:
+            planned_s, election_id = time_s, event.election_id
+    return admitted_s, planned_s
+
+
 def summarize_safety(*reports: Report) -> Row:
     violations = [
         f"{name}: {verdict.detail}"
@@ -190,6 +275,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         "isolation": FaultBenchmark.measure_isolation,
         "fallback": FaultBenchmark.measure_fallback,
         "lost-reservations": FaultBenchmark.measure_controller_restarts,
+        "recovery": FaultBenchmark.measure_recovery,
         "safe-plans": FaultBenchmark.measure_safe_plans,
         "link-failures": FaultBenchmark.measure_link_failures,
     }
