@@ -213,12 +213,17 @@ class RunDirectory:
 
 
 def check_outside_run(path: Path) -> None:
-    """Raise ``InputError`` if ``path`` is the scenario or a deployment of a run or cluster."""
+    """Raise ``InputError`` if ``path`` is the directory of a run or cluster, or one of its own."""
     for candidate in (path.absolute(), path.resolve()):
-        for run in map(RunDirectory, candidate.parents[:2]):
-            is_input = candidate in (run.scenario_directory, run.deployment_directory)
-            is_input |= candidate.parent == run.migration_directory
-            if is_input and run.manifest_path.exists() and candidate.exists():
+        for run in map(RunDirectory, [candidate, *candidate.parents]):
+            own_paths = [
+                run.scenario_directory,
+                run.deployment_directory,
+                run.certificate_directory,
+            ]
+            own_paths += run._list_result_paths()
+            is_own = candidate == run.root or any(map(candidate.is_relative_to, own_paths))
+            if is_own and run.manifest_path.exists():
                 raise InputError(
                     f"{path} belongs to the run or cluster in {run.root}; choose another directory"
                 )
