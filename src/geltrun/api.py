@@ -189,14 +189,11 @@ def _build_predictor(
     max_utilization, deployment = options.get("max_utilization", 1.0), options.get("deployment")
     if not 0 < max_utilization <= 1:
         raise InputError(f"max_utilization is {max_utilization}; expected above 0 and at most 1")
-    if deployment is not None:
-        deployed = deployment.network.topology
-        has_equal_arcs = np.array_equal(deployed.arc_tail, topology.arc_tail)
-        if deployed.site_names != topology.site_names or not has_equal_arcs:
-            raise InputError(
-                f"deployment {deployment.deployment_id} is for another topology; "
-                "expected the same sites and bundles, in the same order"
-            )
+    if deployment and not topology.has_same_arcs(deployment.network.topology):
+        raise InputError(
+            f"deployment {deployment.deployment_id} is for another topology; "
+            "expected the same sites and bundles, in the same order"
+        )
     damaged, demands = _apply_conditions(topology, demands, options, PlanOptions.__optional_keys__)
     share_mode = ShareMode(options.get("share_mode", ShareMode.DYNAMIC))
     return Predictor(

@@ -19,6 +19,7 @@ from geltrun.cli.import_options import (
     find_traffic_file,
     read_traffic_file,
 )
+from geltrun.model.alignment import Alignment
 from geltrun.ops.formats.scenario import read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
@@ -82,10 +83,16 @@ def run_command(arguments: argparse.Namespace) -> int:
     down_links = list(arguments.fail_link)
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
+    deployment = arguments.deployment and api.read_deployment(arguments.deployment)
+    if deployment and not topology.has_same_arcs(deployment.network.topology):
+        alignment = Alignment.from_topologies(deployment.network.topology, topology)
+        down_links = [
+            int(alignment.link_index[topology.get_link_index(each)]) for each in down_links
+        ]
+        topology, demands = alignment.topology, alignment.renumber_traffic(demands)
     conditions = api.Conditions(
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
-    deployment = arguments.deployment and api.read_deployment(arguments.deployment)
     bound = (deployment and deployment.network.latency_bound) or bound
     baseline_options = api.PlanOptions(
         max_utilization=arguments.max_utilization,

@@ -8,11 +8,14 @@ from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.exit_status import ExitStatus
-from geltrun.model.deployment import Deployment
+from geltrun.model.alignment import align_scenario
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.migration import extend_slices
+from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.storage.deployment import check_replaceable, read_network, write_deployment
-from geltrun.storage.run_directory import check_outside_run
+from geltrun.storage.run_directory import RunDirectory, check_outside_run
+from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.provision.stress import STRESS_MIXES
 
@@ -44,8 +47,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--from",
         dest="previous_directory",
         type=Path,
-        metavar="DEPLOYMENT_DIRECTORY",
-        help="keep the slices of this deployment, so that its cluster can migrate to the new one",
+        metavar="DIRECTORY",
+        help="a cluster or a deployment; keep its slices and rows, so that it can migrate",
     )
     add("--workers", type=parse_count, metavar="N", help="default: one per core")
 
@@ -65,7 +68,9 @@ def run_command(arguments: argparse.Namespace) -> int:
         latency_bound=scenario.latency_bound,
     )
     if arguments.previous_directory:
-        previous = read_network(arguments.previous_directory)
+        previous = _read_previous_network(arguments.previous_directory)
+        scenario = align_scenario(previous.topology, scenario)
+        _print_changes(previous.topology, scenario.topology)
         site_slice = extend_slices(previous, scenario.topology)
         settings = replace(settings, slice_count=previous.slice_count, site_slice=site_slice)
     deployment = provision_deployment(scenario.topology, scenario.history, settings)
@@ -73,6 +78,20 @@ def run_command(arguments: argparse.Namespace) -> int:
     print(_format_slices(deployment))
     print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")
     return ExitStatus.SUCCESS
+
+
+def _read_previous_network(directory: Path) -> Network:
+    cluster = RunDirectory(directory)
+    if cluster.manifest_path.exists():
+        return DeploymentCatalog(cluster.deployment_directory).read_active_network()
+    return read_network(directory)
+
+
+def _print_changes(previous: Topology, topology: Topology) -> None:
+    for link in sorted(topology.retired_links - previous.retired_links):
+        print(f"Retired {topology.describe_link(link)}")
+    for link in range(previous.link_count, topology.link_count):
+        print(f"Added {topology.describe_link(link)}")
 
 
 def _format_slices(deployment: Deployment) -> str:

@@ -4,12 +4,14 @@ import argparse
 import secrets
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_port
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.alignment import align_scenario
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
@@ -18,7 +20,12 @@ from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import check_scenario_replaceable, read_scenario, write_scenario
-from geltrun.storage.deployment import check_replaceable, read_deployment, write_deployment
+from geltrun.storage.deployment import (
+    check_replaceable,
+    read_deployment,
+    read_network,
+    write_deployment,
+)
 from geltrun.storage.files import stage_files
 from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, RunManifest
@@ -133,6 +140,18 @@ def prepare_run(
         scenario = generate_scenario("demo", cycle_count=arguments.cycles)
     else:
         scenario = read_scenario(arguments.scenario_directory)
+    directory = RunDirectory(arguments.output.resolve())
+    input_paths = [
+        path.resolve()
+        for path in (arguments.scenario_directory, arguments.deployment, arguments.identifiers)
+        if path
+    ]
+    is_scenario_input = directory.scenario_directory in input_paths
+    if arguments.deployment and not is_scenario_input:
+        deployed = read_network(arguments.deployment).topology
+        if not scenario.topology.is_same_network(deployed):
+            with suppress(InputError):  # _load_deployment refuses another network.
+                scenario = align_scenario(deployed, scenario)
     cycle_count, interval_s = arguments.cycles or scenario.cycle_count, scenario.cycle_s
     if cycle_count > scenario.cycle_count:
         raise InputError(
@@ -141,17 +160,10 @@ def prepare_run(
         )
     identifier_path = arguments.identifiers
     identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
-    directory = RunDirectory(arguments.output.resolve())
-    input_paths = [
-        path.resolve()
-        for path in (arguments.scenario_directory, arguments.deployment, identifier_path)
-        if path
-    ]
     directory.acquire_lock(input_paths)
     deployment = _load_deployment(scenario, arguments.deployment)
     check_network(deployment.network)
 
-    is_scenario_input = directory.scenario_directory in input_paths
     _replace_run(directory, None if is_scenario_input else scenario, deployment)
     write_slices(deployment.network, directory)
     write_identifiers(directory, identifiers)

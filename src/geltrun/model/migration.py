@@ -49,7 +49,7 @@ class Selection:
 
 def check_compatible(current: Network, target: Network) -> None:
     """Raise ``InputError`` unless indexes and slices mean the same in both networks."""
-    check_extension(*sorted([current.topology, target.topology], key=get_topology_size))
+    _check_extension(*sorted([current.topology, target.topology], key=get_topology_size))
     if current.slice_count != target.slice_count:
         raise InputError(f"slice_count is {target.slice_count}; expected {current.slice_count}")
     for site, (old, new) in enumerate(zip(current.site_slice, target.site_slice, strict=False)):
@@ -60,20 +60,25 @@ def check_compatible(current: Network, target: Network) -> None:
             )
 
 
-def check_extension(base: Topology, extended: Topology) -> None:
+def _check_extension(base: Topology, extended: Topology) -> None:
     """Raise ``InputError`` unless ``extended`` starts with the sites and links of ``base``."""
+    advice = "run `geltrun provision` with `--from CLUSTER_DIRECTORY`"
     if extended.site_names[: base.site_count] != base.site_names:
-        raise InputError("the topologies' sites differ; new sites must be appended")
-    base_links, links = (
-        np.column_stack([each.link_source, each.link_target]) for each in (base, extended)
-    )
-    if not np.array_equal(links[: base.link_count], base_links):
-        raise InputError("the topologies' links differ; new links must be appended")
+        raise InputError(f"the topologies' sites differ; {advice}")
+    rows_by_id = {circuit_id: row for row, circuit_id in (extended.circuit_ids or {}).items()}
+    for link in range(base.link_count):
+        # A drain is stored by row, so it would pass to another member of the bundle.
+        row = rows_by_id.get((base.circuit_ids or {}).get(link, ""), link)
+        has_moved = row != link and link not in base.retired_links
+        if has_moved or base.get_link_sites(link) != extended.get_link_sites(link):
+            raise InputError(
+                f"row {link} is {base.describe_link(link)} in one deployment, and "
+                f"{extended.describe_link(link)} in the other; {advice}"
+            )
 
 
 def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:
     """Return each site's slice. An added site joins that of its best-connected earlier site."""
-    check_extension(network.topology, topology)
     site_slice: list[int] = network.site_slice.tolist()
     capacity_gbps = topology.compute_arc_capacity()
     for site in range(len(site_slice), topology.site_count):

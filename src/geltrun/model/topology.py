@@ -76,6 +76,11 @@ class Topology:
         forward_arc = first_arc + (self.arc_tail[first_arc] != self.link_source)
         return np.column_stack([forward_arc, forward_arc ^ 1])
 
+    @cached_property
+    def retired_links(self) -> frozenset[int]:
+        """The links that have no capacity in either direction."""
+        return frozenset(np.flatnonzero(~self.compute_link_capacity().any(axis=1)).tolist())
+
     @property
     def group_links(self) -> dict[str, tuple[int, ...]]:
         """The links of each shared-risk group, by name."""
@@ -143,6 +148,14 @@ class Topology:
         """Return the circuit ID of ``link``, or its index if it has none."""
         return (self.circuit_ids or {}).get(link, str(link))
 
+    def get_link_sites(self, link: int) -> tuple[str, str]:
+        return self.site_names[self.link_source[link]], self.site_names[self.link_target[link]]
+
+    def describe_link(self, link: int) -> str:
+        noun = "circuit" if link in (self.circuit_ids or {}) else "link"
+        source_name, target_name = self.get_link_sites(link)
+        return f"{noun} {self.get_link_name(link)} between {source_name!r} and {target_name!r}"
+
     def get_group_links(self, group_name: str) -> tuple[int, ...]:
         if group_name not in self.group_links:
             raise InputError(f"shared-risk group {group_name!r} is not in the topology")
@@ -152,6 +165,9 @@ class Topology:
         """Shared-risk groups and circuit IDs may differ, because they change no site or link."""
         renamed = replace(self, risk_groups=other.risk_groups, circuit_ids=other.circuit_ids)
         return compute_digest(renamed) == compute_digest(other)
+
+    def has_same_arcs(self, other: "Topology") -> bool:
+        return self.site_names == other.site_names and np.array_equal(self.arc_tail, other.arc_tail)
 
     def get_site_index(self, site_name: str) -> int:
         if site_name not in self.site_names:

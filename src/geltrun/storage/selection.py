@@ -10,10 +10,10 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal
 
-from geltrun.model.deployment import RouterConfig
+from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Selection, check_compatible
-from geltrun.model.node import NodeId
+from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
     PART_SUFFIX,
@@ -53,6 +53,11 @@ class DeploymentCatalog:
         if not path.exists():
             return Selection(self._first_id)
         return read_json(path, _SelectionFile).selection
+
+    def read_active_network(self) -> Network:
+        """Return the network that was in force at the last command in this directory."""
+        selection = self.read_selection(NodeId(Role.ROUTER, 0))
+        return read_network(self.get_directory(selection.active_id))
 
     def write_selection(self, node: NodeId, selection: Selection) -> None:
         """The selection is durable on return."""

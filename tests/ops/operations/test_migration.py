@@ -123,7 +123,7 @@ def test_fence_is_refused_if_the_router_migrates_during_its_write():
 def test_networks_must_agree_on_indexes_and_slices():
     network = build_network(LINKS)
     for target, message in (
-        (build_network(LINKS[::-1]), "links must be appended"),
+        (build_network(LINKS[::-1]), "row 0 is link 0 between 's0' and 's1' in one"),
         (build_network(LINKS, (0, 0, 1)), "moves from slice 1 to 0"),
         (replace(network, slice_count=3), "slice_count is 3"),
     ):

@@ -1,0 +1,137 @@
+"""Renumber a fresh export of a network, so that its indexes are those of a deployed topology.
+
+Drains, link state and plans refer to sites and links by index, so a migration may only append.
+Sites are matched by name and links by circuit ID. A deployed link that the export lacks is retired:
+it keeps its row, with a capacity of 0.
+"""
+
+from collections import defaultdict
+from dataclasses import dataclass, replace
+from typing import TypeVar
+
+import numpy as np
+from msgspec import UNSET
+
+from geltrun.model.arrays import IntArray
+from geltrun.model.errors import InputError
+from geltrun.model.scenario import Fault, Scenario
+from geltrun.model.topology import Topology
+from geltrun.model.traffic import Demands, TrafficSeries
+
+Traffic = TypeVar("Traffic", Demands, TrafficSeries)
+
+
+@dataclass(frozen=True, eq=False)
+class Alignment:
+    topology: Topology  # the export, renumbered
+    site_index: IntArray  # [site of the export], its index in topology
+    link_index: IntArray  # [link of the export], likewise
+
+    @classmethod
+    def from_topologies(cls, deployed: Topology, export: Topology) -> "Alignment":
+        """Raise ``InputError``, naming the site or circuit, if the two cannot be matched."""
+        if missing_names := set(deployed.site_names) - set(export.site_names):
+            raise InputError(
+                f"site {min(missing_names)!r} is in the deployment, but not in the topology; a "
+                "deployed site cannot be removed, so list it in sites.csv even without links"
+            )
+        names = tuple(dict.fromkeys(deployed.site_names + export.site_names))
+        site_index = np.array([names.index(name) for name in export.site_names], np.int32)
+        link_index = _match_links(deployed, export)
+        return cls(_renumber(deployed, export, site_index, link_index), site_index, link_index)
+
+    def renumber_traffic(self, traffic: Traffic) -> Traffic:
+        if np.all(np.diff(self.site_index) > 0):
+            return traffic  # A copy of a long series would double the memory of a run.
+        source, target = self.site_index[traffic.source], self.site_index[traffic.target]
+        traffic = replace(traffic, source=source, target=target)
+        return traffic.select_pairs(np.argsort(traffic.pair_keys))
+
+    def renumber_fault(self, fault: Fault) -> Fault:
+        index = {"site": self.site_index, "link": self.link_index}.get(fault.kind.target_key)
+        return fault if index is None else replace(fault, target=int(index[fault.target]))
+
+
+def align_scenario(deployed: Topology, scenario: Scenario) -> Scenario:
+    alignment = Alignment.from_topologies(deployed, scenario.topology)
+    return replace(
+        scenario,
+        topology=alignment.topology,
+        traffic=alignment.renumber_traffic(scenario.traffic),
+        history=alignment.renumber_traffic(scenario.history),
+        faults=tuple(map(alignment.renumber_fault, scenario.faults)),
+    )
+
+
+def _match_links(deployed: Topology, export: Topology) -> IntArray:
+    """Return the row of each link of ``export``. New links follow the deployed ones."""
+    deployed_ids, export_ids = deployed.circuit_ids or {}, export.circuit_ids or {}
+    rows_by_id = {circuit_id: row for row, circuit_id in deployed_ids.items()}
+    link_index = np.full(export.link_count, -1)
+    for link, circuit_id in export_ids.items():
+        if (row := rows_by_id.get(circuit_id)) is None:
+            continue
+        if _get_ends(deployed, row) == _get_ends(export, link):
+            link_index[link] = row
+        elif row not in deployed.retired_links:
+            raise InputError(
+                f"the topology has {export.describe_link(link)}, but the deployment has "
+                f"{deployed.describe_link(row)}; first retire it with `geltrun circuit retire`"
+            )
+
+    # A link without an ID on either side matches by its ends, in the order of the rows.
+    free_rows = defaultdict(list)
+    for row in np.setdiff1d(np.arange(deployed.link_count), link_index).tolist():
+        free_rows[_get_ends(deployed, row)].append(row)
+    ordered_ends = set()
+    for link in np.flatnonzero(link_index < 0).tolist():
+        rows = free_rows[ends := _get_ends(export, link)]
+        if matches := [row for row in rows if link not in export_ids or row not in deployed_ids]:
+            link_index[link] = matches[0]
+            rows.remove(matches[0])
+            ordered_ends.add(ends)
+    unmatched_rows = {row for ends in ordered_ends for row in free_rows[ends]}
+    for row in sorted(unmatched_rows - deployed.retired_links):
+        if row not in deployed_ids or not export_ids:
+            raise InputError(
+                f"the topology lacks {deployed.describe_link(row)} or a parallel link, and has no "
+                "circuit ID to tell which; keep the removed link's row, with a capacity of 0"
+            )
+    is_new = link_index < 0
+    link_index[is_new] = deployed.link_count + np.arange(is_new.sum())
+    return link_index
+
+
+def _get_ends(topology: Topology, link: int) -> frozenset[str]:
+    return frozenset(topology.get_link_sites(link))
+
+
+def _renumber(
+    deployed: Topology, export: Topology, site_index: IntArray, link_index: IntArray
+) -> Topology:
+    is_new, site_order = link_index >= deployed.link_count, np.argsort(site_index)
+    source, target = site_index[export.link_source], site_index[export.link_target]
+    link_source = np.append(deployed.link_source, source[is_new])
+    latency_ms = np.append(deployed.link_latency_ms, np.zeros(is_new.sum()))
+    latency_ms[link_index] = export.link_latency_ms
+    capacity_gbps, export_gbps = np.zeros((len(link_source), 2)), export.compute_link_capacity()
+    is_reversed = link_source[link_index] != source
+    capacity_gbps[link_index] = np.where(is_reversed[:, None], export_gbps[:, ::-1], export_gbps)
+    # A retired link loses its ID if the export has that circuit between other sites.
+    rows_by_id = {circuit_id: row for row, circuit_id in (deployed.circuit_ids or {}).items()}
+    rows_by_id |= {name: int(link_index[link]) for link, name in (export.circuit_ids or {}).items()}
+    risk_groups = {
+        name: tuple(sorted(link_index[list(links)].tolist()))
+        for name, links in export.group_links.items()
+    }
+    return Topology(
+        tuple(export.site_names[site] for site in site_order),
+        export.latitude[site_order],
+        export.longitude[site_order],
+        link_source,
+        np.append(deployed.link_target, target[is_new]),
+        capacity_gbps[:, 0],
+        latency_ms,
+        dict(sorted((row, circuit_id) for circuit_id, row in rows_by_id.items())) or UNSET,
+        risk_groups or UNSET,
+    ).replace_capacity(capacity_gbps)
