@@ -30,7 +30,8 @@ def migrate_cluster(source: Deployment, target: Deployment) -> Command[None]:
     ballot = Ballot(source.network.site_slice.tolist(), can_skip_drained_sites=True)
     yield from ballot.read_states()
     yield from ballot.acquire(Version())
-    yield from complete_migration(ballot, source.deployment_id, target.deployment_id)
+    slices = range(source.network.slice_count)
+    yield from complete_migration(ballot, source.deployment_id, target.deployment_id, slices)
 
 
 def sample_admitted(cluster: DynamicShareCluster) -> float:

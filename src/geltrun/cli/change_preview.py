@@ -1,56 +1,60 @@
 """``--dry-run``, ``--force`` and the predicted loss of the commands that can remove capacity."""
 
 import argparse
+from collections import Counter
 from collections.abc import AsyncIterator, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
+from functools import cached_property
 
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States
+from geltrun.ops.operations.commands import States, format_routers
 from geltrun.ops.operations.drain import propose_removal
-from geltrun.ops.operations.impact import Conditions, check_connectivity, format_loss
+from geltrun.ops.operations.impact import ClusterModel, Loss, Reaction, check_connectivity
+
+REACTION_WARNINGS = {
+    Reaction.FROZEN_PLAN: "Slice {} is frozen: {} routers keep their paths, "
+    "including those through a drained site.",
+    Reaction.SAFE_PLAN: "Slice {} has no controller that plans for {} routers. "
+    "They follow the change only on their safe plans.",
+}
 
 
 def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dry-run", action="store_true", help="only print the predicted loss")
-    parser.add_argument("--force", action="store_true", help="proceed even if a site is cut off")
+    parser.add_argument(
+        "--force",
+        action="store_true",
+        help="proceed even if a site is cut off, or interactive traffic or over 1%% of all is lost",
+    )
+
+
+async def fetch_model(
+    client: OperatorClient, states: States, deployment: Deployment
+) -> ClusterModel:
+    network = deployment.network
+    controllers = await client.fetch_controller_states(network.slice_count)
+    routers = await client.fetch_router_states(states.keys() & range(network.topology.site_count))
+    return ClusterModel.from_states(deployment, client.settings, routers, controllers.keys())
 
 
 @dataclass(frozen=True, eq=False)
 class Preview:
-    source: Deployment
-    target: Deployment
-    before: Conditions
-    after: Conditions
-    share_mode: ShareMode
+    before: ClusterModel
+    after: ClusterModel
 
-    @classmethod
-    async def fetch(
-        cls,
-        client: OperatorClient,
-        states: States,
-        source: Deployment,
-        target: Deployment,
-        drained_links: Collection[int] = (),
-        drained_sites: Collection[int] = (),
-    ) -> "Preview":
-        topology = source.network.topology
-        sites = [site for site in states if site < topology.site_count]
-        before = Conditions.from_states(topology, await client.fetch_router_states(sites))
-        after = before.add_drains(drained_links, drained_sites)
-        is_dynamic = all(state.share_mode is ShareMode.DYNAMIC for state in states.values())
-        mode = ShareMode.DYNAMIC if is_dynamic else ShareMode.STATIC
-        return cls(source, target, before, after, mode)
+    @cached_property
+    def loss(self) -> Loss:
+        return Loss.from_models(self.before, self.after)
 
     def review_change(self, arguments: argparse.Namespace) -> bool:
         """Return whether to apply the change. Raise ``InputError`` if it is refused."""
-        if arguments.dry_run:
-            self.print_loss()
+        if arguments.dry_run or not arguments.force:
+            self.print_prediction()
         if not arguments.force:
-            self._check_connectivity()
+            self._check_change()
         return not arguments.dry_run
 
     @asynccontextmanager
@@ -62,14 +66,15 @@ class Preview:
         sites: Collection[int],
         is_forced: bool,
     ) -> AsyncIterator[None]:
-        """Refuse to remove ``links`` and ``sites`` if that and another command cut off a site."""
-        topology = self.source.network.topology
+        """Repeat the checks with the links and sites that concurrent commands are removing."""
+        topology, link_state = self.before.deployment.network.topology, self.before.link_state
         async with propose_removal(client, states, links, sites) as (other_links, other_sites):
-            other_links &= set(range(topology.link_count)) - self.before.unusable_links
-            other_sites &= set(range(topology.site_count)) - self.before.drained_sites
+            other_links &= set(range(topology.link_count)) - link_state.drained_links
+            other_sites &= set(range(topology.site_count)) - link_state.drained_sites
             try:
                 if (other_links or other_sites) and not is_forced:
-                    self._check_connectivity(other_links, other_sites)
+                    before = self.before.add_drains(other_links, other_sites)
+                    Preview(before, self.after.add_drains(other_links, other_sites))._check_change()
             except InputError as error:
                 names = [f"link {topology.get_link_name(link)}" for link in sorted(other_links)]
                 names += [f"site {topology.site_names[site]!r}" for site in sorted(other_sites)]
@@ -79,16 +84,21 @@ class Preview:
                 ) from error
             yield
 
-    def print_loss(self) -> None:
-        before_gbps = self.before.predict_delivered_gbps(self.source, self.share_mode)
-        after_gbps = self.after.predict_delivered_gbps(self.target, self.share_mode)
-        print(format_loss(self.before.demands.rate_gbps.sum(), before_gbps, after_gbps), flush=True)
+    def print_prediction(self) -> None:
+        network, headends = self.before.deployment.network, self.before.headends
+        for index in range(network.slice_count):
+            sites = network.find_slice_sites(index)
+            counts = Counter(headends[site].reaction for site in sites if site in headends)
+            for reaction, warning in REACTION_WARNINGS.items():
+                if counts[reaction]:
+                    print(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
+        if silent_sites := range(network.topology.site_count) - headends.keys():
+            print(f"No response from {format_routers(silent_sites)}, whose traffic is not counted.")
+        print(f"Predicted loss: {self.loss}.", flush=True)
 
-    def _check_connectivity(self, links: Collection[int] = (), sites: Collection[int] = ()) -> None:
-        """``links`` and ``sites`` count as drained, both before and after the change."""
-        source, target = self.source.network.topology, self.target.network.topology
-        check_connectivity(
-            source.site_names,
-            self.before.add_drains(links, sites).find_connected_pairs(source),
-            self.after.add_drains(links, sites).find_connected_pairs(target),
-        )
+    def _check_change(self) -> None:
+        try:
+            check_connectivity(self.before, self.after)
+            self.loss.check_limits()
+        except InputError as error:
+            raise InputError(f"{error}; pass --force to do it anyway") from error

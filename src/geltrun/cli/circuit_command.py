@@ -2,10 +2,16 @@
 
 import argparse
 from contextlib import suppress
+from dataclasses import replace
 
 from geltrun.cli.argument_types import build_range_parser, parse_positive_number
-from geltrun.cli.change_preview import Preview, add_preview_arguments
-from geltrun.cli.operation_options import add_cluster_arguments, print_skipped_nodes, run_operation
+from geltrun.cli.change_preview import Preview, add_preview_arguments, fetch_model
+from geltrun.cli.operation_options import (
+    MIGRATION_TIMEOUT_S,
+    add_cluster_arguments,
+    print_skipped_nodes,
+    run_operation,
+)
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
@@ -14,9 +20,6 @@ from geltrun.ops.operations import circuits
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.migrate import Migration, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
-
-# The command waits for every controller to load the new deployment and to plan from a cold start.
-DEFAULT_TIMEOUT_S = 120.0
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -27,12 +30,13 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "retire": "stop using a circuit",
     }.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary)
-        add_cluster_arguments(subparser, DEFAULT_TIMEOUT_S)
+        add_cluster_arguments(subparser, MIGRATION_TIMEOUT_S)
         add = subparser.add_argument
         add("circuit", metavar="CIRCUIT", help="its circuit ID, or the row of an existing link")
         if name == "add":
             add("sites", nargs=2, metavar="SITE")
             add("--latency-ms", type=build_range_parser(0.0, MAX_LATENCY_MS), required=True)
+            add("--srlg", nargs="+", metavar="NAME", help="its shared-risk groups")
         if name == "retire":
             subparser.set_defaults(capacity_gbps=0.0, reverse_capacity_gbps=0.0)
         else:
@@ -51,12 +55,14 @@ def run_command(arguments: argparse.Namespace) -> int:
         directories = map(client.catalog.get_directory, list_loaded_ids(states))
         loaded = list(map(read_deployment, directories))
         source, target = _select_deployments(arguments, loaded)
-        preview = await Preview.fetch(client, states, source, target)
-        if not preview.review_change(arguments):
-            return
-        preview.print_loss()
         if target not in loaded:
             target = circuits.recompute_safe_plans(target)
+        before = await fetch_model(client, states, source)
+        preview = Preview(before, replace(before, deployment=target))
+        if not preview.review_change(arguments):
+            return
+        if arguments.force:
+            preview.print_prediction()
         migration = Migration(client, source.deployment_id, target)
         get_link = source.network.topology.get_link_index
         links = [get_link(arguments.circuit)] if arguments.change == "retire" else []
@@ -72,9 +78,12 @@ def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topolog
     capacities_gbps = arguments.capacity_gbps, arguments.reverse_capacity_gbps
     if arguments.change != "add":
         return circuits.set_capacity(topology, arguments.circuit, *capacities_gbps)
-    return circuits.add_circuit(
+    topology = circuits.add_circuit(
         topology, arguments.circuit, arguments.sites, arguments.latency_ms, *capacities_gbps
     )
+    if arguments.srlg:
+        return circuits.set_risk_groups(topology, f"id:{arguments.circuit}", arguments.srlg)
+    return topology
 
 
 def _select_deployments(

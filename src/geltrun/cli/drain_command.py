@@ -2,7 +2,7 @@
 
 import argparse
 
-from geltrun.cli.change_preview import Preview, add_preview_arguments
+from geltrun.cli.change_preview import Preview, add_preview_arguments, fetch_model
 from geltrun.cli.operation_options import add_drain_arguments, find_drain_targets, run_operation
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.drain import set_drain, wait_until_drained
@@ -20,12 +20,16 @@ def run_command(arguments: argparse.Namespace) -> int:
         deployment = read_deployment(client.find_active_directory(states))
         topology = deployment.network.topology
         links, sites = find_drain_targets(arguments, topology)
-        preview = await Preview.fetch(client, states, deployment, deployment, links, sites)
+        before = await fetch_model(client, states, deployment)
+        preview = Preview(before, before.add_drains(links, sites))
         if preview.review_change(arguments):
             async with preview.exclude_conflicts(client, states, links, sites, arguments.force):
                 await set_drain(client, states, links, sites, is_drained=True)
-            preview.print_loss()  # while the routers reroute, so that the solver delays no drain
+            if arguments.force:  # The solver must not delay a forced drain.
+                preview.print_prediction()
             await wait_until_drained(client, topology, links, sites)
-            print("Drained: every router has rerouted.")
+            print(
+                f"Drained: no router sends traffic through these {'links' if links else 'sites'}."
+            )
 
     return run_operation(arguments, drain_targets)

@@ -65,6 +65,8 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
 def main(argv: Sequence[str] | None = None) -> int:
     # Parallelism is by process. BLAS reads these variables when numpy is first imported.
     os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")
+    # Otherwise gRPC's C library prints a line whenever a peer closes its connection.
+    os.environ.setdefault("GRPC_VERBOSITY", "ERROR")
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # for site names outside the locale
     argv = sys.argv[1:] if argv is None else argv

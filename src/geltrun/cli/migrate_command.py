@@ -2,27 +2,34 @@
 
 import argparse
 import asyncio
+from collections import Counter
 from pathlib import Path
 
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_index
-from geltrun.cli.operation_options import add_cluster_arguments, print_skipped_nodes, run_operation
-from geltrun.model.errors import InputError
+from geltrun.cli.operation_options import (
+    MIGRATION_TIMEOUT_S,
+    add_cluster_arguments,
+    print_skipped_nodes,
+    run_operation,
+)
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.migration import Step
+from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import read_states
-from geltrun.ops.operations.migrate import Migration, list_loaded_ids
+from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment, read_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add = parser.add_argument
     add("step", choices=["status", *map(str, Step)])
-    add_cluster_arguments(parser)
+    add_cluster_arguments(parser, MIGRATION_TIMEOUT_S)
     add("--to", type=Path, metavar="DEPLOYMENT_DIRECTORY", help="the target of the step")
     add("--slice", type=parse_index, nargs="+", default=[], metavar="N", help="default: all")
     add("--inventory", type=Path, metavar="FILE", help="the inventory CSV with the added routers")
@@ -38,7 +45,7 @@ def run_command(arguments: argparse.Namespace) -> int:
         await _print_slices(client)
 
     if arguments.step == "status":
-        return run_operation(arguments, _print_slices)
+        return run_operation(arguments, _check_status)
     if arguments.to is None:
         raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
     inventory = None
@@ -47,18 +54,42 @@ def run_command(arguments: argparse.Namespace) -> int:
     return run_operation(arguments, apply_step)
 
 
-async def _print_slices(client: OperatorClient) -> None:
-    network = client.read_network()
+async def _check_status(client: OperatorClient) -> None:
+    if lagging_nodes := await _print_slices(client):
+        node = min(lagging_nodes)
+        other_count = len(lagging_nodes) - 1
+        raise RunError(
+            f"{node}{f' and {other_count} more' if other_count else ''} cannot load deployment "
+            f"{lagging_nodes[node]}; send the files with `geltrun migrate prepare --to "
+            f"{client.catalog.get_directory(lagging_nodes[node])}`"
+        )
+
+
+async def _print_slices(client: OperatorClient) -> dict[NodeId, str]:
+    """Return the nodes that lag behind the last step, with the deployment that each should run."""
+    network = client.catalog.read_active_network()
     states, controllers = await asyncio.gather(
         client.run_command(read_states(range(network.topology.site_count))),
-        asyncio.gather(*map(client.fetch_controller_state, range(network.slice_count))),
+        client.fetch_controller_states(network.slice_count),
     )
+    if not states:
+        raise RunError("no router responds")
+    lagging_nodes = find_lagging_nodes(network, states, controllers)
     rows = []
-    for index, state in enumerate(controllers):
+    for index in range(network.slice_count):
+        state = controllers.get(index)
         controller = "no response" if state is None else "frozen" if state.is_frozen else "planning"
-        texts = [_describe_state(states.get(site)) for site in network.find_slice_sites(index)]
-        rows += [(index, controller, texts.count(text), text) for text in sorted(set(texts))]
+        if NodeId(Role.CONTROLLER, index) in lagging_nodes:
+            controller = "has not loaded its deployment"
+        texts = Counter(
+            "has not loaded its deployment, and admits nothing"
+            if NodeId(Role.ROUTER, site) in lagging_nodes
+            else _describe_state(states.get(site))
+            for site in network.find_slice_sites(index)
+        )
+        rows += [(index, controller, texts[text], text) for text in sorted(texts)]
     print(tabulate(rows, ("slice", "controller", "routers", "deployment"), disable_numparse=True))
+    return lagging_nodes
 
 
 def _describe_state(state: OperationalState | None) -> str:

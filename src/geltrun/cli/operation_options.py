@@ -13,6 +13,9 @@ from geltrun.ops.operations.client import OperatorClient, open_client
 from geltrun.ops.operations.drain import set_freeze
 from geltrun.storage.run_directory import RunDirectory
 
+# A commit waits for a controller to load the new deployment and to plan from a cold start.
+MIGRATION_TIMEOUT_S = 120.0
+
 
 def add_cluster_arguments(parser: argparse.ArgumentParser, default_timeout_s: float = 15.0) -> None:
     parser.add_argument("cluster_directory", type=Path, metavar="CLUSTER_DIRECTORY")

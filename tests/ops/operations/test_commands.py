@@ -12,7 +12,14 @@ import pytest
 
 from geltrun.cli.main import main
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.events import ForwardingChanged, LinkLoadChanged, RolloutFinished, RouterStarted
+from geltrun.model.events import (
+    ControllerStarted,
+    ForwardingChanged,
+    LinkLoadChanged,
+    PlanAccepted,
+    RolloutFinished,
+    RouterStarted,
+)
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes, read_inventory
@@ -118,6 +125,9 @@ def cluster(tmp_path_factory):
         ("freeze cluster --slice 2", "expected 0 to 1"),
         (f"unfreeze cluster --slice {2**62}", str(2**62)),
         ("freeze old.csv --slice 0", "old.csv"),
+        ("generate demo cluster", "belongs to the run or cluster"),
+        ("generate demo cluster/nodes/router-0", "belongs to the run or cluster"),
+        ("provision old-scenario cluster/migration/new", "belongs to the run or cluster"),
         ("migrate prepare cluster", "needs --to"),
         ("migrate prepare cluster --to old-scenario", "manifest.json"),
         ("migrate prepare cluster --to new --inventory old.csv", "router-6"),
@@ -240,3 +250,14 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
             is_live = reading.capacity_gbps > 0
             assert np.all(reading.slice_load_gbps.sum(axis=0) * is_live <= reading.capacity_gbps)
             assert not reading.policer_drop_gbps.any()
+
+
+def test_a_circuit_change_restarts_one_controller_at_a_time(cluster):
+    output = run_command("circuit", "resize", cluster.directory, 0, "--capacity-gbps", 800)
+    assert [line.split()[0] for line in output.splitlines()] == ["Predicted", "The"]
+    first_s, second_s = (
+        cluster.list_events(f"controller-{index}", ControllerStarted)[-1].time_s for index in (0, 1)
+    )
+    sites = read_network(cluster.root / "old").find_slice_sites(0)
+    plans = [plan for site in sites for plan in cluster.list_events(f"router-{site}", PlanAccepted)]
+    assert any(first_s < plan.time_s < second_s for plan in plans)

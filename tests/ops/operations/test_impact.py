@@ -1,19 +1,80 @@
+"""Predictions on a ring of four sites, in which site 0 sends to site 2 by way of site 1."""
+
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
 from geltrun.model.errors import InputError
-from geltrun.ops.operations.impact import Conditions, check_connectivity
+from geltrun.model.link_state import LinkState
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, PolicyTable, Routing
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.operations.impact import (
+    ClusterModel,
+    Headend,
+    Loss,
+    Reaction,
+    check_connectivity,
+    find_connected_pairs,
+)
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.topologies import build_topology
 
+RING = build_topology([(site, (site + 1) % 4, 100, 1) for site in range(4)])
+CLASS_GBPS = np.array([1.0, 9.0, 30.0])
+CLASSES = np.arange(3, dtype=np.int8)
+ENDPOINTS = np.full(3, 2, np.int32)
+ROUTING = Routing(
+    PolicyTable.from_flows(ENDPOINTS, PathSet.from_lists([[[0, 2]]] * 3), CLASS_GBPS, CLASSES),
+    Allowance.from_dense(np.ones(RING.arc_count)),
+)
 
-def test_a_drain_may_not_break_a_ring_of_one_way_links():
-    ring = build_topology([(site, (site + 1) % 3, 100, 1) for site in range(3)])
-    ring = ring.replace_capacity(np.tile([100.0, 0.0], (3, 1)))
-    before = Conditions(None, frozenset(), frozenset())
-    was_connected = before.find_connected_pairs(ring)
-    assert was_connected.all()
-    is_connected = before.add_drains([], [1]).find_connected_pairs(ring)
-    assert np.argwhere(~is_connected).tolist() == [[0, 2]]
-    is_connected = before.add_drains([0], []).find_connected_pairs(ring)
-    with pytest.raises(InputError, match="'s0' from 2 sites, and 3 pairs"):
-        check_connectivity(ring.site_names, was_connected, is_connected)
+
+@pytest.fixture(scope="module")
+def deployment():
+    history = TrafficSeries(0 * ENDPOINTS, ENDPOINTS, CLASS_GBPS[None], 0.0, 300.0, CLASSES)
+    provisioned = provision_deployment(RING, history, ProvisionSettings(slice_count=1))
+    return replace(provisioned, safe_routings=(ROUTING, *provisioned.safe_routings[1:]))
+
+
+def build_model(deployment, reaction):
+    headend = Headend(np.outer(CLASS_GBPS, [0, 0, 1, 0]), reaction, ROUTING)
+    return ClusterModel(deployment, ClusterSettings(), LinkState(), {0: headend})
+
+
+@pytest.mark.parametrize(
+    ("reaction", "links", "sites", "expected_gbps"),
+    [
+        (Reaction.NEW_PLAN, [0], [], [0, 0]),
+        (Reaction.NEW_PLAN, [], [1], [0, 0]),
+        (Reaction.FROZEN_PLAN, [0], [], [40, 1]),
+        (Reaction.FROZEN_PLAN, [], [1], [0, 0]),
+        (Reaction.SAFE_PLAN, [0], [], [40, 1]),
+        (Reaction.SAFE_PLAN, [], [1], [40, 1]),
+        (Reaction.SAFE_PLAN, [2], [0, 2, 3], [0, 0]),
+    ],
+)
+def test_only_a_new_plan_has_new_paths(deployment, reaction, links, sites, expected_gbps):
+    before = build_model(deployment, reaction)
+    loss = Loss.from_models(before, before.add_drains(links, sites))
+    assert [loss.total_gbps, loss.interactive_gbps] == pytest.approx(expected_gbps)
+
+
+def test_any_interactive_loss_or_over_one_percent_needs_force():
+    Loss(1000.0, 10.0, 0.0).check_limits()
+    with pytest.raises(InputError, match=r"1\.01% of all traffic"):
+        Loss(1000.0, 10.1, 0.0).check_limits()
+    with pytest.raises(InputError, match=r"0\.01 Gbps of interactive"):
+        Loss(1000.0, 0.01, 0.01).check_limits()
+
+
+def test_a_drain_may_not_break_a_ring_of_one_way_links(deployment):
+    ring = RING.replace_capacity(np.tile([100.0, 0.0], (4, 1)))
+    assert find_connected_pairs(ring, []).all()
+    assert np.argwhere(~find_connected_pairs(ring, [1])).tolist() == [[0, 2], [0, 3], [3, 2]]
+    deployment = replace(deployment, network=replace(deployment.network, topology=ring))
+    before = build_model(deployment, Reaction.NEW_PLAN)
+    with pytest.raises(InputError, match="'s0' from 3 sites, and 6 pairs"):
+        check_connectivity(before, before.add_drains([0], []))

@@ -19,7 +19,12 @@ from geltrun.model.migration import Selection, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.ballot import Ballot, change_share_mode, check_step
+from geltrun.ops.operations.ballot import (
+    Ballot,
+    apply_migration_step,
+    change_share_mode,
+    check_step,
+)
 from geltrun.ops.operations.commands import wait_for_routers
 from geltrun.router.intent import IntentReplica
 from tests.intent_writes import build_write
@@ -157,6 +162,27 @@ def test_router_without_the_later_deployment_admits_nothing_until_it_loads(clust
     has_files = True
     cluster.run_until_recovered(2)
     assert cluster.routers[2].core.policies.rate_limit_gbps.any()
+
+
+def test_commit_stops_at_the_first_controller_that_sends_no_plans(cluster):
+    def commit_slices():
+        ballot = Ballot(cluster.deployment.network.site_slice.tolist(), can_skip_drained_sites=True)
+        yield from ballot.read_states()
+        yield from ballot.acquire(create_version(cluster))
+        yield from apply_migration_step(ballot, Step.COMMIT, "contended", "reversed", (), [0, 1])
+
+    def list_active_ids():
+        return [cluster.routers[site].status.deployment_id for site in (2, 0)]
+
+    assert not run_steps(cluster, [Step.PREPARE])
+    (process,) = cluster.controllers[0]
+    cluster.stop_controller(process)
+    assert "slice 0 is committed, but" in run_command(cluster, commit_slices())
+    assert list_active_ids() == ["reversed", "contended"]
+    cluster.start_controller(process.machine)
+    run_cycles(cluster, 1)
+    assert not run_command(cluster, commit_slices())
+    assert list_active_ids() == ["reversed", "reversed"]
 
 
 def race_commit_with_finish(cluster):

@@ -1,6 +1,7 @@
 """Drains and circuit changes on a cluster in which the test starts every node itself."""
 
 import json
+import re
 import shutil
 import signal
 import threading
@@ -25,8 +26,9 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
-from geltrun.ops.operations import drain
+from geltrun.ops.operations import drain, impact
 from geltrun.storage.deployment import read_network
+from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, run_command, start_command, wait_until
 from tests.topologies import build_topology
 
@@ -110,8 +112,9 @@ def run_operation(cluster, capsys):
 def test_dry_run_predicts_the_loss_and_changes_nothing(cluster, run_operation):
     assert "loss: none" in run_operation("drain CLUSTER --link 2 --dry-run")
     # Site 4 sends and receives 4 Gbps, and its other link carries 2 each way.
-    assert "of the 20 Gbps offered now (20.0" in run_operation("drain CLUSTER --link 4 --dry-run")
-    assert "(20.0" in run_operation("circuit retire CLUSTER 4 --dry-run")
+    output = run_operation("drain CLUSTER --link 4 --dry-run --force")
+    assert "of the 20 Gbps offered now (20.0" in output
+    assert "(20.0" in run_operation("circuit retire CLUSTER 4 --dry-run", expected_status=2)
     cluster.wait_for_plans()
     assert cluster.get_reading(4).slice_load_gbps[0, 0] > 1
 
@@ -121,6 +124,10 @@ def test_dry_run_predicts_the_loss_and_changes_nothing(cluster, run_operation):
     [
         ("drain CLUSTER --link 4 --link 5", "cut off site 's4' from 4 sites"),
         ("drain CLUSTER --site s0 s1", "cut off site 's4' from 2 sites"),
+        ("drain CLUSTER --link 4", "of all traffic, which is over 1%; pass --force"),
+        ("circuit resize CLUSTER 4 --capacity-gbps 1", "of all traffic, which is over 1%"),
+        ("circuit add CLUSTER a\x1b s0 s1 --capacity-gbps 1 --latency-ms 1", "control characters"),
+        ("circuit add CLUSTER a s0 s1 --capacity-gbps 1 --latency-ms 1 --srlg ;", "risk group"),
         ("circuit retire CLUSTER absent", "link is absent"),
         ("circuit add CLUSTER new s0 s0 --capacity-gbps 1 --latency-ms 1", "different sites"),
         ("circuit add CLUSTER new s0 s9 --capacity-gbps 1 --latency-ms 1", "'s9'"),
@@ -143,7 +150,7 @@ def test_change_is_refused_if_a_drain_has_overtaken_its_check(run_operation, mon
         monkeypatch.undo()
         assert preview.review_change(arguments)
         with ThreadPoolExecutor(1) as executor:
-            executor.submit(run_operation, "drain CLUSTER --link 4").result()
+            executor.submit(run_operation, "drain CLUSTER --link 4 --force").result()
         return True
 
     monkeypatch.setattr(Preview, "review_change", review_and_drain)
@@ -151,6 +158,21 @@ def test_change_is_refused_if_a_drain_has_overtaken_its_check(run_operation, mon
     run_operation("undrain CLUSTER --link 4")
     assert "another command is removing link 4" in output
     assert "cut off site 's4'" in output
+
+
+def test_drain_is_refused_if_it_loses_traffic_together_with_another(run_operation, monkeypatch):
+    def review_and_drain(preview, arguments):
+        monkeypatch.undo()
+        assert preview.review_change(arguments)
+        with ThreadPoolExecutor(1) as executor:
+            executor.submit(run_operation, "drain CLUSTER --link 0").result()
+        return True
+
+    # Without links 0 and 2, the halves of the ring share only the link of 2 Gbps.
+    monkeypatch.setattr(Preview, "review_change", review_and_drain)
+    output = run_operation("drain CLUSTER --link 2", expected_status=2)
+    run_operation("undrain CLUSTER --link 0")
+    assert "together with it, this would lose 40.0" in output
 
 
 def test_concurrent_drains_never_cut_a_site_off(cluster, run_operation, monkeypatch):
@@ -161,6 +183,7 @@ def test_concurrent_drains_never_cut_a_site_off(cluster, run_operation, monkeypa
 
     review_change, barrier = Preview.review_change, threading.Barrier(2)
     monkeypatch.setattr(Preview, "review_change", review_together)
+    monkeypatch.setattr(impact, "MAX_UNFORCED_LOSS_FRACTION", 1.0)
     since_index = len(cluster.list_events(0, IntentChanged))
     with ThreadPoolExecutor(2) as executor:
         drain_link = partial(run_command, "drain", cluster.directory, "--timeout", 30, "--link")
@@ -176,7 +199,7 @@ def test_undrain_withdraws_the_proposal_of_a_killed_drain(run_operation, monkeyp
 
     with monkeypatch.context() as patch:
         patch.setattr(drain, "write_flags", fail_write)
-        run_operation("drain CLUSTER --link 4", expected_status=3)
+        run_operation("drain CLUSTER --link 4 --force", expected_status=3)
     assert "removing link 4" in run_operation("drain CLUSTER --link 5", expected_status=2)
     for command in "undrain CLUSTER --link 4", "drain CLUSTER --link 5", "undrain CLUSTER --link 5":
         run_operation(command)
@@ -234,7 +257,7 @@ def test_drained_router_that_is_switched_off_blocks_no_circuit_change(cluster, r
     run_operation("undrain CLUSTER --site s4")
 
 
-def test_circuit_keeps_unequal_directions(cluster, run_operation):
+def test_circuit_keeps_unequal_directions_and_risk_groups(cluster, run_operation):
     def wait_for_capacities(expected_gbps):
         wait_until(
             lambda: [cluster.get_reading(s).capacity_gbps[-1] for s in (1, 3)] == expected_gbps, 25
@@ -242,7 +265,9 @@ def test_circuit_keeps_unequal_directions(cluster, run_operation):
 
     options = "--capacity-gbps 100 --reverse-capacity-gbps 80 --latency-ms 1"
     for _ in range(2):
-        run_operation(f"circuit add CLUSTER X-3 s1 s3 {options}")
+        run_operation(f"circuit add CLUSTER X-3 s1 s3 {options} --srlg duct bridge")
+    topology = DeploymentCatalog(cluster.directory / "deployment").read_active_network().topology
+    assert topology.risk_groups == dict.fromkeys(["bridge", "duct"], (topology.link_count - 1,))
     wait_for_capacities([100, 80])
     command = "circuit resize CLUSTER X-3 --capacity-gbps 200"
     assert "100 Gbps from 's1' and 80 Gbps back" in run_operation(command, expected_status=2)
@@ -261,9 +286,31 @@ def test_restored_machine_admits_nothing_until_it_is_sent_the_deployment(cluster
     wait_until(lambda: "safe" in [e.kind for e in cluster.list_events(2, ForwardingChanged)], 60)
     changes = cluster.list_events(2, ForwardingChanged)
     assert not any(change.policies.rate_limit_gbps.any() for change in changes)
-    run_operation(f"migrate prepare CLUSTER --to {output.split()[-1].rstrip('.')}")
+    status = run_operation("migrate status CLUSTER", expected_status=3)
+    target_directory = output.split()[-1].rstrip(".")
+    assert "router-2 cannot load deployment" in status
+    assert target_directory in status
+    run_operation(f"migrate prepare CLUSTER --to {target_directory}")
     cluster.wait_for_plans()
+    run_operation("migrate status CLUSTER")
     wait_until(lambda: cluster.get_reading(2).capacity_gbps[0] == 300, 25)
+
+
+def test_prediction_without_a_controller_equals_the_loss(cluster, run_operation):
+    def sum_delivered():
+        return sum(cluster.get_reading(site).delivered_gbps for site in range(SITE_COUNT))
+
+    run_operation("freeze CLUSTER --slice 0")
+    assert "Slice 0 is frozen" in run_operation("drain CLUSTER --site s0 --dry-run")
+    run_operation("unfreeze CLUSTER --slice 0")
+    cluster.stop_node("controller-0")
+    output = run_operation("drain CLUSTER --site s0 --force")
+    assert "Slice 0 has no controller that plans for 5 of its 5 routers" in output
+    loss_gbps = float(re.search(r"Predicted loss: (\S+) of the 20 Gbps", output)[1])
+    wait_until(lambda: sum_delivered() == pytest.approx(20 - loss_gbps, abs=0.01), 25)
+    run_operation("undrain CLUSTER --site s0")
+    cluster.start_node("controller-0")
+    cluster.wait_for_plans()
 
 
 def test_shares_switch_both_ways(cluster, run_operation):

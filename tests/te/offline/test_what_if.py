@@ -15,7 +15,7 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.te.offline import what_if
-from geltrun.te.offline.prediction import predict_delivery
+from geltrun.te.offline.prediction import Predictor
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from tests.topologies import build_topology
 
@@ -113,11 +113,15 @@ def test_a_misspelled_option_is_refused():
 
 
 def test_a_drained_site_keeps_its_own_traffic_and_relays_none(deployment):
-    rate_gbps = {("s0", "s0"): 1, ("s0", "s1"): 1, ("s0", "s3"): 0.1, ("s1", "s3"): 1}
-    demands = api.build_demands(TOPOLOGY, rate_gbps)
-    assert predict_delivery(deployment, demands) == pytest.approx([1, 1, 0.1, 1])
-    assert predict_delivery(deployment, demands, drained_sites=[1]) == pytest.approx([1, 1, 0, 1])
-    assert predict_delivery(deployment, demands, down_links=[4]) == pytest.approx([1, 1, 0, 0])
+    demands = api.build_demands(TOPOLOGY, {("s0", "s1"): 1, ("s0", "s3"): 0.1, ("s1", "s3"): 1})
+    for drained_sites, down_links, expected_gbps in (
+        ([], [], [1, 0.1, 1]),
+        ([1], [], [1, 0, 1]),
+        ([], [4], [1, 0, 0]),
+    ):
+        predictor = Predictor(demands, deployment, drained_sites=frozenset(drained_sites))
+        routing = predictor.predict_baseline(TOPOLOGY.fail_links(down_links))
+        assert routing.carried_gbps == pytest.approx(expected_gbps)
 
 
 def test_a_deployment_uses_no_path_beyond_its_segment_depth(deployment):

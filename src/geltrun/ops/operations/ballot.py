@@ -7,7 +7,7 @@ Then it writes its steps. Every write is a barrier: it is on every router's disk
 the next one starts. So at most two values are in force, and they are one step apart.
 """
 
-from collections.abc import Callable, Collection
+from collections.abc import Callable, Collection, Mapping
 from dataclasses import replace
 
 from geltrun.model.errors import InputError, RunError
@@ -30,6 +30,7 @@ from geltrun.ops.operations.commands import (
     collect_records,
     format_routers,
     raise_version,
+    read_states,
     wait_for_routers,
 )
 
@@ -79,6 +80,16 @@ class Ballot:
             lambda _, state: state.are_shares_settled,
             "the shares have not returned to the provisioned ones on",
         )
+
+    def wait_for_new_plans(self, slices: Collection[int]) -> Command[None]:
+        """Wait until at most half of each slice's routers hold a plan of the other deployment."""
+        for index in slices:
+            sites = [site for site in self.states if self._site_slice[site] == index]
+            if _find_unplanned_sites((yield from read_states(sites, _find_unplanned_sites))):
+                raise RunError(
+                    f"slice {index} is committed, but its controller has sent no new plans, so no "
+                    "further slice was committed; start any added router, and repeat the command"
+                )
 
     def _read_values(self) -> None:
         """Before the first ballot there are no records, and the values are those in force."""
@@ -132,25 +143,54 @@ class Ballot:
         return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
 
 
+def _find_unplanned_sites(states: States) -> Collection[int]:
+    sites = [site for site, state in states.items() if state.has_foreign_lease]
+    return sites if 2 * len(sites) > len(states) else ()
+
+
 def apply_migration_step(
-    ballot: Ballot, step: Step, source_id: str, target_id: str, slices: Collection[int]
+    ballot: Ballot,
+    step: Step,
+    source_id: str,
+    target_id: str,
+    slices: Collection[int],
+    controlled_slices: Collection[int] = (),
 ) -> Command[None]:
-    """Apply ``step`` to ``slices``, or to all if it is empty, under an acquired ballot."""
+    """Apply ``step`` to ``slices``, or to all if it is empty, under an acquired ballot.
+
+    A commit restarts the slice's controller. So the slices commit in turn, each once the committed
+    ones among ``controlled_slices``, whose controllers are running, have new plans.
+    """
     check_step(step, source_id, target_id, ballot)
-    selections = tuple(
-        selection.apply_step(step, target_id) if index in slices or not slices else selection
-        for index, selection in enumerate(ballot.selections)
-    )
-    if selections != ballot.selections:
-        if step is Step.COMMIT and ballot.share_mode is not ShareMode.STATIC:
+    changes = {
+        index: selection
+        for index in slices or range(len(ballot.selections))
+        if (selection := ballot.selections[index].apply_step(step, target_id))
+        != ballot.selections[index]
+    }
+    if changes and step is not Step.COMMIT:
+        yield from _write_selections(ballot, changes)
+    elif changes:
+        if ballot.share_mode is not ShareMode.STATIC:
             yield from ballot.wait_until_shares_settle()
-        yield from ballot.write_step(selections, ballot.share_mode)
+        for index, selection in changes.items():
+            yield from ballot.wait_for_new_plans(
+                [each for each in controlled_slices if ballot.selections[each] == selection]
+            )
+            yield from _write_selections(ballot, {index: selection})
 
 
-def complete_migration(ballot: Ballot, source_id: str, target_id: str) -> Command[None]:
+def _write_selections(ballot: Ballot, changes: Mapping[int, Selection]) -> Command[None]:
+    selections = tuple(changes.get(*entry) for entry in enumerate(ballot.selections))
+    yield from ballot.write_step(selections, ballot.share_mode)
+
+
+def complete_migration(
+    ballot: Ballot, source_id: str, target_id: str, controlled_slices: Collection[int]
+) -> Command[None]:
     """Apply all remaining steps to every slice, under an acquired ballot."""
     for step in Step.PREPARE, Step.COMMIT:
-        yield from apply_migration_step(ballot, step, source_id, target_id, ())
+        yield from apply_migration_step(ballot, step, source_id, target_id, (), controlled_slices)
     yield from wait_for_routers(
         ballot.states.keys(),
         lambda state: not state.has_foreign_lease,

@@ -13,6 +13,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_NAME_LENGTH, check_count
 from geltrun.model.topology import Topology
+from geltrun.ops.formats.topology_csv import CONTROL_CHARACTER, GROUP_SEPARATOR
 from geltrun.te.provision.pipeline import MIN_PARALLEL_PATH_COUNT
 from geltrun.te.provision.safe_plans import compute_safe_routings
 from geltrun.te.provision.workers import start_workers
@@ -44,7 +45,7 @@ def add_circuit(
     capacity_gbps: float,
     reverse_gbps: float | None = None,
 ) -> Topology:
-    check_count("the circuit ID", "characters", len(circuit_id), 1, MAX_SITE_NAME_LENGTH)
+    _check_name("the circuit ID", circuit_id)
     check_count("the topology", "links", topology.link_count + 1, 1, MAX_LINK_COUNT)
     source, target = map(topology.get_site_index, site_names)
     if source == target:
@@ -70,6 +71,23 @@ def add_circuit(
         circuit_ids=circuit_ids | {topology.link_count: circuit_id},
     )
     return set_capacity(extended, f"row:{topology.link_count}", *sent_gbps.values())
+
+
+def set_risk_groups(topology: Topology, link_name: str, group_names: list[str]) -> Topology:
+    """Make the link a member of exactly ``group_names``."""
+    link = topology.get_link_index(link_name)
+    members = {name: set(links) - {link} for name, links in topology.group_links.items()}
+    for name in (part.strip() for text in group_names for part in GROUP_SEPARATOR.split(text)):
+        _check_name("the shared-risk group", name)
+        members.setdefault(name, set()).add(link)
+    groups = {name: tuple(sorted(links)) for name, links in sorted(members.items()) if links}
+    return topology if groups == topology.group_links else replace(topology, risk_groups=groups)
+
+
+def _check_name(noun: str, name: str) -> None:
+    check_count(noun, "characters", len(name), 1, MAX_SITE_NAME_LENGTH)
+    if CONTROL_CHARACTER.search(name):
+        raise InputError(f"{noun} is {name!r}; expected a name without control characters")
 
 
 def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:

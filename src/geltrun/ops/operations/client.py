@@ -12,7 +12,6 @@ from typing import TypeVar, cast
 
 import grpc
 
-from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import IntentWrite, OperationalState, Version
 from geltrun.model.messages import ControllerState, RouterState
@@ -25,7 +24,6 @@ from geltrun.protocols.rpc.deployment_files import send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
-from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
@@ -51,13 +49,9 @@ class OperatorClient:
         self._timeout_s = timeout_s
         self._inventory_path = directory.inventory_path
         self._connector = Connector.from_directory(directory, OPERATOR)
+        self.settings = directory.read_manifest().settings
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, grpc.aio.Channel] = {}
-
-    def read_network(self) -> Network:
-        """Return the network that was in force at this directory's last command."""
-        selection = self.catalog.read_selection(NodeId(Role.ROUTER, 0))
-        return read_network(self.catalog.get_directory(selection.active_id))
 
     def find_active_directory(self, states: States) -> Path:
         """Return the directory of the deployment that most of ``states`` have in force."""
@@ -79,7 +73,8 @@ class OperatorClient:
             return cast(Result, stop.value)
 
     async def fetch_quorum(self) -> States:
-        return await self.run_command(read_quorum(range(self.read_network().topology.site_count)))
+        site_count = self.catalog.read_active_network().topology.site_count
+        return await self.run_command(read_quorum(range(site_count)))
 
     async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
         """Return the forwarding states of the routers that respond."""
@@ -89,6 +84,11 @@ class OperatorClient:
             for node in nodes
         )
         return [state for state in await asyncio.gather(*calls) if state]
+
+    async def fetch_controller_states(self, slice_count: int) -> dict[int, ControllerState]:
+        """Return the states of the controllers that respond, by slice."""
+        states = await asyncio.gather(*map(self.fetch_controller_state, range(slice_count)))
+        return {index: state for index, state in enumerate(states) if state}
 
     async def fetch_controller_state(self, slice_index: int) -> ControllerState | None:
         node = NodeId(Role.CONTROLLER, slice_index)

@@ -72,7 +72,7 @@ async def wait_until_drained(
 
 
 async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> None:
-    network = client.read_network()
+    network = client.catalog.read_active_network()
     if slice_index >= network.slice_count:
         raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
     states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)

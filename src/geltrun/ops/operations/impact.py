@@ -1,92 +1,234 @@
-"""What a drain or a change of circuits would do to the traffic that is offered now."""
+"""What a drain or a change of circuits would do to the traffic that is offered now.
 
-from collections.abc import Collection
+Only a router whose controller plans gets new paths. Any other router fits the paths that it already
+has, so its traffic is predicted with the router's own fitting function.
+"""
+
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
+from enum import Enum, auto
 
 import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import shortest_path
 
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
-from geltrun.model.shares import ShareMode
+from geltrun.model.plan import ForwardingKind, Routing
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
+from geltrun.model.shares import decode_granted_share
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
-from geltrun.te.offline.prediction import predict_delivery
+from geltrun.router.headend import fit_policies
+from geltrun.router.migration import rescale_allowance
+from geltrun.te.offline.prediction import Predictor
+from geltrun.te.shares.settings import FLOOR_FRACTION
 
-# Of the offered traffic. A smaller difference between two predictions is the solver's tolerance.
+# Fractions of the offered traffic. A smaller loss than the minimum is the solver's tolerance.
 MIN_LOSS_FRACTION = 1e-4
+MAX_UNFORCED_LOSS_FRACTION = 0.01
+# Of the interactive traffic, which is routed first and therefore exactly.
+MIN_INTERACTIVE_LOSS_FRACTION = 1e-6
+# A controller has missed a cycle once its plan is this old. The half cycle is for the rollout.
+MAX_PLAN_AGE_CYCLES = 1.5
+
+
+class Reaction(Enum):
+    """What a router forwards by, once it has followed a change."""
+
+    NEW_PLAN = auto()
+    FROZEN_PLAN = auto()
+    SAFE_PLAN = auto()
 
 
 @dataclass(frozen=True, eq=False)
-class Conditions:
-    demands: Demands
-    unusable_links: frozenset[int]  # down or drained
-    drained_sites: frozenset[int]
+class Headend:
+    offered_gbps: FloatArray  # [class, site], without the traffic to its own site
+    reaction: Reaction
+    routing: Routing  # in force, with its allowance in terms of the provisioned share
+
+
+@dataclass(frozen=True, eq=False)
+class ClusterModel:
+    """The inputs of a prediction: a running cluster as it is, or as a change would leave it."""
+
+    deployment: Deployment
+    settings: ClusterSettings  # with the share mode in force
+    link_state: LinkState
+    headends: Mapping[int, Headend]  # by site, of the routers that responded
 
     @classmethod
-    def from_states(cls, topology: Topology, states: Collection[RouterState]) -> "Conditions":
-        database, site_count = LinkStateDatabase(topology), topology.site_count
+    def from_states(
+        cls,
+        deployment: Deployment,
+        settings: ClusterSettings,
+        states: Collection[RouterState],
+        controlled_slices: Collection[int],
+    ) -> "ClusterModel":
+        """``controlled_slices`` are those whose controller responds."""
+        database, headends = LinkStateDatabase(deployment.network.topology), {}
         database.merge_advertisements({each for s in states for each in s.status.advertisements})
-        rate_gbps = np.zeros((site_count, site_count))
         for state in states:
-            offered_gbps = np.atleast_2d(state.offered_gbps).sum(axis=0)[:site_count]
-            rate_gbps[state.status.site, : len(offered_gbps)] = offered_gbps
-        source, target = np.array(np.nonzero(rate_gbps), np.int32)
-        link_state = database.link_state
-        return cls(
-            Demands(source, target, rate_gbps[source, target]),
-            link_state.down_links | link_state.drained_links,
-            link_state.drained_sites,
+            slice_index = int(deployment.network.site_slice[state.status.site])
+            if slice_index not in controlled_slices or not _has_current_plan(state, settings):
+                reaction = Reaction.SAFE_PLAN
+            elif slice_index in database.intent.frozen_slices:
+                reaction = Reaction.FROZEN_PLAN
+            else:
+                reaction = Reaction.NEW_PLAN
+            headends[state.status.site] = Headend(
+                _read_offered_rates(state, database.topology.site_count),
+                reaction,
+                _read_routing(state, deployment.share[slice_index]),
+            )
+        settings = replace(settings, share_mode=database.intent.share_mode or settings.share_mode)
+        return cls(deployment, settings, database.link_state, headends)
+
+    @property
+    def usable_topology(self) -> Topology:
+        """The topology in which the down and the drained links have no capacity."""
+        unusable_links = self.link_state.down_links | self.link_state.drained_links
+        return self.deployment.network.topology.fail_links(unusable_links)
+
+    def add_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
+        link_state = replace(
+            self.link_state,
+            drained_links=self.link_state.drained_links.union(links),
+            drained_sites=self.link_state.drained_sites.union(sites),
         )
+        return replace(self, link_state=link_state)
 
-    def add_drains(self, links: Collection[int], sites: Collection[int]) -> "Conditions":
-        return replace(
-            self,
-            unusable_links=self.unusable_links.union(links),
-            drained_sites=self.drained_sites.union(sites),
+    def predict_delivered_gbps(self) -> FloatArray:
+        """Return the delivered traffic of each class."""
+        drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
+        demands = self._build_demands()
+        predictor = Predictor(
+            demands, self.deployment, share_mode=share_mode, drained_sites=drained_sites
         )
+        routing = predictor.predict_baseline(self.usable_topology)
+        delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
+        np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
+        for site, headend in self.headends.items():
+            if headend.reaction is not Reaction.NEW_PLAN:
+                delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
+        return np.asarray(delivered_gbps.sum(axis=0))
 
-    def find_connected_pairs(self, topology: Topology) -> BoolArray:
-        """Return ``[source, target]``: whether a path exists that transits no drained site."""
-        site_count, tail = topology.site_count, topology.arc_tail
-        is_live = topology.compute_arc_capacity(self.unusable_links) > 0
-        # A drained site sends from a second vertex, which no arc enters.
-        sender = np.arange(site_count)
-        sender[list(self.drained_sites)] += site_count
-        arcs = sender[tail[is_live]], topology.arc_head[is_live]
-        graph = csr_array((np.ones(is_live.sum()), arcs), (2 * site_count, 2 * site_count))
-        hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :site_count]
-        is_connected: BoolArray = np.isfinite(hop_count) | np.eye(site_count, dtype=bool)
-        return is_connected
+    def _build_demands(self) -> Demands:
+        network = self.deployment.network
+        site_count = network.topology.site_count
+        rate_gbps = np.zeros((site_count, site_count, CLASS_COUNT))
+        for site, headend in self.headends.items():
+            rate_gbps[site] = headend.offered_gbps.T
+        source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
+        traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
+        return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
 
-    def predict_delivered_gbps(self, deployment: Deployment, share_mode: ShareMode) -> float:
-        arguments = self.demands, self.unusable_links, self.drained_sites, share_mode
-        return float(predict_delivery(deployment, *arguments).sum())
+    def _fit_headend(self, site: int, topology: Topology, share: FloatArray) -> FloatArray:
+        """Return what a router without a new plan admits of each class under ``share``."""
+        deployment, headend = self.deployment, self.headends[site]
+        routing, capacity_gbps = headend.routing, topology.compute_arc_capacity()
+        if headend.reaction is Reaction.SAFE_PLAN:
+            routing = deployment.safe_routings[site]
+            avoided_sites = list(self.link_state.drained_sites - {site})
+            capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
+        index = deployment.network.site_slice[site]
+        allowance = rescale_allowance(routing.allowance, deployment.share[index], share[index])
+        budget_gbps = allowance.to_dense(topology.arc_count) * capacity_gbps
+        if self.settings.mode is not Mode.BUDGETED:
+            budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
+        offered_gbps = headend.offered_gbps
+        policies = fit_policies(routing.policies, budget_gbps, offered_gbps, deployment.network)
+        admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
+        return np.asarray(policies.scatter_rates(admitted_gbps, offered_gbps.shape).sum(axis=1))
 
 
-def check_connectivity(
-    site_names: tuple[str, ...], was_connected: BoolArray, is_connected: BoolArray
-) -> None:
-    """Raise ``InputError`` if any pair ``[source, target]`` would lose its last path."""
+def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
+    age_cycles = LEASE_CYCLES - (state.status.safe_at_s - state.time_s) / settings.cycle_s
+    return state.status.kind is ForwardingKind.PLAN and age_cycles <= MAX_PLAN_AGE_CYCLES
+
+
+def _read_offered_rates(state: RouterState, site_count: int) -> FloatArray:
+    offered_gbps = np.zeros((CLASS_COUNT, site_count))
+    classes = slice(None) if state.offered_gbps.ndim == 2 else TrafficClass.DEFAULT
+    offered_gbps[classes] = resize_with_zeros(state.offered_gbps, site_count)
+    offered_gbps[:, state.status.site] = 0.0
+    return offered_gbps
+
+
+def _read_routing(state: RouterState, provisioned_share: FloatArray) -> Routing:
+    share = provisioned_share
+    if units := state.status.granted_units:
+        share = np.maximum(decode_granted_share(units, len(share)), FLOOR_FRACTION * share)
+    return Routing(state.policies, rescale_allowance(state.allowance, share, provisioned_share))
+
+
+@dataclass(frozen=True)
+class Loss:
+    offered_gbps: float
+    total_gbps: float
+    interactive_gbps: float
+
+    @classmethod
+    def from_models(cls, before: ClusterModel, after: ClusterModel) -> "Loss":
+        rates_gbps = (headend.offered_gbps.sum(axis=1) for headend in before.headends.values())
+        offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
+        loss_gbps = before.predict_delivered_gbps() - after.predict_delivered_gbps()
+        total_gbps, interactive_gbps = loss_gbps.sum(), loss_gbps[TrafficClass.INTERACTIVE]
+        tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
+        interactive_gbps *= interactive_gbps > tolerance_gbps
+        total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()
+        return cls(offered_gbps.sum(), max(total_gbps, interactive_gbps), interactive_gbps)
+
+    def __str__(self) -> str:
+        offered = f"of the {self.offered_gbps:,.6g} Gbps offered now"
+        if not self.total_gbps:
+            return f"none {offered}"
+        text = f"{self.total_gbps:,.6g} {offered} ({self.total_gbps / self.offered_gbps:.2%})"
+        if self.interactive_gbps:
+            text += f", of which {self.interactive_gbps:,.6g} Gbps are interactive"
+        return text
+
+    def check_limits(self) -> None:
+        """Raise ``InputError`` if the change needs ``--force``."""
+        if self.interactive_gbps:
+            raise InputError(
+                f"this would lose {self.interactive_gbps:,.6g} Gbps of interactive traffic"
+            )
+        if self.total_gbps > MAX_UNFORCED_LOSS_FRACTION * self.offered_gbps:
+            raise InputError(
+                f"this would lose {self.total_gbps / self.offered_gbps:.2%} of all traffic, "
+                f"which is over {MAX_UNFORCED_LOSS_FRACTION:.0%}"
+            )
+
+
+def find_connected_pairs(topology: Topology, drained_sites: Collection[int]) -> BoolArray:
+    """Return ``[source, target]``: whether a path exists that transits no drained site."""
+    site_count, is_live = topology.site_count, topology.compute_arc_capacity() > 0
+    # A drained site sends from a second vertex, which no arc enters.
+    sender = np.arange(site_count)
+    sender[list(drained_sites)] += site_count
+    arcs = sender[topology.arc_tail[is_live]], topology.arc_head[is_live]
+    graph = csr_array((np.ones(is_live.sum()), arcs), (2 * site_count, 2 * site_count))
+    hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :site_count]
+    is_connected: BoolArray = np.isfinite(hop_count) | np.eye(site_count, dtype=bool)
+    return is_connected
+
+
+def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
+    """Raise ``InputError`` if any pair of sites would lose its last path."""
+    was_connected, is_connected = (
+        find_connected_pairs(each.usable_topology, each.link_state.drained_sites)
+        for each in (before, after)
+    )
     is_lost = was_connected & ~is_connected
     lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
+        site_name = before.deployment.network.topology.site_names[lost_count.argmax()]
         raise InputError(
-            f"this would cut off site {site_names[lost_count.argmax()]!r} from "
-            f"{lost_count.max()} sites, and {lost_count.sum() // 2} pairs of sites in all; "
-            "pass --force to do it anyway"
+            f"this would cut off site {site_name!r} from {lost_count.max()} sites, "
+            f"and {lost_count.sum() // 2} pairs of sites in all"
         )
-
-
-def format_loss(offered_gbps: float, before_gbps: float, after_gbps: float) -> str:
-    loss_gbps = before_gbps - after_gbps
-    if loss_gbps <= MIN_LOSS_FRACTION * offered_gbps:
-        return f"Predicted loss: none of the {offered_gbps:,.6g} Gbps offered now."
-    return (
-        f"Predicted loss: {loss_gbps:,.6g} of the {offered_gbps:,.6g} Gbps offered now "
-        f"({loss_gbps / offered_gbps:.2%})."
-    )

@@ -1,10 +1,11 @@
 """Migrate a running cluster: send the nodes their files, and apply steps under a ballot."""
 
 import asyncio
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
-from geltrun.model.deployment import Deployment
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
+from geltrun.model.messages import ControllerState
 from geltrun.model.migration import Selection, Step, check_compatible
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
@@ -15,7 +16,7 @@ from geltrun.ops.operations.ballot import (
     complete_migration,
 )
 from geltrun.ops.operations.client import OperatorClient, create_version
-from geltrun.ops.operations.commands import States, collect_intent, read_states
+from geltrun.ops.operations.commands import Command, States, collect_intent, read_states
 from geltrun.storage.deployment import read_network, write_deployment
 
 
@@ -23,6 +24,20 @@ def list_loaded_ids(states: States) -> list[str]:
     """Return the ID of the cluster's deployment, or the two IDs of its open migration."""
     selections = collect_intent(states).selections or [each.selection for each in states.values()]
     return sorted({name for each in selections for name in (each.active_id, each.other_id)} - {""})
+
+
+def find_lagging_nodes(
+    network: Network, states: States, controllers: Mapping[int, ControllerState]
+) -> dict[NodeId, str]:
+    """Return the nodes that have not applied the last step, with their slice's deployment ID."""
+    lagging_nodes = {}
+    for index, selection in enumerate(collect_intent(states).selections):
+        for site in states.keys() & network.find_slice_sites(index):
+            if states[site].selection != selection:
+                lagging_nodes[NodeId(Role.ROUTER, site)] = selection.active_id
+        if index in controllers and controllers[index].deployment_id != selection.active_id:
+            lagging_nodes[NodeId(Role.CONTROLLER, index)] = selection.active_id
+    return lagging_nodes
 
 
 class Migration:
@@ -49,18 +64,29 @@ class Migration:
             raise InputError(
                 f"slice is {max(slices)}; expected 0 to {self._source.slice_count - 1}"
             )
-        await self._acquire_ballot(step, inventory)
+        if not slices:
+            # A slice that gains a site plans only once that router has started, so it is the last.
+            added_slices = self._all_slices[self._source.topology.site_count :]
+            slices = sorted(range(self._source.slice_count), key=added_slices.count)
+        controlled_slices = await self._acquire_ballot(step, inventory)
         ids = self._source_id, self._target.deployment_id
-        await self._client.run_command(apply_migration_step(self._ballot, step, *ids, slices))
-        self._write_selections()
+        await self._run_steps(
+            apply_migration_step(self._ballot, step, *ids, slices, controlled_slices)
+        )
 
     async def apply_all_steps(self) -> None:
-        await self._acquire_ballot(Step.PREPARE)
+        controlled_slices = await self._acquire_ballot(Step.PREPARE)
         ids = self._source_id, self._target.deployment_id
-        await self._client.run_command(complete_migration(self._ballot, *ids))
-        self._write_selections()
+        await self._run_steps(complete_migration(self._ballot, *ids, controlled_slices))
 
-    async def _acquire_ballot(self, step: Step, inventory: Inventory | None = None) -> None:
+    async def _run_steps(self, command: Command[None]) -> None:
+        try:
+            await self._client.run_command(command)
+        finally:
+            self._write_selections()
+
+    async def _acquire_ballot(self, step: Step, inventory: Inventory | None = None) -> list[int]:
+        """Send the nodes their files first. Return the slices whose controllers respond."""
         client, ballot, target_id = self._client, self._ballot, self._target.deployment_id
         await client.run_command(ballot.read_states())
         # The step is checked again under the ballot. A refusal here disturbs no other command.
@@ -72,17 +98,14 @@ class Migration:
             write_deployment(self._target, client.catalog.get_directory(target_id))
         nodes = [NodeId(Role.ROUTER, site) for site in range(len(self._common_slices))]
         nodes += [NodeId(Role.CONTROLLER, index) for index in range(self._source.slice_count)]
-        await asyncio.gather(*map(self._send_files, nodes))
+        controllers = await client.fetch_controller_states(self._source.slice_count)
+        responses = {Role.ROUTER: ballot.states.keys(), Role.CONTROLLER: controllers.keys()}
+        self.skipped_nodes = [node for node in nodes if node.index not in responses[node.role]]
+        await asyncio.gather(*map(self._send_files, set(nodes).difference(self.skipped_nodes)))
         await client.run_command(ballot.acquire(create_version(), target_id))
+        return list(controllers)
 
     async def _send_files(self, node: NodeId) -> None:
-        if node.role is Role.ROUTER:
-            is_running = node.index in self._ballot.states
-        else:
-            is_running = await self._client.fetch_controller_state(node.index) is not None
-        if not is_running:
-            self.skipped_nodes.append(node)
-            return
         for deployment_id in {self._source_id, self._target.deployment_id}:
             await self._client.send_deployment(node, deployment_id)
 

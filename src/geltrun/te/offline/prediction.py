@@ -5,7 +5,6 @@ one, the whole network is a single slice.
 """
 
 import copy
-from collections.abc import Collection
 from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 
@@ -37,6 +36,7 @@ class NetworkRouting:
     paths: PathSet
     flow_gbps: FloatArray  # [path], positive and within capacity
     allocations: tuple[Allocation, ...]  # [slice]
+    share: FloatArray  # [slice, arc]
     prices: Prices | None  # of the dynamic shares
 
     @cached_property
@@ -94,7 +94,7 @@ class Predictor:
         flow_gbps = np.empty(paths.path_count)
         order = np.argsort(demand_slice[paths.path_demand], kind="stable")
         flow_gbps[order] = np.concatenate(slice_flow_gbps)
-        return NetworkRouting(topology, paths, flow_gbps, tuple(allocations), prices)
+        return NetworkRouting(topology, paths, flow_gbps, tuple(allocations), share, prices)
 
     def _build_network(self, topology: Topology) -> Network:
         if self.deployment is not None:
@@ -124,27 +124,6 @@ def find_routed_demands(demands: Demands) -> BoolArray:
     """Return which demands use a link."""
     is_routed: BoolArray = (demands.rate_gbps > 0) & (demands.source != demands.target)
     return is_routed
-
-
-def predict_delivery(
-    deployment: Deployment,
-    demands: Demands,
-    down_links: Collection[int] = (),
-    drained_sites: Collection[int] = (),
-    share_mode: ShareMode = ShareMode.DYNAMIC,
-) -> FloatArray:
-    """Return each demand's delivered Gbps. ``down_links`` holds failed and drained links."""
-    is_routed = find_routed_demands(demands)
-    predictor = Predictor(
-        demands.select_pairs(is_routed),
-        deployment,
-        share_mode=share_mode,
-        drained_sites=frozenset(drained_sites),
-    )
-    topology = deployment.network.topology.fail_links(down_links)
-    delivered_gbps = demands.rate_gbps.copy()
-    delivered_gbps[is_routed] = predictor.predict_baseline(topology).carried_gbps
-    return delivered_gbps
 
 
 def _expand_demands(paths: PathSet, is_selected: BoolArray) -> PathSet:
