@@ -52,11 +52,29 @@ It has no server to ask, which leaves three options.
 Our first limit was spent entirely on the first cycle, so the other cycles' own lists led to absent views. What a cycle's
 page links to is now always included.
 
-The search runs in the browser, although `show` has one too, because the file needs it and it should work while the server is down.
+The search runs in the browser, because the file needs it, and in Python, because `show find` does. The two had drifted
+apart. A search endpoint would not remove the browser's copy, and a list of all results would have a million demands
+at 1,000 sites. So Python alone lists what has a name, each side keeps a matcher of about 35 lines, and a test compares their results.
+
+## Agreeing with the report
+
+We paused the `demo` preset's largest router during a controller outage. The report had 75.1% of offered traffic delivered, and the
+page 91.7%, because the router's own traffic had left the total. Just after the pause the page had 111.6%, because the
+endpoints still counted that router's traffic.
+
+| Option | Result |
+| --- | --- |
+| Keep the router's traffic in the total | It removes the error of the pause, but the endpoints' count still reached 102.3% when traffic fell. |
+| Run the report's replay for each snapshot | Not built. Importing its kernel takes 1.0 s, against 0.8 s for all imports of `status`, and it ignores the routers' own drop counters. |
+| Also bound the count by admitted traffic less drops | Chosen. The same logs give 75.1% and 74.2%, and none of 70 instants exceeds 100%. |
+
+The drops also give each demand's loss in transit. On `demo` at 1.5 times the load in mode `lp`, with links at up to 206%, the end of each
+of four cycles is within 0.1 points of the report's mean for that cycle.
+
+A rollout used to be an event if it was its cycle's last and was unfinished. One that the next plan replaced after 7 ms was
+therefore reported as a fault. A router must now stay behind for half a cycle.
 
 ## Found in screenshots
 
 - The highlight of the selected cycle looked like a fault in every lane of the timeline. It is now an outline.
 - The paths table hid its last three columns, which explain the bottleneck. The sites now have their own line.
-- On a starved 180-site cluster, routers that missed a poll made offered traffic dip. The chart and the headline now
-  say that totals cover only the routers that answered.

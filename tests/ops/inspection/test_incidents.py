@@ -118,7 +118,8 @@ def test_only_a_lasting_delay_is_an_incomplete_rollout(tmp_path, capsys):
 def test_a_fault_names_its_subject_and_the_nodes_that_it_stops(
     tmp_path, capsys, kind, expected_sites, expected_nodes
 ):
-    run = RecordedRun(tmp_path, [[20, 20]])
+    fault = Fault(kind, 1, 0, 1, offset_s=50, step_s=60.0 * (kind is FaultKind.CLOCK_STEP))
+    run = RecordedRun(tmp_path, [[20, 20]], faults=(fault,))
     run.log_fault(kind, 1, 50)
     [entry] = read_view(capsys, "events", run.write_directory().root)["events"]
     assert (entry["kind"], entry["slice"], entry["sites"]) == (kind, 1, expected_sites)

@@ -9,13 +9,15 @@ import time
 import pytest
 from playwright.sync_api import expect
 
+from geltrun.model.events import Heartbeat
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.inspection.search import get_link_sites
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import A, B, C, D, start_tls_cluster, write_bottleneck_scenario
 from tests.commands import read_process_ids, run_command, wait_until
 from tests.ops.web import pages
-from tests.ops.web.pages import get_figure, get_problem, get_promise, serve_page
+from tests.ops.web.pages import get_figure, get_problem, get_promise, select_cycle, serve_page
+from tests.recorded_runs import RecordedRun
 
 
 def read_report(directory):
@@ -90,10 +92,28 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
     assert ["fail link 74"] in [event["changes"] for event in report["network_events"]]
     for event in report["network_events"]:
         cells = page.locator("#costs tr", has_text=event["changes"][0]).locator("td")
-        texts = [cells.nth(index).inner_text().replace(",", "") for index in (1, 2, 4)]
-        expected = [event["cycle"], event["avoidable_gigabits"], event["repair_s"]]
-        values = [float(text.split()[0]) for text in texts]
+        _, cycle, loss, _, repair = cells.all_inner_texts()
+        assert repair.startswith("not in") == (event["repair_s"] is None)
+        repair_s = event["window_s"] if event["repair_s"] is None else event["repair_s"]
+        values = [float(re.sub(r"[^\d.]", "", text)) for text in (cycle, loss, repair)]
+        expected = [event["cycle"], event["avoidable_gigabits"], repair_s]
         assert values == pytest.approx(expected, rel=0.05, abs=0.051)
+
+
+def test_an_interval_without_records_is_unknown(page, tmp_path):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, is_simulated=False, epoch_s=1000.0)
+    for site in range(4):
+        run.log_router(site, Heartbeat(1138 if site == 0 else 1200))
+    run.compute_report()
+    with serve_page(tmp_path) as url:
+        page.goto(url)
+        expect(get_problem(page, "cycle 1: the logs lack 62 s of s0")).to_be_visible()
+        select_cycle(page, 1)
+        expect(get_problem(page, "state unknown")).to_contain_text("router-0 lacks this instant")
+        expect(get_promise(page, "overload")).to_have_text("unknown")
+        select_cycle(page, 0)
+        expect(get_problem(page, "state unknown")).to_have_count(0)
+        expect(get_promise(page, "overload")).to_have_text("ok")
 
 
 def test_the_most_limited_demands_include_loss_in_transit(page, tmp_path):

@@ -28,10 +28,10 @@ from geltrun.ops.history.node_logs import get_lease_state
 from geltrun.ops.history.reading import get_read_time, read_control_logs
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
-from geltrun.storage.event_log import read_events
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.selection import DeploymentCatalog
 
-NO_RECORDS = "log_gap"  # the error of a router whose log of that time was deleted
+NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
 RESPONSIVE_FAULTS = FaultKind.CONTROLLER_ROGUE, FaultKind.CLOCK_STEP  # the node keeps running
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
 
@@ -145,7 +145,7 @@ class Recording:
         down_links = frozenset(np.flatnonzero(is_down).tolist())
         intent = find_intent(history.intent_changes, time_s)
         for site in range(topology.site_count):
-            if any(gap.since_s < time_s < gap.time_s for gap in history.deleted_periods[site]):
+            if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(site)):
                 node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
         return Snapshot(
             cluster,
@@ -172,6 +172,12 @@ class Recording:
             calendar=self.calendar,
             read_estimate=partial(self._read_demands, Role.CONTROLLER, time_s),
         )
+
+    def _list_gaps(self, site: int) -> list[events.LogGap]:
+        """The time since a running router's last heartbeat is no gap."""
+        history = self.history
+        gaps = history.deleted_periods[site] + history.unknown_periods.get(site, [])
+        return [gap for gap in gaps if gap.since_s < history.end_s - 2 * HEARTBEAT_INTERVAL_S]
 
     def _find_deployment_id(self, site: int, time_s: float) -> str:
         steps = self.history.logs.get_router_log(site).select_events(events.MigrationStepApplied)
@@ -262,5 +268,6 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
         arcs = snapshot.cluster.network.topology.find_outgoing_arcs(site)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
-    delivered_gbps = sum(each.delivered_gbps for each in measured.values()) if measured else None
-    return replace(snapshot, delivered_gbps=delivered_gbps)
+    if not measured or NO_RECORDS in snapshot.node_errors.values():
+        return snapshot
+    return replace(snapshot, delivered_gbps=sum(each.delivered_gbps for each in measured.values()))

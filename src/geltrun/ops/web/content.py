@@ -4,6 +4,8 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 
 from geltrun.model.errors import InputError, RunError
+from geltrun.ops.history.faults import ROUTER_FAULTS
+from geltrun.ops.history.history import History
 from geltrun.ops.inspection.demand import DemandDetail, describe_demand
 from geltrun.ops.inspection.equipment import (
     LinkDetail,
@@ -83,17 +85,19 @@ def build_detail(snapshot: Snapshot, subject: str, site_names: Sequence[str]) ->
         return Detail(error=str(error))
 
 
-def list_reported_history(report: RunFigures) -> list[HistoryPoint]:
-    return [
-        HistoryPoint(
-            figures,
-            [
-                find_worst_state(item.lease_state_counts[cycle], item.plan_age_cycles[cycle])
-                for item in report.slices
-            ],
-        )
-        for cycle, figures in enumerate(report.cycles)
-    ]
+def list_reported_history(report: RunFigures, history: History) -> list[HistoryPoint]:
+    settings, points = history.manifest.settings, []
+    router_faults = [fault for fault in history.faults if fault.kind in ROUTER_FAULTS]
+    for cycle, figures in enumerate(report.cycles):
+        states = [
+            find_worst_state(item.lease_state_counts[cycle], item.plan_age_cycles[cycle])
+            for item in report.slices
+        ]
+        for fault in router_faults:
+            if fault.covers_time(settings.compute_settled_time(cycle)):
+                states[history.network.site_slice[fault.target]] = "unreachable"
+        points.append(HistoryPoint(figures, states))
+    return points
 
 
 def find_worst_state(state_counts: Mapping[str, int], missed_cycles: int | None) -> str:

@@ -9,6 +9,7 @@ import numpy as np
 from geltrun.model.formatting import format_number
 from geltrun.model.node import Role
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.ops.inspection.recording import NO_RECORDS
 from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow, describe_arc
 
@@ -66,8 +67,11 @@ def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
     names = snapshot.cluster.network.topology.site_names
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
-        if node.role is Role.ROUTER:
-            sites = names[node.index : node.index + 1] or None  # a migration may add it later
+        sites = names[node.index : node.index + 1] or None  # a migration may add a site later
+        if error == NO_RECORDS:
+            detail = f"the log of {node} lacks this instant"
+            yield Problem(Severity.WARNING, "state_unknown", detail, sites=sites)
+        elif node.role is Role.ROUTER:
             detail = f"{_describe_lost_traffic(snapshot, node.index)} ({detail})"
             yield Problem(Severity.CRITICAL, kind, detail, sites=sites)
         elif node.role is Role.CONTROLLER and status.slices[node.index].controller != "unreachable":

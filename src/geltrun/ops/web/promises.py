@@ -35,8 +35,10 @@ def check_promises(
     missing_count = states.count("unreachable")
     if missing_count == len(states):
         return dict.fromkeys(checks, PromiseRow("unknown", "no router responds"))
-    passing_status = "unknown" if missing_count else "ok"
-    suffix = f"; unreachable routers: {missing_count}" if missing_count else ""
+    suffix = f"; routers without data: {missing_count}" if missing_count else ""
+    if unknown_s := history[-1].unknown_s:
+        suffix += f"; the logs lack {unknown_s:.2f} s of this cycle"
+    passing_status = "unknown" if suffix else "ok"
     return {
         name: PromiseRow(passing_status if is_ok else "attention", detail + suffix)
         for name, (is_ok, detail) in checks.items()

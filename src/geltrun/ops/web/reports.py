@@ -24,6 +24,7 @@ class CycleFigures:
     max_utilization: float | None
     central_gbps: float | None = None
     optimum_gbps: float | None = None
+    unknown_s: float = 0.0  # for how long the logs lack the state of some router
 
 
 @dataclass(frozen=True)
@@ -50,11 +51,12 @@ class RunFigures:
     cycles: list[CycleFigures]
     slices: list[SliceFigures]
     link_peak_utilization: list[float]
-    # Format 1 lacks the keys below.
+    # Earlier formats lack the keys below.
     excluded_cycle_count: int | None = None
     worst_of_all_cycles_vs_central: float | None = None
     worst_of_all_cycles_vs_optimum: float | None = None
     network_events: list[dict[str, Any]] = field(default_factory=list)
+    unknown_intervals: list[dict[str, Any]] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

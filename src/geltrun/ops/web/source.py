@@ -90,6 +90,7 @@ class RunSource:
         self._id = secrets.token_hex(8)
         self._logs: tuple[Recording, list[TimelineEntry]] | None = None
         self._report: reports.RunFigures | None = None
+        self._reported_history: list[content.HistoryPoint] = []
         self._runs = [run for run in compared_runs if reports.has_same_topology(run, cluster)]
         self._layouts: dict[str, MapLayout] = {}  # by deployment ID
         self._get_logged_view = lru_cache(CACHED_SNAPSHOT_COUNT)(self._read_logged_view)
@@ -107,6 +108,8 @@ class RunSource:
             self._report = reports.read_report(self.cluster.directory)
         recording = Recording(self.cluster)
         self._logs, self.log_error = (recording, list_timeline(recording)), None
+        if self._report:
+            self._reported_history = content.list_reported_history(self._report, recording.history)
 
     def add_snapshot(self, snapshot: Snapshot) -> None:
         self.samples = self._polls.add_snapshot(snapshot, self._logs[0] if self._logs else None)
@@ -117,13 +120,12 @@ class RunSource:
         return self._logs[0]
 
     def build_state(self, query: Query) -> PageState:
-        samples, report = self.samples, self._report
+        samples, report, history = self.samples, self._report, self._reported_history
         try:
             snapshot, overview = self.select_view(query, samples)
         except InputError as error:
             return PageState(self._get_phase(samples), str(error))
         context_id = f"{self._id}-{snapshot.cluster.deployment_id}-{report and report.cycle_count}"
-        history = content.list_reported_history(report) if report else []
         if samples and snapshot.is_live:
             promises = samples.promises
         else:

@@ -136,10 +136,9 @@ function listEquipmentFigures(overview, instant) {
 
 function describeMissingRouters({ status, site_states: siteStates }) {
   const count = siteStates.filter((state) => state === "unreachable").length;
-  const traffic = status.unreachable_gbps
-    ? `whose last known ${formatRate(status.unreachable_gbps)} count as lost`
-    : "whose traffic is not in the totals";
-  return count ? `; unreachable routers: ${count}, ${traffic}` : "";
+  if (!status.unreachable_gbps) return count ? `; routers not in the totals: ${count}` : "";
+  const rate = formatRate(status.unreachable_gbps);
+  return `; unreachable routers: ${count}, whose last known ${rate} count as lost`;
 }
 
 /** Return the period and the figures that the route asks for. */

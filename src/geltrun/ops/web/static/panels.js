@@ -19,15 +19,11 @@ function Problem({ problem }) {
     </li>`;
 }
 
-/** Return the promises and their period. The report's verdicts describe no single instant. */
-function choosePromises({ promises, overview: { status }, route, context: { report } }) {
-  return report && isLatest(route) && status.origin === "logs"
-    ? [report.promises, `checked from the logs of ${describeRunPeriod(report)}`]
-    : [promises, `${describeInstant(status, route)}; indications, not verdicts`];
-}
+/** The report's verdicts are of the whole run, so they describe no selected or polled instant. */
+const hasVerdicts = ({ overview, route, context }) =>
+  context.report && isLatest(route) && overview.status.origin === "logs";
 
-function AttentionPanel({ state, isStale }) {
-  const [{ overview, timeline, route }, [promises]] = [state, choosePromises(state)];
+function listReportedProblems({ promises, unknown_intervals: intervals }) {
   const violations = Object.entries(promises)
     .filter(([, { status }]) => status === "violated")
     .map(([name, { detail }]) => ({
@@ -35,7 +31,18 @@ function AttentionPanel({ state, isStale }) {
       kind: `${name} promise violated`,
       detail,
     }));
-  const problems = [...violations, ...overview.problems];
+  const gaps = intervals.map(({ sites, cycle, duration_s: durationS }) => ({
+    severity: "unknown",
+    kind: "state unknown",
+    detail: `cycle ${cycle}: the logs lack ${formatSeconds(durationS)} of ${sites.join(", ")}`,
+  }));
+  return [...violations, ...gaps];
+}
+
+function AttentionPanel({ state, isStale }) {
+  const { overview, timeline, route, context } = state;
+  const runProblems = hasVerdicts(state) ? listReportedProblems(context.report) : [];
+  const problems = [...runProblems, ...overview.problems];
   const [visibleProblems, button] = useRowLimit(problems);
   const emptyText = isStale
     ? "Unknown."
@@ -43,7 +50,7 @@ function AttentionPanel({ state, isStale }) {
   return html`
     <${Panel} id="attention"
       title="Needs attention${problems.length ? ` (${problems.length})` : ""}"
-      note=${describeInstant(overview.status, route)}>
+      note="${runProblems.length ? "whole run, and " : ""}${describeInstant(overview.status, route)}">
       <div class="scrolling">
         <ul>${visibleProblems.map((problem) => html`<${Problem} problem=${problem} />`)}</ul>
         ${button}${!problems.length && html`<p class="empty">${emptyText}</p>`}
@@ -52,7 +59,10 @@ function AttentionPanel({ state, isStale }) {
 }
 
 function PromisePanel({ state, isStale }) {
-  const [promises, note] = choosePromises(state);
+  const { overview, route, context } = state;
+  const [promises, note] = hasVerdicts(state)
+    ? [context.report.promises, `checked from the logs of ${describeRunPeriod(context.report)}`]
+    : [state.promises, `${describeInstant(overview.status, route)}; indications, not verdicts`];
   const rows = Object.entries(promises).map(
     ([name, { status, detail }]) => html`
     <div class="promise">

@@ -106,10 +106,10 @@ function CostPanel({ state: { timeline, context } }) {
     ["repair time", describeRepair, "number"],
   ];
   const note = context.report
-    ? `loss against the optimum of the remaining network, ${describeRunPeriod(context.report)}`
+    ? `loss against the optimum, for up to a cycle each; ${describeRunPeriod(context.report)}`
     : "not measured yet; run `geltrun report`";
   return (
-    (events.length > 0 || timeline.some(({ kind }) => /^router_|_down$|drain/.test(kind))) &&
+    (events.length > 0 || timeline.some((entry) => getLane(entry) === LANES[0])) &&
     html`
     <${Panel} id="costs" title="Cost of failures and drains" note=${note}>
       ${context.report && html`<${Table} rows=${events.toReversed()} columns=${columns} />`}
