@@ -61,7 +61,7 @@ class Prometheus:
         self._process.kill()
         self._process.wait()
 
-    def wait_for_samples(self, sample_count: int = 3) -> None:
+    def wait_for_samples(self, sample_count: int = 4) -> None:
         query = CounterQuery(self.url, METRIC_NAME)
         while self._process.poll() is None:
             with suppress(RunError):

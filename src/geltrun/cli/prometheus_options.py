@@ -1,12 +1,16 @@
 """The options that select byte counters in Prometheus, and map their labels to pairs."""
 
 import argparse
+import re
+from os.path import abspath
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.import_options import build_mapping
+from geltrun.model.arrays import sum_by_index
 from geltrun.model.classes import TrafficClass
 from geltrun.model.errors import InputError
+from geltrun.model.segments import POLICY_COLORS
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.table import read_table
 from geltrun.ops.formats.topology_csv import index_names
@@ -19,6 +23,8 @@ from geltrun.storage.identifiers import IdentifierTables
 DEFAULT_POLL_S = 30.0
 # A controller discards a read that follows another within a hundredth of a cycle.
 MAX_POLLS_PER_CYCLE = 60
+# An error in the time of a sample can make a site appear to send more than its links carry.
+MAX_SITE_UTILIZATION = 1.25
 
 
 def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
@@ -29,7 +35,15 @@ def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
     add("--target-label", default="target", metavar="LABEL", help="default: %(default)s")
     add("--class-label", metavar="LABEL", help="default: the traffic has no classes")
     add("--site-labels", type=Path, metavar="FILE", help="CSV with label,site for other names")
-    add("--authorization-file", type=Path, metavar="FILE", help="holds, e.g., 'Bearer TOKEN'")
+    add("--authorization-file", type=abspath, metavar="FILE", help="holds, e.g., 'Bearer TOKEN'")
+    add(
+        "--header",
+        action="append",
+        default=[],
+        type=_parse_header,
+        help="sent with each query, as in 'X-Scope-OrgID: tenant'",
+    )
+    add("--ca-file", type=abspath, metavar="FILE", help="PEM certificates that verify the server")
     add(
         "--poll-seconds",
         type=parse_positive_number,
@@ -56,13 +70,29 @@ def build_traffic_source(
     site_index |= index_names(topology.site_names)
     if arguments.site_labels:
         site_index |= _read_site_labels(arguments.site_labels, topology)
-    class_index = index_names(map(str, identifiers.colors) if identifiers else ())
+    class_index = index_names(map(str, identifiers.colors if identifiers else POLICY_COLORS))
     class_index |= index_class_labels(build_mapping(arguments.traffic_class))
     class_index.setdefault("", TrafficClass.DEFAULT.value)
-    path = arguments.authorization_file
-    query = CounterQuery(arguments.prometheus, arguments.query, path and str(path.absolute()))
-    mapping = LabelMapping(*labels, topology.site_count, site_index, class_index)
+    query = CounterQuery(
+        arguments.prometheus,
+        arguments.query,
+        arguments.authorization_file,
+        build_mapping(arguments.header),
+        arguments.ca_file,
+    )
+    arc_gbps = MAX_SITE_UTILIZATION * topology.compute_arc_capacity()
+    max_gbps = tuple(sum_by_index(topology.arc_tail, arc_gbps, topology.site_count).tolist())
+    mapping = LabelMapping(*labels, topology.site_count, site_index, class_index, max_gbps)
     return TrafficSource(query, mapping, poll_s)
+
+
+def _parse_header(text: str) -> tuple[str, str]:
+    """The cluster's directory stores the header, so it may not be a credential."""
+    if match := re.fullmatch(r"(?ai)(?!authorization:)([\w-]+): *([ -~]*[!-~]) *", text):
+        return match[1], match[2]
+    raise argparse.ArgumentTypeError(
+        "expected 'NAME: VALUE' in ASCII; credentials belong in --authorization-file"
+    )
 
 
 def _read_site_labels(path: Path, topology: Topology) -> dict[str, int]:

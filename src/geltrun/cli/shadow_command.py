@@ -108,19 +108,21 @@ def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:
     return settings.replace_cycle(cycle_s)
 
 
-def _measure_traffic(source: TrafficSource) -> Measurement:
-    measurement = asyncio.run(source.measure_traffic())
+def _check_measurement(measurement: Measurement) -> None:
+    """A running cluster only leaves out a bad series; at the start it means a wrong query."""
+    if measurement.errors:
+        raise InputError(measurement.errors[0])
     for warning in measurement.warnings:
         logger.warning("%s", warning)
     counts = measurement.series_counts
     print(f"Using {counts['used']:,} of {sum(counts.values()):,} series.", flush=True)
-    return measurement
 
 
 def _load_deployment(
     arguments: argparse.Namespace, topology: Topology, source: TrafficSource
 ) -> Deployment:
-    latest = _measure_traffic(source)
+    latest = asyncio.run(source.wait_for_traffic())
+    _check_measurement(latest)
     if arguments.deployment:
         deployment = read_deployment(arguments.deployment)
         _check_networks(arguments, topology, [deployment.network], arguments.deployment)
@@ -166,7 +168,7 @@ def _check_resumable(
 def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> None:
     """A source that has worked need not work now, so that a restart survives an outage."""
     try:
-        _measure_traffic(source)
+        _check_measurement(asyncio.run(source.measure_traffic()))
     except (InputError, RunError) as error:
         if source != read_json(directory.traffic_source_path, TrafficSource):
             raise

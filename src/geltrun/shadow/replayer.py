@@ -55,7 +55,7 @@ class _LiveReplayer:
         self._traffic = LiveTraffic(source.mapping.shape, context.settings, source.poll_s)
         self._has_polled = asyncio.Condition()
         self._series_counts: dict[str, int] = {}
-        self._warnings: tuple[str, ...] = ()
+        self._warnings: list[str] = []
         self._error: str | None = "the first poll of Prometheus is in progress"
         self._has_served_read = False
 
@@ -120,10 +120,11 @@ class _LiveReplayer:
             await self._has_polled.wait_for(lambda: self._traffic.polled_at_s > after_s)
 
     def _record_poll(self, measurement: Measurement) -> None:
-        for warning in measurement.warnings:
+        warnings = measurement.warnings + measurement.errors
+        for warning in warnings:
             if warning not in self._warnings:
                 logger.warning("%s", warning)
-        self._series_counts, self._warnings = measurement.series_counts, measurement.warnings
+        self._series_counts, self._warnings = measurement.series_counts, warnings
         self._traffic.add_poll(measurement.rate_gbps, time.time())
         own_gbps = np.zeros(measurement.rate_gbps.shape, np.float32)
         own_gbps[self._sites] = self._traffic.offered_gbps[self._sites]

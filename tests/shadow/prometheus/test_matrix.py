@@ -1,81 +1,177 @@
+"""Faults of counter collection. Unless stated, A sends 40 Gbps to B and scrapes are 1 s apart."""
+
 import asyncio
 import math
-from http.server import BaseHTTPRequestHandler, HTTPServer
-from threading import Thread
+import random
 from types import SimpleNamespace
 
 import numpy as np
 import pytest
 
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
-from geltrun.shadow.prometheus.client import CounterQuery, Series
-from geltrun.shadow.prometheus.matrix import LabelMapping, compute_rate, measure_matrix
-from geltrun.shadow.prometheus.source import TrafficSource
+from geltrun.shadow.prometheus.client import Series
+from geltrun.shadow.prometheus.matrix import LabelMapping, measure_matrix
+from geltrun.shadow.prometheus.source import TooFewSamplesError, TrafficSource
 
-MAPPING = LabelMapping("from", "to", None, 2, {"A": 0, "B": 1}, {})
-
-
-def build_series(gigabits, start_s=0, source="A", target="B"):
-    samples = [(time_s, each * BYTES_PER_GIGABIT) for time_s, each in enumerate(gigabits, start_s)]
-    return Series({"from": source, "to": target}, samples)
+MAPPING = LabelMapping("from", "to", None, 2, {"A": 0, "B": 1}, {}, (250.0, 250.0))
+INITIAL_BYTES = 10**15
+FAULT_TIME_S = 60
+POLL_TIMES_S = range(50, 130)
 
 
-@pytest.mark.parametrize("index", range(5))
-@pytest.mark.parametrize("stray_value", [0, -5, math.nan, math.inf])
-def test_a_stray_sample_never_changes_a_rate(index, stray_value):
-    gigabits = [100, 110, 120, 130, 140, 150, 160]
-    gigabits[-1 - index] = stray_value
-    assert compute_rate(build_series(gigabits).values, span_s=3) == pytest.approx(10)
+def count_bytes(time_s, rate_gbps=40):
+    return INITIAL_BYTES + rate_gbps * time_s * BYTES_PER_GIGABIT
+
+
+def count_half(time_s):
+    return count_bytes(time_s) / 2
+
+
+def build_series(get_value=count_bytes, times_s=range(130), **labels):
+    samples = [(time_s, get_value(time_s)) for time_s in times_s]
+    return Series({"from": "A", "to": "B"} | labels, samples)
+
+
+def build_faulty_series(get_faulty_value, duration_s, **labels):
+    def get_value(time_s):
+        is_faulty = 0 <= time_s - FAULT_TIME_S < duration_s
+        return get_faulty_value(time_s) if is_faulty else count_bytes(time_s)
+
+    return build_series(get_value, **labels)
+
+
+def build_source(fetch_series, poll_s=1):
+    return TrafficSource(SimpleNamespace(fetch_series=fetch_series, selector="m"), MAPPING, poll_s)
+
+
+def measure_traffic(all_series, time_s):
+    async def fetch_series(window_s, end_s):
+        return [
+            Series(series.metric, samples)
+            for series in all_series
+            if (samples := [each for each in series.values if 0 <= end_s - each[0] < window_s])
+        ]
+
+    return asyncio.run(build_source(fetch_series).measure_traffic(time_s))
+
+
+def list_polled_rates(*all_series):
+    return [measure_traffic(all_series, time_s).rate_gbps[0, 1] for time_s in POLL_TIMES_S]
+
+
+def assert_true_rate(*all_series, tolerance=1e-6):
+    np.testing.assert_allclose(list_polled_rates(*all_series), 40, rtol=tolerance)
+
+
+@pytest.mark.parametrize("duration_s", [1, 2])
+@pytest.mark.parametrize("value", [0, -5, math.nan, math.inf, 2**64 - 1])
+def test_a_stray_value_never_changes_a_rate(value, duration_s):
+    assert_true_rate(build_faulty_series(lambda _: value, duration_s))
+
+
+@pytest.mark.parametrize("error_bytes", [2**50, 100 * BYTES_PER_GIGABIT, -100 * BYTES_PER_GIGABIT])
+def test_an_outlier_never_changes_a_rate(error_bytes):
+    assert_true_rate(build_faulty_series(lambda time_s: count_bytes(time_s) + error_bytes, 1))
+
+
+def test_a_reset_never_changes_a_rate():
+    assert_true_rate(build_faulty_series(lambda t: count_bytes(t) - count_bytes(59.5), math.inf))
+
+
+@pytest.mark.parametrize("duration_s", [1, 2, 3])
+def test_a_recorded_sum_may_lack_one_router(duration_s):
+    assert_true_rate(build_faulty_series(count_half, duration_s))
+
+
+@pytest.mark.parametrize("duration_s", [2, 4, 6])
+@pytest.mark.parametrize("stall_time_s", [59, 59.3])
+def test_a_collector_may_stall_and_catch_up(stall_time_s, duration_s):
+    assert_true_rate(build_faulty_series(lambda _: count_bytes(stall_time_s), duration_s))
+
+
+@pytest.mark.parametrize("update_s", [1.1, 1.5, 2, 2.7, 3.5, 5, 7.3, 10, 15])
+def test_a_counter_may_be_updated_more_slowly_than_it_is_polled(update_s):
+    slow = build_series(lambda time_s: count_bytes(time_s // update_s * update_s))
+    assert_true_rate(slow, tolerance=0.05)
+    if update_s <= 10:
+        assert_true_rate(slow, build_series(**{"from": "B", "to": "A"}), tolerance=0.05)
+
+
+@pytest.mark.parametrize("overlap_s", [0, 1, 4, 30])
+def test_a_relabelled_series_counts_once(overlap_s):
+    old = build_series(lambda t: count_bytes(min(t, 59.5)), range(60 + overlap_s), alias="old")
+    assert_true_rate(old, build_series(times_s=range(60, 130), alias="new"))
+
+
+def test_traffic_that_moves_to_another_router_counts_once():
+    assert_true_rate(
+        build_series(lambda time_s: count_bytes(min(time_s, 59.5)), router="a1"),
+        build_series(lambda time_s: count_bytes(max(time_s, 59.5)), router="a2"),
+    )
+
+
+@pytest.mark.parametrize("gap_s", [1, 2, 5])
+def test_one_of_two_routers_may_miss_scrapes(gap_s):
+    times_s = [time_s + 0.4 for time_s in range(130) if not 0 <= time_s - FAULT_TIME_S < gap_s]
+    assert_true_rate(build_series(count_half), build_series(count_half, times_s, router="a2"))
+
+
+@pytest.mark.parametrize("label", ["prometheus_replica", "__replica__"])
+def test_replicas_count_once_and_one_may_fail(label):
+    assert_true_rate(build_series(times_s=range(70), **{label: "0"}), build_series(**{label: "1"}))
+
+
+@pytest.mark.parametrize(("new_gbps", "delay_s"), [(200, 2), (1, 2), (0, 7)])
+def test_a_true_change_is_followed(new_gbps, delay_s):
+    series = build_faulty_series(
+        lambda t: count_bytes(t - 60, new_gbps) + count_bytes(60) - INITIAL_BYTES, math.inf
+    )
+    expected = [new_gbps if time_s >= 60 + delay_s else 40 for time_s in POLL_TIMES_S]
+    rates = list_polled_rates(series, build_series(**{"from": "B", "to": "A"}))
+    assert rates == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(
-    ("gigabits", "expected_gbps"),
+    ("all_series", "message"),
     [
-        ([100, 110, 120, 3, 13], 10),  # a reset
-        ([100, 110, 120, 1e9, 140], 10),
-        ([100, 110, 120, 150, 180], 30),  # only the span counts
-        ([0, 0, 0], 0),
-        ([100], math.nan),
-        ([100, 3], math.nan),
+        ([build_series(lambda t: 5e9 * random.Random(t).uniform(0.97, 1.03))], "a gauge"),
+        ([build_series(lambda t: count_bytes(t, 80) % 2**32)], "a 32-bit counter"),
+        ([build_series(lambda t: 8 * count_bytes(t))], "expected a count of bytes"),
+        ([build_series(job=str(index)) for index in range(7)], "'A' sum to more than"),
+        ([build_series(lambda _: INITIAL_BYTES)], "no counter is increasing"),
+        ([build_series(lambda t: count_bytes(t // 30 * 30))], "--poll-seconds"),
     ],
 )
-def test_rates(gigabits, expected_gbps):
-    rate_gbps = compute_rate(build_series(gigabits).values, span_s=2)
-    assert rate_gbps == pytest.approx(expected_gbps, nan_ok=True)
+def test_series_that_give_no_true_rate_are_refused_with_the_cause(all_series, message):
+    for time_s in POLL_TIMES_S:
+        with pytest.raises(InputError, match=message):
+            measure_traffic(all_series, time_s)
 
 
-@pytest.mark.parametrize(("second_start_s", "expected_gbps"), [(1, 17), (3, 7)])
-def test_series_of_a_pair_sum_unless_one_replaces_the_other(second_start_s, expected_gbps):
-    series = [build_series([10, 20, 30]), build_series([40, 47], second_start_s)]
-    assert measure_matrix(series, MAPPING, 1).rate_gbps[0, 1] == pytest.approx(expected_gbps)
+def test_a_bad_series_leaves_the_other_pairs_measured():
+    bad = build_series(lambda time_s: 8 * count_bytes(time_s), **{"from": "B", "to": "A"})
+    measurement = measure_traffic([build_series(), bad], 60)
+    np.testing.assert_allclose(measurement.rate_gbps, [[np.nan, 40], [np.nan, np.nan]])
+    assert "'from': 'B'" in measurement.errors[0]
+
+
+def test_a_start_waits_for_the_samples_of_a_new_server():
+    async def fetch_series(window_s, time_s):
+        return [build_series(times_s=range(next(sample_counts)))]
+
+    sample_counts, source = iter([1, 1, 2, 2, 3, 3, 4]), build_source(fetch_series, poll_s=0.001)
+    with pytest.raises(TooFewSamplesError):
+        asyncio.run(source.measure_traffic())
+    assert asyncio.run(source.wait_for_traffic()).rate_gbps[0, 1] == pytest.approx(40)
 
 
 def test_the_history_omits_outages_and_fills_missing_pairs():
     async def fetch_series(window_s, time_s):
         return responses.pop(0) if responses else []
 
-    responses = [[build_series([1, 3]), build_series([1, 8], 0, "B", "A")]]
-    source = TrafficSource(SimpleNamespace(fetch_series=fetch_series), MAPPING, 1)
-    latest = measure_matrix([build_series([1, 5])], MAPPING, 1)
-    history = asyncio.run(source.fetch_history(latest, 3600))
-    np.testing.assert_allclose(history.rate_gbps, [[2, 7], [4, 7]])
-
-
-def test_a_token_is_sent_and_follows_no_redirect(tmp_path):
-    class Handler(BaseHTTPRequestHandler):
-        def do_POST(self):
-            headers.append(self.headers["Authorization"])
-            self.rfile.read(int(self.headers["Content-Length"]))
-            self.send_response(307)
-            self.send_header("Location", "/other")
-            self.end_headers()
-
-    headers = []
-    (tmp_path / "token").write_text("Bearer abc\n")
-    with HTTPServer(("127.0.0.1", 0), Handler) as server:
-        Thread(target=server.handle_request, daemon=True).start()
-        query = CounterQuery(f"http://127.0.0.1:{server.server_port}", "m", str(tmp_path / "token"))
-        with pytest.raises(RunError, match="status 307"):
-            asyncio.run(query.fetch_series(1))
-    assert headers == ["Bearer abc"]
+    reverse = build_series(lambda time_s: count_bytes(time_s, 7), **{"from": "B", "to": "A"})
+    responses = [[build_series(lambda time_s: count_bytes(time_s, 2)), reverse]]
+    latest = measure_matrix([build_series()], MAPPING, 1)
+    history = asyncio.run(build_source(fetch_series).fetch_history(latest, 3600))
+    np.testing.assert_allclose(history.rate_gbps, [[2, 7], [40, 7]])

@@ -4,7 +4,8 @@ A range selector returns each sample with the time of its scrape. An instant que
 time of the query instead, and ``rate()`` takes the recovery from a stray zero for traffic.
 """
 
-from dataclasses import dataclass
+import ssl
+from dataclasses import dataclass, field
 from http import HTTPStatus
 from pathlib import Path
 from typing import Literal
@@ -31,8 +32,10 @@ class _Matrix(msgspec.Struct, rename="camel"):
     result: list[Series]
 
 
-class _Response(msgspec.Struct):
+class _Response(msgspec.Struct, rename="camel"):
     data: _Matrix
+    warnings: list[str] = []  # for a plain selector, each is a store that did not respond
+    is_partial: bool = False  # the same, from VictoriaMetrics
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,8 @@ class CounterQuery:
     url: str
     selector: str
     authorization_path: str | None = None  # holds the value of the Authorization header
+    headers: dict[str, str] = field(default_factory=dict)
+    ca_path: str | None = None  # replaces the system's certificate authorities
 
     def __post_init__(self) -> None:
         try:
@@ -52,6 +57,10 @@ class CounterQuery:
                 "--prometheus must be http[s]://HOST[:PORT][/PATH];"
                 " credentials belong in --authorization-file"
             )
+        try:
+            ssl.create_default_context(cafile=self.ca_path)
+        except OSError as error:
+            raise InputError(f"cannot load --ca-file {self.ca_path}: {error}") from error
 
     async def fetch_series(self, window_s: float, time_s: float | None = None) -> list[Series]:
         """Return the samples of ``window_s`` up to ``time_s``, by default the server's time.
@@ -67,14 +76,14 @@ class CounterQuery:
                 f"{self.url.rstrip('/')}/api/v1/query",
                 method="POST",
                 body=urlencode(parameters),
-                headers=self._read_headers(),
+                headers=self.headers | self._read_authorization(),
+                ca_certs=self.ca_path,
                 request_timeout=QUERY_TIMEOUT_S,
                 follow_redirects=False,
                 raise_error=False,
             )
             if response.code == HTTPStatus.OK:
-                # Prometheus encodes a value as a string, which the lax mode converts.
-                return msgspec.json.decode(response.body, type=_Response, strict=False).data.result
+                return self._decode_series(response.body)
         except (OSError, HTTPClientError, msgspec.DecodeError) as error:
             raise RunError(f"cannot query Prometheus at {self.url}: {error}") from error
         detail = ascii(shorten_message(response.body.decode(errors="replace").strip()))
@@ -85,7 +94,16 @@ class CounterQuery:
             )
         raise RunError(f"Prometheus at {self.url} returned status {response.code}: {detail}")
 
-    def _read_headers(self) -> dict[str, str]:
+    def _decode_series(self, body: bytes) -> list[Series]:
+        # A value is a string. The lax mode converts it, unless it has a plus sign.
+        body = body.replace(b'"+Inf"]', b'"Inf"]')
+        response = msgspec.json.decode(body, type=_Response, strict=False)
+        if response.warnings or response.is_partial:
+            detail = shorten_message(ascii(response.warnings))
+            raise RunError(f"Prometheus at {self.url} returned a partial result: {detail}")
+        return response.data.result
+
+    def _read_authorization(self) -> dict[str, str]:
         """The file is read for each query, so that a token can be rotated."""
         if self.authorization_path is None:
             return {}

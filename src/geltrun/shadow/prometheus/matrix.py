@@ -1,21 +1,24 @@
 """Convert the samples of byte counters to one traffic matrix."""
 
-import math
 from collections import defaultdict
-from collections.abc import Iterable, Sequence
-from dataclasses import dataclass
+from collections.abc import Iterable
+from dataclasses import dataclass, field
 from functools import cache
-from typing import NamedTuple
+from operator import attrgetter
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
-from geltrun.model.limits import MAX_RATE_GBPS
-from geltrun.model.traffic import BYTES_PER_GIGABIT, Demands
+from geltrun.model.errors import InputError
+from geltrun.model.traffic import Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
+from geltrun.shadow.prometheus.counters import ByteCounter, parse_counter, sum_rates
+
+# Counters that repeat values are negligible if they grow by less, in polls of the total traffic.
+MIN_SLOW_GROWTH_POLLS = 0.01
 
 
 @dataclass(frozen=True)
@@ -26,6 +29,8 @@ class LabelMapping:
     site_count: int
     site_index: dict[str, int]  # by label value
     class_index: dict[str, int]  # by label value in lower case
+    # [site], the most that it can send. Absent from older files; each start writes it anew.
+    max_gbps: tuple[float, ...] = field(default=(), compare=False)
 
     @property
     def shape(self) -> tuple[int, ...]:
@@ -36,27 +41,56 @@ class LabelMapping:
 @dataclass(frozen=True, eq=False, repr=False)
 class Measurement:
     rate_gbps: FloatArray  # of LabelMapping.shape; NaN for a pair without a rate
-    series_counts: dict[str, int]  # by "used", "no_rate", "local" and "unknown_site"
-    warnings: tuple[str, ...]
+    series_counts: dict[str, int]  # by state
+    warnings: list[str]
+    errors: list[str]  # one example of each reason why traffic between two sites is left out
+    has_slow_counters: bool
 
     @property
     def is_empty(self) -> bool:
-        return bool(np.isnan(self.rate_gbps).all())
-
-
-class _SeriesRate(NamedTuple):
-    first_time_s: float
-    last_time_s: float
-    rate_gbps: float
+        return not (self.rate_gbps > 0).any()
 
 
 def measure_matrix(
     all_series: Iterable[Series], mapping: LabelMapping, span_s: float
 ) -> Measurement:
-    """Return each pair's rate over the last ``span_s``: the sum of the rates of its series."""
-    counts = {"used": 0, "no_rate": 0, "local": 0, "unknown_site": 0}
+    """Return each pair's rate over ``span_s``: the sum over its series, without their replicas."""
+    counts = dict.fromkeys(("used", "no_rate", "local", "unknown_site"), 0)
+    pair_series, warnings = _group_by_pair(all_series, mapping, counts)
+    rate_gbps, errors, slow_gigabits = np.full(mapping.shape, np.nan), dict[str, str](), 0.0
+    for pair, members in pair_series.items():
+        replicas = defaultdict[object, list[ByteCounter]](list)
+        for series in members:
+            try:
+                counter = parse_counter(series.values, mapping.max_gbps[pair[0]])
+            except InputError as error:
+                errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
+                counter = ByteCounter([])
+            counts["used" if counter.increments else "no_rate"] += 1
+            slow_gigabits += counter.growth_gigabits if counter.min_span_s else 0.0
+            if counter.increments:
+                labels = (label for label in series.metric.items() if "replica" not in label[0])
+                replicas[frozenset(labels)].append(counter)
+        if newest := [max(each, key=attrgetter("end_s")) for each in replicas.values()]:
+            rate_gbps[pair] = sum_rates(newest, span_s)
+    site_gbps = np.nansum(rate_gbps.reshape(mapping.site_count, -1), axis=1)
+    if (is_impossible := site_gbps > mapping.max_gbps).any():
+        rate_gbps[is_impossible] = np.nan
+        names = [name for name, site in mapping.site_index.items() if is_impossible[site]]
+        errors["sum"] = (
+            f"the series from {format_names(names)} sum to more than their site's links can send;"
+            " expected --query to select each counter once"
+        )
+    has_slow_counters = slow_gigabits > MIN_SLOW_GROWTH_POLLS * span_s * site_gbps.sum()
+    return Measurement(rate_gbps, counts, warnings, list(errors.values()), has_slow_counters)
+
+
+def _group_by_pair(
+    all_series: Iterable[Series], mapping: LabelMapping, counts: dict[str, int]
+) -> tuple[dict[tuple[int, ...], list[Series]], list[str]]:
+    """Return the series by matrix index, and warnings. Add the other series to ``counts``."""
     unknown_values = defaultdict[str, set[str]](set)  # by label
-    pair_rates = defaultdict[tuple[int, ...], list[_SeriesRate]](list)
+    pair_series = defaultdict(list)
 
     @cache
     def find_index(label: str, value: str) -> int | None:
@@ -75,42 +109,13 @@ def measure_matrix(
             counts["unknown_site"] += 1
         elif pair[0] == pair[-1]:
             counts["local"] += 1
-        elif math.isnan(series_gbps := compute_rate(series.values, span_s)):
-            counts["no_rate"] += 1
         else:
-            counts["used"] += 1
-            times_s = series.values[0][0], series.values[-1][0]
-            pair_rates[pair].append(_SeriesRate(*times_s, series_gbps))
-    rate_gbps = np.full(mapping.shape, np.nan)
-    for pair, rates in pair_rates.items():
-        # A series that ended before another began is the same counter, with its earlier labels.
-        start_s = max(rates).first_time_s
-        rate_gbps[pair] = sum(each.rate_gbps for each in rates if each.last_time_s >= start_s)
-    rate_gbps[rate_gbps >= MAX_RATE_GBPS] = np.nan
-    warnings = tuple(
+            pair_series[pair].append(series)
+    return pair_series, [
         f"label {label!r} has the unknown values {format_names(sorted(values))}, whose series "
         + ("count as class default" if label == mapping.class_label else "are ignored")
         for label, values in sorted(unknown_values.items())
-    )
-    return Measurement(rate_gbps, counts, warnings)
-
-
-def compute_rate(samples: Sequence[tuple[float, float]], span_s: float) -> float:
-    """Return the Gbps over the newest valid increments that cover ``span_s``; NaN without any.
-
-    A decrease is a reset, a wrap or a stray value. The increments on both sides of it are invalid
-    too, because one of them has the stray value as its other end. So is an increment from 0.
-    """
-    byte_count = duration_s = 0.0
-    for index in range(len(samples) - 1, 0, -1):
-        (start_s, start), (end_s, end) = samples[index - 1 : index + 1]
-        before = samples[index - 2][1] if index > 1 else 0.0
-        after = samples[index + 1][1] if index + 1 < len(samples) else end
-        if 0 <= before <= start <= end <= after < math.inf and (start > 0 or end == 0):
-            byte_count, duration_s = byte_count + end - start, duration_s + (end_s - start_s)
-            if duration_s + (end_s - start_s) / 2 >= span_s:
-                break
-    return byte_count / (duration_s * BYTES_PER_GIGABIT) if duration_s > 0 else math.nan
+    ]
 
 
 def build_demands(rate_gbps: FloatArray) -> Demands:

@@ -1,7 +1,9 @@
 """The live traffic of a network, and its history."""
 
 import asyncio
+import logging
 import time
+from contextlib import suppress
 from dataclasses import dataclass
 from typing import Literal
 
@@ -19,9 +21,16 @@ from geltrun.shadow.prometheus.matrix import (
     measure_matrix,
 )
 
-# A query covers this many poll intervals, which leaves a valid increment beside a reset's three.
-WINDOW_POLL_COUNT = 5
+# In poll intervals. The long window is queried only if counters are updated too slowly for the
+# short one. With the default poll, they hold one and four updates of a five-minute collector.
+WINDOW_POLL_COUNTS = 12, 48
 HISTORY_ROW_COUNT = 48
+
+logger = logging.getLogger(__name__)
+
+
+class TooFewSamplesError(InputError):
+    """The series may be valid, but have not changed often enough to give a rate."""
 
 
 @dataclass(frozen=True)
@@ -31,35 +40,43 @@ class TrafficSource:
     poll_s: float
     format_version: Literal[1] = 1
 
-    @property
-    def window_s(self) -> float:
-        return WINDOW_POLL_COUNT * self.poll_s
-
-    async def measure_traffic(self) -> Measurement:
-        """Raise ``InputError`` or ``RunError`` unless some pair has a rate."""
-        series = await self.query.fetch_series(self.window_s)
-        measurement = await asyncio.to_thread(measure_matrix, series, self.mapping, self.poll_s)
-        if not measurement.is_empty:
-            return measurement
-        if not series:
-            cause = f"it matches no sample of the last {self.window_s:g} s"
-        elif measurement.series_counts["no_rate"]:
-            cause = (
-                f"no series has two valid samples in the last {self.window_s:g} s;"
-                " --poll-seconds must be at least the scrape interval"
+    async def measure_traffic(self, time_s: float | None = None) -> Measurement:
+        """Raise ``InputError`` or ``RunError`` unless some pair has traffic."""
+        prefix = f"query {self.query.selector!r} gives no rate between two sites"
+        for poll_count in WINDOW_POLL_COUNTS:
+            window_s = poll_count * self.poll_s
+            if not (series := await self.query.fetch_series(window_s, time_s)):
+                raise InputError(f"{prefix}: it matches no sample of the last {window_s:g} s")
+            result = await asyncio.to_thread(measure_matrix, series, self.mapping, self.poll_s)
+            if not (result.is_empty or result.has_slow_counters):
+                break
+        if not result.is_empty:
+            return result
+        if result.series_counts["no_rate"] + result.series_counts["used"] and not result.errors:
+            raise TooFewSamplesError(
+                f"{prefix}: no counter is increasing, with 3 valid updates"
+                f" in the last {window_s:g} s ({poll_count} times --poll-seconds)"
             )
-        else:
-            labels = f"its series have the labels {format_names(series[0].metric)}"
-            cause = "; ".join([labels, *measurement.warnings])
-        raise InputError(f"query {self.query.selector!r} gives no rate between two sites: {cause}")
+        labels = f"its series have the labels {format_names(series[0].metric)}"
+        raise InputError(f"{prefix}: {'; '.join(result.errors or [labels, *result.warnings])}")
+
+    async def wait_for_traffic(self) -> Measurement:
+        """Like ``measure_traffic``, but give new series the time to fill the long window."""
+        for _ in range(WINDOW_POLL_COUNTS[-1]):
+            try:
+                return await self.measure_traffic()
+            except TooFewSamplesError as error:
+                logger.warning("%s; retrying", error)
+                await asyncio.sleep(self.poll_s)
+        return await self.measure_traffic()
 
     async def fetch_history(self, latest: Measurement, duration_s: float) -> TrafficSeries:
         """Return evenly spaced matrices that end with ``latest``, without the times of no data."""
         now_s, step_s, rows = time.time(), duration_s / HISTORY_ROW_COUNT, []
         ages = range(HISTORY_ROW_COUNT - 1, 0, -1)
         for age in tqdm(ages, "Reading the history", leave=False, disable=None):
-            series = await self.query.fetch_series(self.window_s, now_s - age * step_s)
-            if not (measurement := measure_matrix(series, self.mapping, self.poll_s)).is_empty:
+            with suppress(InputError):
+                measurement = await self.measure_traffic(now_s - age * step_s)
                 rows.append(build_demands(measurement.rate_gbps))
         rows.append(build_demands(latest.rate_gbps))
         total_gbps, row_count = np.zeros((2, *self.mapping.shape))

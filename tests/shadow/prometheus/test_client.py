@@ -1,0 +1,109 @@
+"""The options of a query, against an HTTP server on loopback."""
+
+import argparse
+import asyncio
+import json
+import math
+import ssl
+import subprocess
+from contextlib import contextmanager
+from http.server import BaseHTTPRequestHandler, HTTPServer
+from threading import Thread
+
+import pytest
+
+from geltrun.cli import shadow_command
+from geltrun.cli.prometheus_options import build_traffic_source
+from geltrun.model.classes import TrafficClass
+from geltrun.model.errors import InputError, RunError
+from tests.programs import require_program
+from tests.triangle_network import write_triangle
+
+VALUES = [[time_s, str(5e9 * time_s)] for time_s in range(1, 6)]  # 40 Gbps
+
+
+@contextmanager
+def serve_response(values=VALUES, status=200, tls_context=None, **fields):
+    """Yield the server's URL, and the list of its requests' headers."""
+    series = {"metric": {"source": "A", "target": "B", "color": "50"}, "values": values}
+    body, requests = {"data": {"resultType": "matrix", "result": [series]}} | fields, []
+
+    class Handler(BaseHTTPRequestHandler):
+        def do_POST(self):
+            requests.append(self.headers)
+            self.rfile.read(int(self.headers["Content-Length"]))
+            self.send_response(status)
+            self.send_header("Location", "/other")
+            self.send_header("Content-Length", str(len(json.dumps(body))))
+            self.end_headers()
+            self.wfile.write(json.dumps(body).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
+        Thread(target=server.serve_forever, args=(0.01,), daemon=True).start()
+        yield f"{'https' if tls_context else 'http'}://127.0.0.1:{server.server_port}", requests
+        server.shutdown()
+
+
+@pytest.fixture
+def measure_rates(tmp_path):
+    def measure_with_options(url, *options):
+        parser = argparse.ArgumentParser()
+        shadow_command.add_arguments(parser)
+        arguments = parser.parse_args(["links.csv", "--prometheus", url, "--query", "m", *options])
+        source = build_traffic_source(arguments, write_triangle(tmp_path), None, 300)
+        return asyncio.run(source.measure_traffic()).rate_gbps
+
+    return measure_with_options
+
+
+def test_headers_are_sent_and_follow_no_redirect(measure_rates, tmp_path):
+    (tmp_path / "token").write_text("Bearer abc\n")
+    options = "--authorization-file", str(tmp_path / "token"), "--header", "X-Scope-OrgID: a|b"
+    with serve_response(status=307) as (url, requests), pytest.raises(RunError, match="status 307"):
+        measure_rates(url, *options)
+    [headers] = requests
+    assert (headers["Authorization"], headers["X-Scope-OrgID"]) == ("Bearer abc", "a|b")
+
+
+@pytest.mark.parametrize("header", ["secret", "A: secret\r\nB: c", "authorization: Bearer secret"])
+def test_a_bad_header_is_refused_and_not_printed(measure_rates, header, capsys):
+    with serve_response() as (url, _), pytest.raises(SystemExit):
+        measure_rates(url, "--header", header)
+    error = capsys.readouterr().err
+    assert "NAME: VALUE" in error and "secret" not in error
+
+
+def test_a_private_authority_is_trusted_only_if_it_is_named(measure_rates, tmp_path):
+    certificate, key = str(tmp_path / "certificate.pem"), str(tmp_path / "key.pem")
+    options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
+    command = [require_program("openssl"), *options.split(), "-out", certificate, "-keyout", key]
+    subprocess.run(command, check=True)
+    tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    tls_context.load_cert_chain(certificate, key)
+    with serve_response(tls_context=tls_context) as (url, _):
+        assert measure_rates(url, "--ca-file", certificate)[0, 1] == pytest.approx(40)
+        with pytest.raises(RunError, match="CERTIFICATE_VERIFY_FAILED"):
+            measure_rates(url)
+        with pytest.raises(InputError, match="cannot load --ca-file"):
+            measure_rates(url, "--ca-file", key)
+
+
+@pytest.mark.parametrize("fields", [{"warnings": ["remote_read: refused"]}, {"isPartial": True}])
+def test_a_partial_result_is_no_sample(measure_rates, fields):
+    with serve_response(**fields) as (url, _), pytest.raises(RunError, match="a partial result"):
+        measure_rates(url)
+
+
+@pytest.mark.parametrize("text", ["+Inf", "-Inf", "NaN"])
+def test_a_sample_that_is_not_finite_is_skipped(measure_rates, text):
+    with serve_response([*VALUES[:2], [3, text], *VALUES[3:]]) as (url, _):
+        assert measure_rates(url)[0, 1] == pytest.approx(40)
+
+
+def test_a_default_color_is_a_class_label(measure_rates):
+    with serve_response() as (url, _):
+        rate_gbps = measure_rates(url, "--class-label", "color")
+    assert rate_gbps[0, TrafficClass.BULK, 1] == pytest.approx(40)
+    assert math.isnan(rate_gbps[0, TrafficClass.DEFAULT, 1])
