@@ -56,6 +56,9 @@ class Daemon:
         """Return [(weight, labels), ...] by (route target, endpoint)."""
         return dict(map(decode_policy, self._list_paths()))
 
+    def read_colors(self):
+        return sorted(path.nlri.value.color for path in self._list_paths())
+
     def read_binding_sids(self):
         return [
             int.from_bytes(each.bsid.value.sid) >> 12

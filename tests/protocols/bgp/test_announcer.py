@@ -10,6 +10,7 @@ from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_ALLOWANCE, Plan, PolicyTable, Routing
+from geltrun.model.segments import Identifiers
 from geltrun.node.transport import Connector
 from geltrun.protocols.bgp.announcer import WATCH_REQUEST, Announcer, open_api_channel
 from geltrun.protocols.rpc.clients import RouterClient
@@ -85,6 +86,41 @@ def test_only_changes_reach_the_receiver(daemons):
     other_slice.record_acknowledged(build_plan(7, 2, large))
     send_changes(other_slice, speaker)
     wait_for_policies(receiver, {7: replace(large, weight=np.uint32(paths.path_demand == 0))})
+
+
+def test_a_restart_withdraws_its_old_colors_and_no_foreign_policy(daemons, monkeypatch):
+    def start_announcer(color, planned_sites, is_connecting=True):
+        announcer = Announcer([0, 5], 20.0, Identifiers(colors=(color + 1, color, color + 2)))
+        for site in planned_sites:
+            announcer.record_acknowledged(build_plan(site, 1, TABLE))
+        send_changes(announcer, speaker, is_connecting=is_connecting)
+        return announcer
+
+    speaker, receiver = daemons
+    with monkeypatch.context() as patch:
+        patch.setattr("geltrun.protocols.bgp.announcer.PATH_ID", 0)
+        start_announcer(900, [0], False)  # as another program with the same distinguisher
+        start_announcer(100, [0], False)  # as version 0.3.0
+    start_announcer(100, [0, 5])
+    wait_until(lambda: receiver.read_colors() == [100, 100, 100, 100, 900, 900])
+    restarted = start_announcer(300, [0])
+    wait_until(lambda: receiver.read_colors() == [100, 100, 300, 300, 900, 900])
+    send_changes(restarted, speaker, now_s=20.0)
+    wait_until(lambda: receiver.read_colors() == [300, 300, 900, 900])
+
+
+def test_the_later_leader_wins_and_a_deposed_one_withdraws(daemons):
+    """At equal LOCAL_PREF, a daemon prefers its own route to its peer's."""
+    old_leader, new_leader = Announcer([0], 0.0), Announcer([0], math.inf)
+    moved = replace(TABLE, weight=np.uint32([1, 5, 0, 0, 2]))
+    old_leader.record_acknowledged(build_plan(0, 1, TABLE), election_round=7)
+    new_leader.record_acknowledged(build_plan(0, 2, moved), election_round=8)
+    send_changes(old_leader, daemons[0])
+    send_changes(new_leader, daemons[1])
+    wait_for_policies(daemons[0], {0: moved})
+    new_leader.withdraw_all()
+    assert send_changes(new_leader, daemons[1]) == 2
+    wait_for_policies(daemons[0], {0: TABLE})
 
 
 def test_gobgp_accepts_the_watch_request(daemons):

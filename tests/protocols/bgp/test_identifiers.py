@@ -8,7 +8,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 from geltrun.ops.formats.identifiers_csv import import_identifiers
-from geltrun.protocols.bgp.sr_policy import decode_headend, encode_policies
+from geltrun.protocols.bgp.sr_policy import decode_nlri, encode_policies
 from geltrun.protocols.gnmi.tree import build_columns
 from geltrun.storage.identifiers import read_identifiers, write_identifiers
 from geltrun.storage.run_directory import RunDirectory
@@ -30,7 +30,7 @@ def test_both_protocols_use_the_files_and_invent_no_label(tmp_path):
     [(nlri, sub_tlvs)] = encode_policies(0, TABLE, identifiers).items()
     assert nlri == bytes.fromhex("60 00000000 ee6b2800 c0000202")
     assert sub_tlvs.startswith(bytes.fromhex("0d 06 00 00 03a9a000"))  # binding SID 15002
-    assert (decode_headend(nlri, identifiers), decode_headend(nlri)) == (0, None)
+    assert decode_nlri(nlri) == (0, 4_000_000_000)
 
     columns = {each.path.rpartition("/")[2]: each for each in build_columns(topology, identifiers)}
     state = SimpleNamespace(policies=TABLE)

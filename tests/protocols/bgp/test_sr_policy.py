@@ -1,10 +1,12 @@
+from ipaddress import IPv4Address
+
 import numpy as np
 
 from geltrun.model.limits import MAX_LINK_COUNT
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 from geltrun.model.segments import FIRST_ADJACENCY_LABEL
-from geltrun.protocols.bgp.sr_policy import build_attributes, decode_headend, encode_policies
+from geltrun.protocols.bgp.sr_policy import build_attributes, decode_nlri, encode_policies
 
 
 def test_a_policy_has_the_layout_of_rfc_9830():
@@ -12,7 +14,10 @@ def test_a_policy_has_the_layout_of_rfc_9830():
     paths = PathSet.from_lists([[[0, 3], [1]]])
     table = PolicyTable(np.int32([2]), np.ones(1), paths, np.uint32([7, 0]))
     [(nlri, segment_lists)] = encode_policies(5, table).items()
-    _, _, route_target, tunnel = build_attributes(5, segment_lists)
+    *_, local_pref, route_target, tunnel = build_attributes(
+        IPv4Address("10.0.0.6"), segment_lists, 2
+    )
+    assert local_pref == bytes.fromhex("40 05 04 00000066")
     assert nlri == bytes.fromhex("60 00000005 00000064 0a000003")
     assert route_target == bytes.fromhex("c0 10 08 01 02 0a000006 0000")
     assert tunnel == bytes.fromhex(
@@ -30,8 +35,7 @@ def test_each_class_of_an_endpoint_is_a_policy_of_its_own_color():
     paths = PathSet.from_lists([[[0]], [[0]], [[1]]])
     table = PolicyTable.from_flows(np.int32([2, 2, 2]), paths, np.ones(3), np.int8([0, 1, 2]))
     nlris = encode_policies(5, table)
-    assert [int.from_bytes(nlri[5:9]) for nlri in nlris] == [200, 100, 50]
-    assert set(map(decode_headend, nlris)) == {5}
+    assert list(map(decode_nlri, nlris)) == [(5, 200), (5, 100), (5, 50)]
 
 
 def test_every_adjacency_label_is_unreserved_and_has_20_bits():

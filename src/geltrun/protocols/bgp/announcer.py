@@ -9,6 +9,7 @@ import logging
 import time
 from collections.abc import Iterable
 from contextlib import suppress
+from functools import partial
 
 import grpc
 
@@ -23,6 +24,11 @@ CALL_TIMEOUT_S = 30.0
 FAMILY = gobgp_pb2.Family(afi=sr_policy.AFI_IPV4, safi=sr_policy.SAFI_SR_POLICY)
 # GoBGP requires a kind of event, and those of peers are the rarest.
 WATCH_REQUEST = gobgp_pb2.WatchEventRequest(peer={})
+# The path identifier by which a controller recognizes its policies, whatever their color.
+# GoBGP does not send it to peers.
+PATH_ID = int.from_bytes(b"gelt")
+
+_Paths = dict[tuple[bytes, int], tuple[bytes, ...]]  # attributes by (NLRI, path identifier)
 
 logger = logging.getLogger(__name__)
 
@@ -37,15 +43,22 @@ class Announcer:
         """An earlier process's policies stay until replaced, or until ``inherited_until_s``."""
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
+        self._election_round = 0
         self._plans: dict[int, Plan] = {}
-        # What the daemon holds, by site: the table, and its segment lists by NLRI.
+        # What the daemon holds, by site: the table, and its encoding.
         self._announced_tables: dict[int, PolicyTable] = {}
-        self._announced: dict[int, dict[bytes, bytes]] = {site: {} for site in sites}
+        self._announced: dict[int, _Paths] = {site: {} for site in sites}
 
-    def record_acknowledged(self, plan: Plan) -> None:
+    def record_acknowledged(self, plan: Plan, election_round: int = 0) -> None:
+        """Peers prefer a later ``election_round`` to what a failed instance's GoBGP announces."""
+        if election_round > self._election_round:
+            self._election_round, self._announced_tables = election_round, {}
         # Replies can arrive out of order.
         if plan.version >= self._plans.get(plan.headend, plan).version:
             self._plans[plan.headend] = plan
+
+    def withdraw_all(self) -> None:
+        self._plans, self._inherited_until_s = {}, 0.0
 
     async def run_forever(self, api_port: int) -> None:
         while True:
@@ -70,9 +83,10 @@ class Announcer:
         request = gobgp_pb2.ListPathRequest(family=FAMILY, enable_only_binary=True)
         async for response in stub.ListPath(request, timeout=CALL_TIMEOUT_S):
             for path in response.destination.paths:
-                site = sr_policy.decode_headend(path.nlri_binary, self._identifiers)
-                if site in self._announced:
-                    self._announced[site][path.nlri_binary] = b""
+                site, color = sr_policy.decode_nlri(path.nlri_binary)
+                is_own = path.identifier == PATH_ID or color in self._identifiers.colors
+                if is_own and site in self._announced:
+                    self._announced[site][path.nlri_binary, path.identifier] = ()
 
     async def send_changes(self, stub: gobgp_pb2_grpc.GobgpApiStub, now_s: float) -> int:
         """Return the number of policies that were announced or withdrawn."""
@@ -81,13 +95,21 @@ class Announcer:
             table = self._get_intended_table(site, now_s)
             if table is None or table is self._announced_tables.get(site):
                 continue
-            intended = sr_policy.encode_policies(site, table, self._identifiers)
-            request = _build_changes(site, self._announced[site], intended, self._identifiers)
+            intended = self._encode_paths(site, table)
+            request = _build_changes(self._announced[site], intended)
+            # Before the call, during which the round may change. A failure rereads the table.
+            self._announced_tables[site], self._announced[site] = table, intended
             if request.paths:
                 await stub.AddPathStream([request], timeout=CALL_TIMEOUT_S)
-            self._announced_tables[site], self._announced[site] = table, intended
             change_count += len(request.paths)
         return change_count
+
+    def _encode_paths(self, site: int, table: PolicyTable) -> _Paths:
+        address = self._identifiers.get_address(site)
+        return {
+            (nlri, PATH_ID): sr_policy.build_attributes(address, content, self._election_round)
+            for nlri, content in sr_policy.encode_policies(site, table, self._identifiers).items()
+        }
 
     def _get_intended_table(self, site: int, now_s: float) -> PolicyTable | None:
         if plan := self._plans.get(site):
@@ -107,14 +129,11 @@ async def _wait_for_exit(stub: gobgp_pb2_grpc.GobgpApiStub) -> None:
             pass
 
 
-def _build_changes(
-    site: int, announced: dict[bytes, bytes], intended: dict[bytes, bytes], identifiers: Identifiers
-) -> gobgp_pb2.AddPathStreamRequest:
+def _build_changes(announced: _Paths, intended: _Paths) -> gobgp_pb2.AddPathStreamRequest:
     request = gobgp_pb2.AddPathStreamRequest()
-    for nlri, segment_lists in intended.items():
-        if announced.get(nlri) != segment_lists:
-            attributes = sr_policy.build_attributes(site, segment_lists, identifiers)
-            request.paths.add(family=FAMILY, nlri_binary=nlri, pattrs_binary=attributes)
-    for nlri in announced.keys() - intended.keys():
-        request.paths.add(family=FAMILY, nlri_binary=nlri, is_withdraw=True)
+    add_path = partial(request.paths.add, family=FAMILY)
+    for (nlri, path_id), attributes in intended.items() - announced.items():
+        add_path(nlri_binary=nlri, identifier=path_id, pattrs_binary=attributes)
+    for nlri, path_id in announced.keys() - intended.keys():
+        add_path(nlri_binary=nlri, identifier=path_id, is_withdraw=True)
     return request

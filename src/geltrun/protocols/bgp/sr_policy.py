@@ -2,6 +2,7 @@
 
 import logging
 import struct
+from ipaddress import IPv4Address
 
 import numpy as np
 
@@ -20,6 +21,7 @@ _NLRI = struct.Struct("!BII4s")  # length in bits, distinguisher, color, endpoin
 # Attributes are flags, type, length and value. GoBGP replaces next hop 0.0.0.0 with its address.
 _ORIGIN_IGP = bytes([0x40, 1, 1, 0])
 _NEXT_HOP_SELF = bytes([0x40, 3, 4, 0, 0, 0, 0])
+_LOCAL_PREF_HEADER, _DEFAULT_LOCAL_PREF = bytes([0x40, 5, 4]), 100
 _ROUTE_TARGET_HEADER = bytes([0xC0, 16, 8, 0x01, 0x02])
 _TUNNEL_ENCAPSULATION_HEADER = bytes([0xD0, 23])
 _SR_POLICY_TUNNEL_TYPE = 15
@@ -67,20 +69,21 @@ def encode_policies(
 
 
 def build_attributes(
-    headend: int, segment_lists: bytes, identifiers: Identifiers = DERIVED_IDENTIFIERS
-) -> list[bytes]:
+    headend: IPv4Address, segment_lists: bytes, election_round: int
+) -> tuple[bytes, ...]:
     """Return a policy's path attributes. The route target names the router that installs it."""
-    route_target = _ROUTE_TARGET_HEADER + identifiers.get_address(headend).packed + bytes(2)
+    local_pref = min(_DEFAULT_LOCAL_PREF + election_round, 2**32 - 1).to_bytes(4)
+    route_target = _ROUTE_TARGET_HEADER + headend.packed + bytes(2)
     sub_tlvs = _PREFERENCE_SUB_TLV + segment_lists
     lengths = struct.pack("!HHH", len(sub_tlvs) + 4, _SR_POLICY_TUNNEL_TYPE, len(sub_tlvs))
     tunnel = _TUNNEL_ENCAPSULATION_HEADER + lengths + sub_tlvs
-    return [_ORIGIN_IGP, _NEXT_HOP_SELF, route_target, tunnel]
+    return _ORIGIN_IGP, _NEXT_HOP_SELF, _LOCAL_PREF_HEADER + local_pref, route_target, tunnel
 
 
-def decode_headend(nlri: bytes, identifiers: Identifiers = DERIVED_IDENTIFIERS) -> int | None:
-    """Return the headend of an NLRI from ``encode_policies``, or None for another color."""
+def decode_nlri(nlri: bytes) -> tuple[int, int]:
+    """Return the headend and the color of an NLRI from ``encode_policies``."""
     _, distinguisher, color, _ = _NLRI.unpack_from(nlri)
-    return distinguisher if color in identifiers.colors else None
+    return distinguisher, color
 
 
 def _encode_segment_lists(

@@ -25,7 +25,7 @@ _sym_db = _symbol_database.Default()
 from google.protobuf import empty_pb2 as google_dot_protobuf_dot_empty__pb2
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n+geltrun/protocols/rpc/generated/gobgp.proto\x12\x05\x61pipb\x1a\x1bgoogle/protobuf/empty.proto\"9\n\x11WatchEventRequest\x12$\n\x04peer\x18\x01 \x01(\x0b\x32\x16.google.protobuf.Empty\"#\n\x06\x46\x61mily\x12\x0b\n\x03\x61\x66i\x18\x01 \x01(\r\x12\x0c\n\x04safi\x18\x02 \x01(\r\"f\n\x04Path\x12\x13\n\x0bis_withdraw\x18\x05 \x01(\x08\x12\x1d\n\x06\x66\x61mily\x18\t \x01(\x0b\x32\r.apipb.Family\x12\x13\n\x0bnlri_binary\x18\x14 \x01(\x0c\x12\x15\n\rpattrs_binary\x18\x15 \x03(\x0c\"2\n\x14\x41\x64\x64PathStreamRequest\x12\x1a\n\x05paths\x18\x03 \x03(\x0b\x32\x0b.apipb.Path\"L\n\x0fListPathRequest\x12\x1d\n\x06\x66\x61mily\x18\x03 \x01(\x0b\x32\r.apipb.Family\x12\x1a\n\x12\x65nable_only_binary\x18\t \x01(\x08\")\n\x0b\x44\x65stination\x12\x1a\n\x05paths\x18\x02 \x03(\x0b\x32\x0b.apipb.Path\";\n\x10ListPathResponse\x12\'\n\x0b\x64\x65stination\x18\x01 \x01(\x0b\x32\x12.apipb.Destination2\xd3\x01\n\x08GobgpApi\x12\x46\n\rAddPathStream\x12\x1b.apipb.AddPathStreamRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n\x08ListPath\x12\x16.apipb.ListPathRequest\x1a\x17.apipb.ListPathResponse0\x01\x12@\n\nWatchEvent\x12\x18.apipb.WatchEventRequest\x1a\x16.google.protobuf.Empty0\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n+geltrun/protocols/rpc/generated/gobgp.proto\x12\x05\x61pipb\x1a\x1bgoogle/protobuf/empty.proto\"9\n\x11WatchEventRequest\x12$\n\x04peer\x18\x01 \x01(\x0b\x32\x16.google.protobuf.Empty\"#\n\x06\x46\x61mily\x12\x0b\n\x03\x61\x66i\x18\x01 \x01(\r\x12\x0c\n\x04safi\x18\x02 \x01(\r\"z\n\x04Path\x12\x13\n\x0bis_withdraw\x18\x05 \x01(\x08\x12\x1d\n\x06\x66\x61mily\x18\t \x01(\x0b\x32\r.apipb.Family\x12\x12\n\nidentifier\x18\x12 \x01(\r\x12\x13\n\x0bnlri_binary\x18\x14 \x01(\x0c\x12\x15\n\rpattrs_binary\x18\x15 \x03(\x0c\"2\n\x14\x41\x64\x64PathStreamRequest\x12\x1a\n\x05paths\x18\x03 \x03(\x0b\x32\x0b.apipb.Path\"L\n\x0fListPathRequest\x12\x1d\n\x06\x66\x61mily\x18\x03 \x01(\x0b\x32\r.apipb.Family\x12\x1a\n\x12\x65nable_only_binary\x18\t \x01(\x08\")\n\x0b\x44\x65stination\x12\x1a\n\x05paths\x18\x02 \x03(\x0b\x32\x0b.apipb.Path\";\n\x10ListPathResponse\x12\'\n\x0b\x64\x65stination\x18\x01 \x01(\x0b\x32\x12.apipb.Destination2\xd3\x01\n\x08GobgpApi\x12\x46\n\rAddPathStream\x12\x1b.apipb.AddPathStreamRequest\x1a\x16.google.protobuf.Empty(\x01\x12=\n\x08ListPath\x12\x16.apipb.ListPathRequest\x1a\x17.apipb.ListPathResponse0\x01\x12@\n\nWatchEvent\x12\x18.apipb.WatchEventRequest\x1a\x16.google.protobuf.Empty0\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -37,15 +37,15 @@ if not _descriptor._USE_C_DESCRIPTORS:
   _globals['_FAMILY']._serialized_start=142
   _globals['_FAMILY']._serialized_end=177
   _globals['_PATH']._serialized_start=179
-  _globals['_PATH']._serialized_end=281
-  _globals['_ADDPATHSTREAMREQUEST']._serialized_start=283
-  _globals['_ADDPATHSTREAMREQUEST']._serialized_end=333
-  _globals['_LISTPATHREQUEST']._serialized_start=335
-  _globals['_LISTPATHREQUEST']._serialized_end=411
-  _globals['_DESTINATION']._serialized_start=413
-  _globals['_DESTINATION']._serialized_end=454
-  _globals['_LISTPATHRESPONSE']._serialized_start=456
-  _globals['_LISTPATHRESPONSE']._serialized_end=515
-  _globals['_GOBGPAPI']._serialized_start=518
-  _globals['_GOBGPAPI']._serialized_end=729
+  _globals['_PATH']._serialized_end=301
+  _globals['_ADDPATHSTREAMREQUEST']._serialized_start=303
+  _globals['_ADDPATHSTREAMREQUEST']._serialized_end=353
+  _globals['_LISTPATHREQUEST']._serialized_start=355
+  _globals['_LISTPATHREQUEST']._serialized_end=431
+  _globals['_DESTINATION']._serialized_start=433
+  _globals['_DESTINATION']._serialized_end=474
+  _globals['_LISTPATHRESPONSE']._serialized_start=476
+  _globals['_LISTPATHRESPONSE']._serialized_end=535
+  _globals['_GOBGPAPI']._serialized_start=538
+  _globals['_GOBGPAPI']._serialized_end=749
 # @@protoc_insertion_point(module_scope)

@@ -21,16 +21,18 @@ class Family(_message.Message):
     def __init__(self, afi: _Optional[int] = ..., safi: _Optional[int] = ...) -> None: ...
 
 class Path(_message.Message):
-    __slots__ = ("is_withdraw", "family", "nlri_binary", "pattrs_binary")
+    __slots__ = ("is_withdraw", "family", "identifier", "nlri_binary", "pattrs_binary")
     IS_WITHDRAW_FIELD_NUMBER: _ClassVar[int]
     FAMILY_FIELD_NUMBER: _ClassVar[int]
+    IDENTIFIER_FIELD_NUMBER: _ClassVar[int]
     NLRI_BINARY_FIELD_NUMBER: _ClassVar[int]
     PATTRS_BINARY_FIELD_NUMBER: _ClassVar[int]
     is_withdraw: bool
     family: Family
+    identifier: int
     nlri_binary: bytes
     pattrs_binary: _containers.RepeatedScalarFieldContainer[bytes]
-    def __init__(self, is_withdraw: bool = ..., family: _Optional[_Union[Family, _Mapping]] = ..., nlri_binary: _Optional[bytes] = ..., pattrs_binary: _Optional[_Iterable[bytes]] = ...) -> None: ...
+    def __init__(self, is_withdraw: bool = ..., family: _Optional[_Union[Family, _Mapping]] = ..., identifier: _Optional[int] = ..., nlri_binary: _Optional[bytes] = ..., pattrs_binary: _Optional[_Iterable[bytes]] = ...) -> None: ...
 
 class AddPathStreamRequest(_message.Message):
     __slots__ = ("paths",)
