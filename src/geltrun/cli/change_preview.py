@@ -35,9 +35,9 @@ async def fetch_model(
     client: OperatorClient, states: States, deployment: Deployment
 ) -> ClusterModel:
     network = deployment.network
-    controllers = await client.fetch_controller_states(network.slice_count)
+    controlled_slices = {node.index for node in await client.fetch_controller_states()}
     routers = await client.fetch_router_states(states.keys() & range(network.topology.site_count))
-    return ClusterModel.from_states(deployment, client.settings, routers, controllers.keys())
+    return ClusterModel.from_states(deployment, client.settings, routers, controlled_slices)
 
 
 @dataclass(frozen=True, eq=False)

@@ -70,17 +70,18 @@ async def _print_slices(client: OperatorClient) -> dict[NodeId, str]:
     network = client.catalog.read_active_network()
     states, controllers = await asyncio.gather(
         client.run_command(read_states(range(network.topology.site_count))),
-        client.fetch_controller_states(network.slice_count),
+        client.fetch_controller_states(),
     )
     if not states:
         raise RunError("no router responds")
     lagging_nodes = find_lagging_nodes(network, states, controllers)
     rows = []
     for index in range(network.slice_count):
-        state = controllers.get(index)
-        controller = "no response" if state is None else "frozen" if state.is_frozen else "planning"
-        if NodeId(Role.CONTROLLER, index) in lagging_nodes:
-            controller = "has not loaded its deployment"
+        nodes = {node for node in controllers if node.index == index}
+        if ready_nodes := nodes - lagging_nodes.keys():
+            controller = "frozen" if controllers[min(ready_nodes)].is_frozen else "planning"
+        else:
+            controller = "has not loaded its deployment" if nodes else "no response"
         texts = Counter(
             "has not loaded its deployment, and admits nothing"
             if NodeId(Role.ROUTER, site) in lagging_nodes

@@ -85,13 +85,17 @@ class OperatorClient:
         )
         return [state for state in await asyncio.gather(*calls) if state]
 
-    async def fetch_controller_states(self, slice_count: int) -> dict[int, ControllerState]:
-        """Return the states of the controllers that respond, by slice."""
-        states = await asyncio.gather(*map(self.fetch_controller_state, range(slice_count)))
-        return {index: state for index, state in enumerate(states) if state}
+    def list_controllers(self) -> list[NodeId]:
+        nodes = map(NodeId.from_name, self._connector.inventory.entries)
+        return [node for node in nodes if node.role is Role.CONTROLLER]
 
-    async def fetch_controller_state(self, slice_index: int) -> ControllerState | None:
-        node = NodeId(Role.CONTROLLER, slice_index)
+    async def fetch_controller_states(self) -> dict[NodeId, ControllerState]:
+        """Return the states of the controllers that respond."""
+        nodes = self.list_controllers()
+        states = await asyncio.gather(*map(self._fetch_controller_state, nodes))
+        return {node: state for node, state in zip(nodes, states, strict=True) if state}
+
+    async def _fetch_controller_state(self, node: NodeId) -> ControllerState | None:
         call = fetch_controller_state(self._get_channel(node), PROBE_TIMEOUT_S, wait_for_ready=True)
         return await _await_response(node, call)
 

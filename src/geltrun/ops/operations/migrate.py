@@ -27,7 +27,7 @@ def list_loaded_ids(states: States) -> list[str]:
 
 
 def find_lagging_nodes(
-    network: Network, states: States, controllers: Mapping[int, ControllerState]
+    network: Network, states: States, controllers: Mapping[NodeId, ControllerState]
 ) -> dict[NodeId, str]:
     """Return the nodes that have not applied the last step, with their slice's deployment ID."""
     lagging_nodes = {}
@@ -35,8 +35,9 @@ def find_lagging_nodes(
         for site in states.keys() & network.find_slice_sites(index):
             if states[site].selection != selection:
                 lagging_nodes[NodeId(Role.ROUTER, site)] = selection.active_id
-        if index in controllers and controllers[index].deployment_id != selection.active_id:
-            lagging_nodes[NodeId(Role.CONTROLLER, index)] = selection.active_id
+        for node, state in controllers.items():  # A controller of 0.3.0 reports no deployment.
+            if node.index == index and state.deployment_id not in ("", selection.active_id):
+                lagging_nodes[node] = selection.active_id
     return lagging_nodes
 
 
@@ -96,14 +97,13 @@ class Migration:
             client.extend_inventory(inventory)
         if not client.catalog.get_directory(target_id).exists():
             write_deployment(self._target, client.catalog.get_directory(target_id))
-        nodes = [NodeId(Role.ROUTER, site) for site in range(len(self._common_slices))]
-        nodes += [NodeId(Role.CONTROLLER, index) for index in range(self._source.slice_count)]
-        controllers = await client.fetch_controller_states(self._source.slice_count)
-        responses = {Role.ROUTER: ballot.states.keys(), Role.CONTROLLER: controllers.keys()}
-        self.skipped_nodes = [node for node in nodes if node.index not in responses[node.role]]
-        await asyncio.gather(*map(self._send_files, set(nodes).difference(self.skipped_nodes)))
+        controllers = await client.fetch_controller_states()
+        running_nodes = {*controllers, *(NodeId(Role.ROUTER, site) for site in ballot.states)}
+        routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
+        self.skipped_nodes = sorted({*client.list_controllers(), *routers} - running_nodes)
+        await asyncio.gather(*map(self._send_files, running_nodes))
         await client.run_command(ballot.acquire(create_version(), target_id))
-        return list(controllers)
+        return sorted({node.index for node in controllers})
 
     async def _send_files(self, node: NodeId) -> None:
         for deployment_id in {self._source_id, self._target.deployment_id}:
