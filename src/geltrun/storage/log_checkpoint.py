@@ -7,6 +7,7 @@ import msgspec
 
 from geltrun.model.events import (
     Event,
+    GrantsChanged,
     IntentChanged,
     LinkLoadChanged,
     LinkStatusChanged,
@@ -16,7 +17,12 @@ from geltrun.model.events import (
 )
 
 StateEvent = (
-    IntentChanged | LinkLoadChanged | LinkStatusChanged | MigrationStepApplied | SharesChanged
+    GrantsChanged
+    | IntentChanged
+    | LinkLoadChanged
+    | LinkStatusChanged
+    | MigrationStepApplied
+    | SharesChanged
 )
 
 

@@ -9,6 +9,7 @@ from geltrun.model import events
 from geltrun.model.deployment import Network
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.shares import ShareMode
 from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import find_arc, find_matches
@@ -212,6 +213,38 @@ def test_a_drained_member_is_told_apart_from_capacity(tmp_path, capsys):
     for site in 0, 1:
         run.install_plan(site, 1, 25)
     assert read_cause(run, capsys, 0) == "drain"
+
+
+def test_a_lapsed_grant_is_named_as_the_cause_and_as_an_event(tmp_path, capsys):
+    """Router 2 lends slice 0 a quarter of the bottleneck, which router 0 cannot use in cycle 1."""
+    run = RecordedRun(tmp_path, [[70, 10]] * 3)
+    run.log_router(0, events.SharesChanged(0, np.array([[1.0, 1.0], [0, 0]])))
+    run.log_router(2, events.SharesChanged(0, np.array([[0.75] * 3, [0.25] * 3])))
+    for time_s, mode, arc_count, limit_gbps in (
+        (1, ShareMode.DYNAMIC, 10, 50),
+        (3, ShareMode.DYNAMIC, 0, 70),
+        (110, ShareMode.DYNAMIC, 3, 50),
+        (210, ShareMode.STATIC, 0, 50),
+    ):
+        run.log_router(0, events.GrantsChanged(time_s, mode, arc_count))
+        run.install_plan(0, time_s, limit_gbps)
+    assert [read_cause(run, capsys, cycle) for cycle in range(2)] == ["none", "no_grant"]
+    [entry] = read_view(capsys, "events", tmp_path)["events"]
+    assert (entry["kind"], entry["start_cycle"], entry["end_cycle"]) == ("grants_lapsed", 1.1, 2.1)
+    modes = [read_view(capsys, "status", tmp_path, "--cycle", c)["share_modes"] for c in (1, 2)]
+    assert modes == [{"dynamic": 1, "static": 3}, {"static": 4}]
+
+
+def test_a_retired_circuit_is_neither_up_nor_down(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, faults=(Fault(FaultKind.LINK_DOWN, 3, 1),))
+    network = replace(run.deployment.network, topology=TOPOLOGY.fail_links([3]))
+    run.deployment = replace(run.deployment, network=network)
+    run.write_directory()
+    for cycle in range(2):
+        link = read_view(capsys, "show", tmp_path, "link", "s2", "s3", "--cycle", cycle)
+        assert [member["state"] for member in link["members"]] == ["up", "retired"]
+    status = read_view(capsys, "status", tmp_path)
+    assert (status["down_links"], status["unusable_links"]) == ([], None)
 
 
 def test_a_recovering_headend_is_told_apart_from_a_missing_path(tmp_path, capsys):

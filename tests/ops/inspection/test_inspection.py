@@ -3,13 +3,16 @@
 import asyncio
 import os
 import signal
+from dataclasses import replace
 
+import numpy as np
 import pytest
 from pytest import approx
 
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model.events import RolloutFinished
 from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Allowance
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.ops.inspection import polling
@@ -138,6 +141,7 @@ def test_a_frozen_slice_and_a_migrated_topology_are_shown(tmp_path, capsys):
             )
         )
         status = read_view(capsys, "status", directory)
+        assert status["share_modes"] == {"dynamic": 4}
         assert status["software_versions"] == {SOFTWARE_VERSION: 6}
         checks = check_run(RunDirectory(directory), EvaluationOptions(has_baselines=False))
         assert checks.operations["freezes"].status == "held"
@@ -198,3 +202,21 @@ def test_a_slice_at_its_share_is_told_apart_from_a_full_link(finished_run):
     snapshot.share[:, 2] /= 4
     demand = describe_demand(snapshot, 0, 2)
     assert (demand.limited_by, demand.limiting_link) == ("share", (B, C))
+
+
+@pytest.mark.parametrize(("granted_share", "expected"), [(0.0, "no_grant"), (0.9, "estimate")])
+def test_a_poll_is_judged_by_the_share_that_the_headend_has_in_force(
+    finished_run, granted_share, expected
+):
+    snapshot = replace(read_snapshot(finished_run, 1), is_live=True, read_estimate=lambda _: None)
+    snapshot.capacity_gbps[2] *= 4
+    router = snapshot.routers[0]
+    fraction, share = np.ones((2, len(snapshot.capacity_gbps)))
+    fraction[2] = router.compute_arc_load(len(share))[2] / snapshot.capacity_gbps[2]
+    share[2] = granted_share
+    snapshot.routers[0] = replace(
+        router, allowance=Allowance.from_dense(fraction), granted_share=share
+    )
+    demand = describe_demand(snapshot, 0, 2)
+    assert (demand.limited_by, demand.limiting_link) == (expected, (B, C))
+    assert demand.paths[0].headroom_gbps < 1e-6

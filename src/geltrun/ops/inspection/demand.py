@@ -21,6 +21,7 @@ from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
 from geltrun.ops.inspection.transit import compute_dropped_rates
+from geltrun.te.shares.settings import FLOOR_FRACTION
 
 FULL_USE = 0.95  # of a link's capacity or a slice's budget
 LOW_ESTIMATE = 0.97  # of the offered rate
@@ -35,6 +36,7 @@ class Cause(StrEnum):
     DRAIN = "drain"
     CAPACITY = "capacity"
     SHARE = "share"
+    NO_GRANT = "no_grant"
     SAFE_PLAN = "safe_plan"
     OLD_PLAN = "old_plan"
     ESTIMATE = "estimate"
@@ -52,6 +54,7 @@ EXPLANATIONS = {
     Cause.DRAIN: "the limiting link is full because members are drained",
     Cause.CAPACITY: "the limiting link is full",
     Cause.SHARE: "the limiting link has spare capacity, but the slice has used its share",
+    Cause.NO_GRANT: "the limiting link has spare capacity, but the headend has no current grant",
     Cause.SAFE_PLAN: "the headend has no current plan, and is held to its safe allowance",
     Cause.OLD_PLAN: "the slice is frozen, or its controller has missed a cycle",
     Cause.ESTIMATE: "the share has room, but the plan was computed for other traffic than this",
@@ -168,7 +171,13 @@ def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -
         return Cause.CAPACITY
     if snapshot.load_gbps[arc] >= FULL_USE * snapshot.usable_capacity_gbps[arc]:
         return Cause.DRAIN
-    return Cause.SHARE if path.share_use >= FULL_USE else _find_plan_cause(snapshot, pair, arc)
+    router = snapshot.routers[pair[0]]
+    if router.granted_share is not None and not router.granted_share[arc]:
+        return Cause.NO_GRANT
+    cause = Cause.SHARE if path.share_use >= FULL_USE else _find_plan_cause(snapshot, pair, arc)
+    if router.ungranted_arc_count and cause in (Cause.SHARE, Cause.ALLOWANCE):
+        return Cause.NO_GRANT
+    return cause
 
 
 def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cause:
@@ -253,11 +262,13 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     cluster = snapshot.cluster
     if cluster.manifest.settings.mode is not Mode.BUDGETED:
         return np.full_like(snapshot.capacity_gbps, np.nan)
-    share = snapshot.routers[source].granted_share
-    if share is None:
-        slice_index = cluster.network.site_slice[source]
-        share = snapshot.share[slice_index]
-        share = np.where(np.isnan(share), cluster.share[slice_index], share)
+    router, slice_index = snapshot.routers[source], cluster.network.site_slice[source]
+    share, policer_share = cluster.share[slice_index], snapshot.share[slice_index]
+    if router.granted_share is not None:
+        share = np.maximum(router.granted_share, FLOOR_FRACTION * share)
+    elif not snapshot.is_live:  # The logs hold only what each owner has granted.
+        granted_share = np.where(np.isnan(policer_share), share, policer_share)
+        share = np.minimum(granted_share, share) if router.ungranted_arc_count else granted_share
     return np.asarray(share * snapshot.usable_capacity_gbps)
 
 
@@ -273,10 +284,7 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     if router.allowance is None:
         allowance_gbps = _bound_allowance(snapshot, source)
     else:
-        # An allowance is expressed against the provisioned share, and scales with the current one.
-        share = snapshot.cluster.share[network.site_slice[source]]
-        fraction = router.allowance.to_dense(len(share)) / np.where(share > 0, share, np.inf)
-        allowance_gbps = fraction * budget_gbps
+        allowance_gbps = router.allowance.to_dense(len(budget_gbps)) * snapshot.usable_capacity_gbps
     headend_headroom_gbps = allowance_gbps - router.compute_arc_load(len(allowance_gbps))
     return np.asarray(np.fmin(slice_headroom_gbps, headend_headroom_gbps))
 

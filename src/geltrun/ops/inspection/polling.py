@@ -13,7 +13,7 @@ import numpy as np
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
-from geltrun.model.intent import IntentKind
+from geltrun.model.intent import Intent, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
@@ -83,6 +83,7 @@ class Poller:
             frozen_slices=snapshot.frozen_slices
             | {node.index for node, state in controllers.items() if state.is_frozen},
             software_versions=versions,
+            controllers=controllers,
         )
 
     def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
@@ -164,6 +165,7 @@ def _build_snapshot(
             share[:, state.outgoing_arc] = state.policer_share
         load_gbps[:, state.outgoing_arc] = state.slice_load_gbps
         drop_gbps[:, state.outgoing_arc] = state.policer_drop_gbps
+        records = (each for each in state.status.advertisements if isinstance(each, IntentRecord))
         routers[state.status.site] = RouterSnapshot(
             state.status.deployment_id,
             state.status.kind,
@@ -175,6 +177,7 @@ def _build_snapshot(
             decode_granted_share(units, topology.arc_count)
             if (units := state.status.granted_units)
             else None,
+            Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
         )
     return Snapshot(
         cluster,

@@ -214,6 +214,7 @@ class Recording:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
         offered_gbps = self._find_offered_rates(site, snapshot)
+        grants = self._find_grants(site, time_s)
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
             snapshot.cluster.deployment_id if is_added else self._find_deployment_id(site, time_s),
@@ -223,7 +224,14 @@ class Recording:
             sample.policies,
             None,
             resize_with_zeros(offered_gbps, topology.site_count),
+            share_mode=grants.mode,
+            ungranted_arc_count=grants.ungranted_arc_count,
         )
+
+    def _find_grants(self, site: int, time_s: float) -> events.GrantsChanged:
+        changes = self.history.logs.get_router_log(site).select_events(events.GrantsChanged)
+        default = events.GrantsChanged(time_s, self.settings.share_mode, 0)
+        return next((each for each in reversed(changes) if each.time_s <= time_s), default)
 
     def _find_offered_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
         if self.scenario:

@@ -10,8 +10,10 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.link_state import LinkState
+from geltrun.model.messages import ControllerState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.shares import ShareMode
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.ops.inspection.times import Calendar
@@ -66,7 +68,9 @@ class RouterSnapshot:
     policies: PolicyTable
     allowance: Allowance | None  # the logs do not record it
     offered_gbps: FloatArray  # [site] or [class, site]
-    granted_share: FloatArray | None = None  # [arc], of its slice; only a poll has it
+    granted_share: FloatArray | None = None  # [arc], 0 for the floor; only a poll has it
+    share_mode: ShareMode = ShareMode.STATIC
+    ungranted_arc_count: int = 0  # see events.GrantsChanged
 
     @property
     def has_lease(self) -> bool:
@@ -108,6 +112,7 @@ class Snapshot:
     frozen_slices: frozenset[int] = frozenset()
     frozen_at_s: dict[int, float] = field(default_factory=dict)  # by slice, where known
     software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
+    controllers: dict[NodeId, ControllerState] = field(default_factory=dict)  # likewise
     calendar: Calendar = field(default_factory=Calendar)
     # Returns the last estimate of a slice's controller. Only the logs have it.
     read_estimate: Callable[[int], Demands | None] = lambda _: None

@@ -10,12 +10,13 @@ import numpy as np
 from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES, Mode
-from geltrun.ops.inspection.search import get_link_sites
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.transit import compute_dropped_rates
 
 # Weights are rounded down to 1/65,536, so a demand that fits can lose this fraction.
 ROUNDING_LOSS = 1e-3
+
+MemberState = Literal["up", "drained", "down", "retired"]
 
 
 @dataclass(frozen=True)
@@ -37,7 +38,7 @@ class MemberRow:
     sites: tuple[str, str]
     capacity_gbps: float  # from the first site to the second
     latency_ms: float
-    state: Literal["up", "drained", "down"]
+    state: MemberState
 
 
 @dataclass(frozen=True)
@@ -81,6 +82,7 @@ class ClusterStatus:
     time: str
     cycle: int
     mode: Mode
+    share_modes: dict[str, int]  # routers by the share mode in force
     deployments: dict[str, int]  # routers by deployment ID
     software_versions: dict[str, int] | None  # routers and controllers by version
     offered_gbps: float | None
@@ -107,12 +109,14 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
     arcs = np.argsort(-snapshot.utilization, kind="stable")[:row_count]
     arcs = arcs[~np.isnan(snapshot.utilization[arcs])]
-    unusable_links = snapshot.link_state.down_links | snapshot.link_state.drained_links
+    down_links = snapshot.link_state.down_links - network.topology.retired_links
+    unusable_links = down_links | snapshot.link_state.drained_links - network.topology.retired_links
     return ClusterStatus(
         origin="live" if snapshot.is_live else "logs",
         time=snapshot.calendar.format_time(snapshot.time_s),
         cycle=snapshot.cycle,
         mode=snapshot.cluster.manifest.settings.mode,
+        share_modes=dict(Counter(router.share_mode.value for router in snapshot.routers.values())),
         deployments=dict(Counter(router.deployment_id for router in snapshot.routers.values())),
         software_versions=dict(Counter(snapshot.software_versions.values())) or None,
         offered_gbps=_sum_known(row.offered_gbps for row in slices),
@@ -120,7 +124,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         unreachable_gbps=_sum_known(snapshot.unreachable_gbps.values()),
         delivered_gbps=_compute_delivered_rate(snapshot),
         max_utilization=float(snapshot.utilization[arcs].max()) if len(arcs) else None,
-        down_links=sorted(snapshot.link_state.down_links),
+        down_links=sorted(down_links),
         drained_links=sorted(snapshot.link_state.drained_links),
         drained_sites=[names[site] for site in sorted(snapshot.link_state.drained_sites)],
         frozen_slices=sorted(snapshot.frozen_slices),
@@ -155,22 +159,26 @@ def describe_classes(
 
 
 def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow]:
-    topology, state = snapshot.cluster.network.topology, snapshot.link_state
+    topology = snapshot.cluster.network.topology
     return [
         MemberRow(
             link,
             topology.get_link_name(link),
-            get_link_sites(topology, link),
+            topology.get_link_sites(link),
             float(topology.link_capacity_gbps[link]),
             float(topology.link_latency_ms[link]),
-            "down"
-            if link in state.down_links
-            else "drained"
-            if link in state.drained_links
-            else "up",
+            _get_member_state(snapshot, link),
         )
         for link in links
     ]
+
+
+def _get_member_state(snapshot: Snapshot, link: int) -> MemberState:
+    if link in snapshot.cluster.network.topology.retired_links:
+        return "retired"
+    if link in snapshot.link_state.down_links:
+        return "down"
+    return "drained" if link in snapshot.link_state.drained_links else "up"
 
 
 def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
@@ -246,7 +254,8 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
             age_cycles = None
         else:
             age_cycles = max(age_cycles, snapshot.cycle - settings.get_cycle(frozen_at_s))
-    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors:
+    has_response = any(node.index == slice_index for node in snapshot.controllers)
+    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors and not has_response:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
     return SliceRow(

@@ -18,6 +18,8 @@ from geltrun.ops.inspection.search import get_link_sites
 
 # A newer plan often replaces a rollout in progress, so a shorter delay is no fault.
 MAX_ROLLOUT_CYCLES = 0.5
+# A router lacks grants for less than this after any start or change of mode.
+MIN_GRANT_LAPSE_S = 30.0
 
 Subject = Literal["slice", "site", "link", "log"]
 FAULT_ORIGINS = {
@@ -118,6 +120,9 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
                 site,
             )
+        for start_s, end_s in _list_ungranted_periods(log.select_events(events.GrantsChanged)):
+            if min(end_s, history.end_s) - start_s > MIN_GRANT_LAPSE_S:
+                yield build_interval("grants_lapsed", "no current grant", start_s, end_s), site
         for start_s, end_s in _list_unacknowledged_periods(rollouts, site):
             if end_s - start_s > MAX_ROLLOUT_CYCLES * history.manifest.settings.cycle_s:
                 detail = "plan not acknowledged"
@@ -134,6 +139,20 @@ def _list_unacknowledged_periods(
         if is_incomplete:
             series = list(group)
             yield series[0].planned_at_s, series[-1].time_s
+
+
+def _list_ungranted_periods(
+    changes: Iterable[events.GrantsChanged],
+) -> Iterator[tuple[float, float]]:
+    start_s = None
+    for change in changes:
+        if change.ungranted_arc_count and start_s is None:
+            start_s = change.time_s
+        elif not change.ungranted_arc_count and start_s is not None:
+            yield start_s, change.time_s
+            start_s = None
+    if start_s is not None:
+        yield start_s, math.inf
 
 
 def _merge_intervals(
