@@ -41,7 +41,6 @@ from geltrun.router.runtime import RouterRuntime
 from geltrun.storage.deployment import read_controller_config, read_router_config
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore
-from geltrun.storage.write_marker import MarkedStore
 
 REPEAT_COUNT = 7
 Results = dict[str, str]
@@ -53,7 +52,7 @@ def run_router(connector: Connector, node: NodeId, deployment: Path, offered: np
     settings = ClusterSettings(epoch_s=time.time() + 3600)
 
     async def serve_gnmi(directory: Path) -> None:
-        store = MarkedStore(SqliteStore(directory / "store"), directory)
+        store = SqliteStore(directory / "store")
         log = EventLogWriter(directory / "log")
         store.save(build_initial_record(config))
         address = connector.inventory.get_entry(node).address

@@ -59,7 +59,7 @@ class DynamicShareCluster(OperatedCluster):
     def _check_division(self) -> None:
         held = np.zeros(self.deployment.share.shape)
         for router in self.routers.values():
-            if self.scheduler.now_s < router.expires_at_s and router.core.is_trusted:
+            if self.scheduler.now_s < router.expires_at_s and router.core.admits_traffic:
                 share = decode_granted_share(router.core.shares.granted_units, held.shape[1])
                 held[router.slice_index] = np.maximum(held[router.slice_index], share)
         self._check_invariant(held.sum(axis=0).max() <= 1 + TOLERANCE, "division", held)
@@ -155,7 +155,9 @@ class DynamicShareSchedule(OperatorSchedule):
         self._restart_at_once(site)
         for time_s, receiver, message in self.environment.share_messages[:]:
             if receiver == site and end_s - 5 < time_s < end_s and site in self.cluster.routers:
-                self.cluster.routers[site].receive_share_message(message)
+                # It takes share messages only once its neighbours have confirmed its clock.
+                deliver_message = partial(self.cluster.routers[site].receive_share_message, message)
+                self.cluster.scheduler.call_later(0.2, deliver_message)
         return self._isolate_router(site)
 
     def _start_commands(self) -> None:

@@ -22,11 +22,11 @@ from geltrun.controller.core import Controller
 from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.processes import ControllerProcess
 from geltrun.lab.simulation.scheduler import Action
+from geltrun.model.clock import MAX_MESSAGE_DELAY_S
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
@@ -34,7 +34,7 @@ MAX_RECOVERY_CYCLES = 2
 # A deposed instance may be on standby for this long when the other one stops.
 MAX_STANDBY_CYCLES = 6
 # Two tolerated errors on each side of a comparison, and the delay of the response.
-MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_RESPONSE_DELAY_S
+MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_MESSAGE_DELAY_S
 
 # Returns the action that ends the fault, if one is needed.
 StartFault = Callable[[], Action | None]

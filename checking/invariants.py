@@ -41,9 +41,9 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
-from geltrun.router.clock import MAX_READING_INTERVAL_S
 from geltrun.router.lease import RouterRecord
 from geltrun.router.liveness import HOLD_TIME_S
+from geltrun.router.pauses import MAX_READING_INTERVAL_S
 
 # Enables the checks and faults that the system does not pass yet.
 IS_STRICT = "GELTRUN_STRICT" in os.environ
@@ -284,7 +284,7 @@ class CheckedCluster(SimulatedCluster):
         status, now_s = router.status, self.scheduler.now_s
         tolerance_s = self.settings.clock_error_s + TIMER_TOLERANCE_S
         if status.kind is ForwardingKind.SAFE:
-            is_valid = status.safe_at_s - now_s <= tolerance_s or not router.core.is_trusted
+            is_valid = status.safe_at_s - now_s <= tolerance_s or not router.core.admits_traffic
             self._check_invariant(is_valid, "lease", status)
             return math.inf
         if now_s - status.safe_at_s > tolerance_s:
@@ -292,7 +292,7 @@ class CheckedCluster(SimulatedCluster):
             is_confined = status.kind is ForwardingKind.BRIDGE or not allowance.fraction.any()
             is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
             is_paused = self._pauses_s.get(router.node.index, _NO_PAUSE)[1] >= now_s
-            is_excused = is_paused or is_clock_behind or not router.core.accepts_requests
+            is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
             self._check_invariant(is_confined and is_excused, "lease", status)
         return status.safe_at_s
 

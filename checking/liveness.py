@@ -76,7 +76,7 @@ class LivenessChecker:
         )
         speakers = list(link_layer.speakers.values())
         down_links = link_layer.failed_links.union(
-            *(each.synchronizer._suppressed_links for each in speakers)
+            *(each.synchronizer.suppressed_links for each in speakers)
         )
         intent = [each.synchronizer.database.intent for each in cluster.routers.values()]
         router_states = {

@@ -243,7 +243,7 @@ class OperatedCluster(CheckedCluster):
 
 def select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
     """A router that is catching up may have an old policer and mode, but its allowance counts."""
-    return [router for router in routers if router.core.is_trusted]
+    return [router for router in routers if router.core.admits_traffic]
 
 
 def set_flag(site_count: int, key: IntentKey, is_set: bool, version: Version) -> Command[None]:

@@ -33,6 +33,13 @@ groups:
         annotations:
           summary: Prometheus cannot scrape {{ $labels.node }}.
 
+      - alert: GeltrunWallClockWrong
+        expr: abs(geltrun_wall_clock_offset_seconds) > 1
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The wall clock of {{ $labels.node }} is {{ $value | humanize }} s off its node clock.
+
       - alert: GeltrunStoreFailing
         expr: increase(geltrun_router_refused_plans_total{reason="store_failed"}[10m]) > 0
         labels: {severity: critical}

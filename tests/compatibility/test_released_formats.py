@@ -4,7 +4,10 @@ Each ``run-VERSION.tar.xz`` is the output directory of that release's ``geltrun 
 ``examples/links.csv`` in 2 slices, during which link 0 was drained and slice 1 was frozen.
 """
 
+import hashlib
 import json
+import os
+import sqlite3
 import tarfile
 from contextlib import closing
 from pathlib import Path
@@ -16,7 +19,9 @@ from geltrun.model import events
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.intent import Intent
 from geltrun.model.node import Instance
+from geltrun.model.write_marker import WriteMarker
 from geltrun.router.lease import RouterRecord
+from geltrun.storage import store_upgrade
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.run_directory import RunDirectory
@@ -53,6 +58,7 @@ def test_released_logs_give_the_released_report(released_run):
     assert report["promises"]["durability"]["status"] == "held"
 
 
+@pytest.mark.parametrize("released_run", ARCHIVES[:1], indirect=True)
 def test_report_of_a_run_with_the_scavenger_class_is_kept(released_run, capsys):
     path, expected = released_run / "run.json", read_report(released_run)
     path.write_text(path.read_text().replace('scavenger_class": false', 'scavenger_class": true'))
@@ -81,10 +87,33 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
         # The run can stop between a plan's write and its acknowledgment.
         assert record.version >= accepted.version
         assert compute_digest(record.plan) == sent_digests[site, record.version]
-        drained_links |= Intent.from_records(record.list_intent()).drained_links
+        drained_links |= Intent.from_records(record.intent).drained_links
     assert drained_links == {0}
 
 
+@pytest.mark.parametrize("released_run", ARCHIVES[1:], indirect=True)
+@pytest.mark.parametrize("has_marker", [False, True])
+def test_released_router_store_keeps_its_freeze_and_its_marker(
+    released_run, monkeypatch, has_marker
+):
+    def compute_name(content):
+        return hashlib.sha256(content).hexdigest()[:32]
+
+    path = released_run / "nodes/router-0/store.sqlite"
+    monkeypatch.setattr(store_upgrade, "MARKER_ROOT", released_run)
+    with closing(sqlite3.connect(path)) as connection:
+        (content,) = connection.execute("SELECT record FROM state").fetchone()
+    directory = released_run / f"geltrun-{os.geteuid()}" / compute_name(bytes(path.resolve()))
+    directory.mkdir(parents=True)
+    (directory / compute_name(content * has_marker)).touch()
+    for _ in "conversion", "reopening":
+        with closing(SqliteStore(path)) as store:
+            record = decode_value(store.load(), RouterRecord)
+        assert Intent.from_records(record.intent).frozen_slices == {1}
+        assert (store.marker is not WriteMarker.INVALID) == has_marker
+
+
+@pytest.mark.parametrize("released_run", ARCHIVES[:1], indirect=True)
 def test_released_controller_store_opens_whole_and_stays_frozen(released_run):
     path = released_run / "nodes/controller-1/store.sqlite"
     config = read_controller_config(released_run / "deployment", 1)

@@ -241,14 +241,14 @@ def test_solver_failure_renews_no_lease(monkeypatch):
 
 
 @pytest.mark.parametrize("offset_s", [-700.0, 400.0])
-def test_router_with_a_wrong_clock_is_left_out_without_overload(offset_s):
+def test_router_with_a_wrong_clock_is_corrected_and_gets_plans(offset_s):
     cluster = start_cluster()
     run_cycles(cluster, 1)
     cluster.environment.clock_offsets_s[LAST_ROUTER] = offset_s
     cluster.crash_process(cluster.routers[4])
     run_cycles(cluster, 7)
-    assert list_bridge_cycles(cluster) == [12, 12, 5]
-    assert cluster.routers[4].status.kind == "safe"
+    assert list_bridge_cycles(cluster) == [12, 12, 12]
+    assert cluster.routers[4].status.kind == "plan"
 
 
 def test_rebuild_with_a_missing_router_counts_the_safe_allowance_that_a_migration_left():

@@ -34,7 +34,6 @@ from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import SqliteStore
-from geltrun.storage.write_marker import MarkedStore
 from tests.router.fluid_network import find_arcs
 from tests.topologies import build_topology
 
@@ -89,10 +88,8 @@ class LoopbackCluster:
         issue_certificates(slices, self.directory.certificate_directory, root / "authority", 1)
         write_deployment(DEPLOYMENT, self.directory.deployment_directory)
         for site in range(TOPOLOGY.site_count):
-            store = SqliteStore(path := self._build_context(f"router-{site}").store_path)
-            MarkedStore(store, path).save(
-                build_initial_record(DEPLOYMENT.build_router_config(site))
-            )
+            store = SqliteStore(self._build_context(f"router-{site}").store_path)
+            store.save(build_initial_record(DEPLOYMENT.build_router_config(site)))
             store.close()
 
     async def __aenter__(self):

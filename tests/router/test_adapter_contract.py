@@ -1,15 +1,16 @@
 """What router 0 of the square network must do, in a process and in the simulation alike."""
 
 import asyncio
-import shutil
 import time
 from contextlib import asynccontextmanager
+from dataclasses import replace
 from functools import partial
 from types import SimpleNamespace
 
 import grpc
 import pytest
 
+from geltrun.clock import node_clock
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import ForwardingChanged
@@ -20,11 +21,10 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.transport import OBSERVER
 from geltrun.protocols.rpc.clients import RouterClient
-from geltrun.router import adjacency, runtime
-from geltrun.router.synchronization import Synchronizer
+from geltrun.router import runtime
+from geltrun.router.witnesses import Witnesses
 from geltrun.storage.event_log import read_events
-from geltrun.storage.store import SqliteStore, StoreError
-from geltrun.storage.write_marker import get_marker_directory
+from geltrun.storage.store import SqliteStore, StoreError, forget_boot
 from tests.router.loopback_cluster import (
     DEPLOYMENT,
     ROUTING,
@@ -46,12 +46,15 @@ class ProcessAdapter:
     async def start(self, tmp_path, monkeypatch):
         self._monkeypatch, self._step_s, self._pause_s, self.statuses = monkeypatch, 0.0, 0.0, []
         clocks = SimpleNamespace(
-            time=self.read_clock,
-            monotonic=lambda: time.monotonic() + self._pause_s,
-            thread_time=lambda: time.monotonic() * (self._pause_s == 0),
+            monotonic=time.monotonic, thread_time=lambda: time.monotonic() * (self._pause_s == 0)
         )
-        for module in runtime, adjacency:
-            monkeypatch.setattr(module, "time", clocks)
+        monkeypatch.setattr(runtime, "time", clocks)
+        read_boot_clock = node_clock.read_boot_clock
+        monkeypatch.setattr(node_clock, "_slew", node_clock._slew)
+        monkeypatch.setattr(
+            node_clock, "read_boot_clock", lambda: read_boot_clock() + self._pause_s
+        )
+        monkeypatch.setattr(node_clock, "read_wall_clock", lambda: self.read_clock() + self._step_s)
         names = [f"router-{site}" for site in range(4)]
         async with LoopbackCluster(tmp_path, names, cycle_s=CYCLE_S) as self._cluster:
             await self._connect()
@@ -61,7 +64,7 @@ class ProcessAdapter:
                 self._watcher.cancel()
 
     def read_clock(self):
-        return time.time() + self._step_s + self._pause_s
+        return time.time() + self._pause_s
 
     async def send_request(self, request, timeout_s=TIMEOUT_S):
         try:
@@ -77,15 +80,14 @@ class ProcessAdapter:
         self._step_s += step_s
 
     def pause_router(self, duration_s):
+        """As in a suspend of the machine, the monotonic clock does not count ``duration_s``."""
         self._pause_s += duration_s
 
     async def restart_router(self, loses_power):
         self._watcher.cancel()
         await self._cluster.stop_node("router-0")
         if loses_power:
-            shutil.rmtree(
-                get_marker_directory(self._cluster.directory.root / "router-0/store.sqlite")
-            )
+            (forget_boot(self._cluster.directory.root / "router-0/store.sqlite"))
         self._cluster.start_node("router-0")
         await self._connect()
 
@@ -194,9 +196,11 @@ async def test_no_reply_is_sent_before_a_witness_has_confirmed(start_adapter, mo
     async with start_adapter() as adapter:
         await install_plan(adapter)
         with monkeypatch.context() as patch:
-            patch.setattr(Synchronizer, "record_sequences", lambda *_: None)
-            assert await adapter.send_request(FENCE, timeout_s=1.0) is None
-        assert (await adapter.send_request(FENCE)).refusal is None
+            patch.setattr(Witnesses, "record_update", lambda *_: None)
+            fence = replace(FENCE, election_id=2, previous_election_id=1)
+            assert await adapter.send_request(fence, timeout_s=1.0) is None
+        fence = replace(FENCE, election_id=3, previous_election_id=2)
+        assert (await adapter.send_request(fence)).refusal is None
 
 
 @run_in_event_loop
@@ -210,13 +214,14 @@ async def test_a_failed_write_is_refused(start_adapter):
 
 @pytest.mark.parametrize("step_s", [-30.0, 30.0, 3000.0])
 @run_in_event_loop
-async def test_a_clock_step_moves_the_router_to_its_bridge(start_adapter, step_s):
+async def test_a_step_of_the_wall_clock_changes_nothing(start_adapter, step_s, caplog):
     async with start_adapter() as adapter:
         await install_plan(adapter)
         adapter.step_clock(step_s)
-        await adapter.wait_until(
-            lambda: [each.kind for each in adapter.statuses[-1:]] == ["bridge"]
-        )
+        await adapter.wait_until(lambda: adapter.read_clock() and "wall clock" in caplog.text)
+        assert (await install_plan(adapter, version=2)).refusal is None
+        assert [each.kind for each in adapter.list_changes() if each.version] == ["plan", "plan"]
+        assert list_admissions(adapter) == [True, True]
 
 
 @run_in_event_loop

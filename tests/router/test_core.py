@@ -7,11 +7,12 @@ from checking.contended_network import build_contended_network
 from geltrun.model.codec import compute_digest, encode_value
 from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE
-from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
+from geltrun.model.messages import Fence, Generation, LinkAdvertisement, LinkStateUpdate, Refusal
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
+from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import PendingWrite, Router, build_initial_record
 from geltrun.router.intent import FLOODING_TIME_S
 from geltrun.router.lease import RouterRecord
@@ -27,7 +28,14 @@ LARGE_MEMBER_DOWN = LinkAdvertisement(origin=0, sequence=1, down_links=(1,))
 
 def start_router(record=INITIAL_RECORD, now_s=0.0):
     return Router(
-        CONFIG, ClusterSettings(), record, lambda event: None, now_s, 1, now_s == 0, has_marker=True
+        CONFIG,
+        ClusterSettings(),
+        record,
+        lambda event: None,
+        now_s,
+        1,
+        now_s == 0,
+        marker=WriteMarker.CURRENT_BOOT,
     )
 
 
@@ -35,6 +43,10 @@ def send_request(router, request, now_s=0.0, is_durable=True):
     outcome = router.begin_request(request, now_s)
     is_pending = isinstance(outcome, PendingWrite)
     return router.finish_request(outcome, is_durable, now_s) if is_pending else outcome
+
+
+def receive_response(router, neighbour, response, now_s):
+    router.receive_response(neighbour, replace(response, clock_s=now_s), 0.01, now_s)
 
 
 def start_planned_router():
@@ -111,52 +123,71 @@ def test_fence_replaces_only_the_election_that_it_names():
     assert (reply.status.election_id, reply.routing.allowance) == (6, ROUTING.allowance)
 
 
-def test_lease_passes_through_the_bridge_and_ignores_a_backward_clock_step():
+def test_lease_passes_through_the_bridge():
     router, kinds = start_planned_router(), []
-    for now_s in (1196.0, 1197.0, 600.0, 1200.0, 600.0):
+    for now_s in (1196.0, 1197.0, 1200.0):
         router.advance(now_s)
         kinds.append(router.get_status().kind)
-    assert kinds == ["plan", "bridge", "bridge", "safe", "safe"]
+    assert kinds == ["plan", "bridge", "safe"]
 
 
-@pytest.mark.parametrize(("step_s", "expected_safe_at_s"), [(1500.0, 2700.0), (-90.0, 1200.0)])
-def test_clock_step_holds_the_bridge_until_both_clocks_end_the_lease(step_s, expected_safe_at_s):
+def test_fence_that_changes_nothing_needs_no_write():
+    assert start_planned_router().begin_request(FENCE, 1.0).refusal is None
+
+
+def test_status_tells_the_age_of_the_active_instance_s_heartbeat():
+    router, poll = start_planned_router(), replace(FENCE, election_id=0)
+    ages_s = [
+        send_request(router, replace(poll, active_election_id=sender), now_s).status.heartbeat_age_s
+        for sender, now_s in [(0, 1.0), (5, 2.0), (4, 3.0), (0, 9.0)]
+    ]
+    assert ages_s == [np.inf, 0.0, 1.0, 7.0]
+
+
+def test_generation_revokes_the_plan_until_the_next_one():
+    router, generation = start_planned_router(), Generation(0, 7, until_s=1500.0)
+    router.receive_advertisements([replace(generation, slice_index=1)], 1.0)
+    assert router.policies.rate_limit_gbps.any()
+    router.receive_advertisements([generation], 1.0)
+    assert not router.policies.rate_limit_gbps.any()
+    assert send_request(router, replace(PLAN, version=11), 2.0).refusal is Refusal.FENCED
+    reply = send_request(router, replace(FENCE, generation=generation), 3.0)
+    assert (reply.status.kind, reply.status.safe_at_s, reply.routing) == ("empty", 1500.0, None)
+    assert send_request(router, replace(PLAN, version=11), 4.0).status.kind == "plan"
+    assert router.policies.rate_limit_gbps.any()
+
+
+def test_generation_keeps_the_plan_of_a_router_to_which_it_was_proposed():
     router = start_planned_router()
-    router.record_clock_step(step_s)
-    router.advance(100.0 + step_s)
-    assert (router.get_status().kind, router.get_next_deadline()) == ("bridge", expected_safe_at_s)
-    router.advance(expected_safe_at_s)
-    assert router.get_status().kind == "safe"
+    send_request(router, replace(FENCE, next_generation_id=7))
+    router.receive_advertisements([Generation(0, 7, until_s=1500.0)], 1.0)
+    assert router.policies.rate_limit_gbps.any()
 
 
-def test_corrected_clock_step_holds_the_bridge_only_until_the_lease_ends():
+def test_generation_revokes_a_plan_that_is_being_written():
     router = start_planned_router()
-    for step_s, now_s in ((1500.0, 1600.0), (-1500.0, 110.0)):
-        router.record_clock_step(step_s)
-        router.advance(now_s)
-    assert (router.get_status().kind, router.get_next_deadline()) == ("bridge", 1200.0)
-    router.advance(1200.0)
-    assert router.get_status().kind == "safe"
+    pending = router.begin_request(replace(PLAN, version=11), 1.0)
+    router.receive_advertisements([Generation(0, 7, until_s=1500.0)], 1.0)
+    assert router.finish_request(pending, True, 2.0).status.kind == "empty"
+    assert not router.policies.rate_limit_gbps.any()
 
 
 def test_router_without_a_store_is_empty_for_one_lease():
     router = start_router(record=None, now_s=310.0)
     for neighbour in 0, 1:
-        router.receive_response(neighbour, LinkStateUpdate(), 310.0)
+        receive_response(router, neighbour, LinkStateUpdate(), 310.0)
     assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)
     router.advance(1500.0)
     assert router.get_status().kind is ForwardingKind.SAFE
 
 
-def test_clock_step_after_a_restart_does_not_end_the_empty_lease():
+def test_restart_does_not_end_the_empty_lease():
     record = encode_value(RouterRecord(CONFIG.site, empty_until_s=1500.0))
     router = start_router(record, now_s=310.0)
-    for step_s, now_s in (0.0, 310.0), (5000.0, 5320.0), (0.0, 6499.0), (0.0, 6500.0):
-        if step_s:
-            router.record_clock_step(step_s)
+    for now_s in 310.0, 1499.0, 1500.0:
         for neighbour in 0, 1:
-            router.receive_response(neighbour, LinkStateUpdate(), now_s)
-        assert router.policies.rate_limit_gbps.any() == (now_s == 6500.0)
+            receive_response(router, neighbour, LinkStateUpdate(), now_s)
+        assert router.policies.rate_limit_gbps.any() == (now_s == 1500.0)
 
 
 def build_planned_record():
@@ -168,9 +199,9 @@ def build_planned_record():
 def test_restarted_router_admits_traffic_once_its_neighbours_have_responded():
     record, sequence = build_planned_record()
     router = start_router(record, now_s=100.0)
-    router.receive_response(0, LinkStateUpdate(witnessed_sequence=sequence), 100.0)
+    receive_response(router, 0, LinkStateUpdate(witnessed_sequence=sequence), 100.0)
     assert not router.policies.rate_limit_gbps.any()
-    router.receive_response(1, LinkStateUpdate(), 100.0)
+    receive_response(router, 1, LinkStateUpdate(), 100.0)
     assert compute_digest(router.policies) == compute_digest(ROUTING.policies)
     assert compute_hub_limit(router) > 0.44 * 100
 
@@ -178,7 +209,7 @@ def test_restarted_router_admits_traffic_once_its_neighbours_have_responded():
 def test_routers_that_all_restart_together_resume_their_plans_after_the_timeout():
     router = start_router(build_planned_record()[0], now_s=100.0)
     for neighbour in 0, 1:
-        router.receive_response(neighbour, LinkStateUpdate(record_sequence=0), 200.0)
+        receive_response(router, neighbour, LinkStateUpdate(record_sequence=0), 200.0)
     assert (router.policies.rate_limit_gbps.any(), router.get_next_deadline()) == (False, 201.0)
     router.advance(201.0)
     assert compute_digest(router.policies) == compute_digest(ROUTING.policies)
@@ -188,8 +219,8 @@ def test_routers_that_all_restart_together_resume_their_plans_after_the_timeout(
 def test_store_behind_a_witness_counts_as_lost(responded_at_s):
     record, sequence = build_planned_record()
     router = start_router(record, now_s=100.0)
-    router.receive_response(0, LinkStateUpdate(), 100.0)
-    router.receive_response(1, LinkStateUpdate(witnessed_sequence=sequence + 1), responded_at_s)
+    receive_response(router, 0, LinkStateUpdate(), 100.0)
+    receive_response(router, 1, LinkStateUpdate(witnessed_sequence=sequence + 1), responded_at_s)
     erased = start_router(router.begin_unsolicited_write().record, 120.0).get_status()
     assert (erased.kind, erased.election_id, erased.version) == (ForwardingKind.EMPTY, 0, 0)
     status = router.get_status()
@@ -201,21 +232,21 @@ def test_store_behind_a_witness_counts_as_lost(responded_at_s):
 def test_write_after_a_late_witness_survives_a_restart(witnessed_sequence):
     late_response = LinkStateUpdate(witnessed_sequence=witnessed_sequence)
     router = start_router(None, now_s=100.0)
-    router.receive_response(0, LinkStateUpdate(), 100.0)
+    receive_response(router, 0, LinkStateUpdate(), 100.0)
     send_request(router, FENCE, 102.0)
-    router.receive_response(1, late_response, 103.0)
-    pending = router.begin_request(FENCE, 104.0)
+    receive_response(router, 1, late_response, 103.0)
+    pending = router.begin_request(replace(FENCE, next_generation_id=1), 104.0)
     assert pending.next_record.sequence <= MAX_SEQUENCE
     restarted = start_router(pending.record, now_s=110.0)
-    restarted.receive_response(1, late_response, 110.0)
+    receive_response(restarted, 1, late_response, 110.0)
     assert restarted.get_status().election_id == FENCE.election_id
 
 
-def test_witness_vouches_for_no_sequence_from_its_own_store():
+def test_witness_saves_the_sequences_that_it_has_heard():
     router = start_router()
-    router.synchronizer.record_sequences(0, LinkStateUpdate(record_sequence=77))
+    router.synchronizer.record_update(0, LinkStateUpdate(record_sequence=77), 0.0)
     restarted = start_router(router.begin_request(FENCE, 0.0).record, now_s=100.0)
-    assert restarted.synchronizer.build_update(0, 100.0).witnessed_sequence == 0
+    assert restarted.synchronizer.build_update(0, 100.0).witnessed_sequence == 77
 
 
 def test_restarted_router_supersedes_its_earlier_advertisement():
@@ -256,7 +287,7 @@ def test_resumed_router_admits_nothing_until_a_neighbour_has_responded():
     router.advance(100.0)
     assert not router.policies.rate_limit_gbps.any()
     assert router.synchronizer.list_awaited_neighbours() == [0, 1]
-    router.receive_response(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 100.0)
+    receive_response(router, 0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 100.0)
     assert 0 < compute_hub_limit(router) <= 0.9 * 30
 
 
@@ -265,7 +296,7 @@ def test_healed_bundle_is_used_only_with_the_link_state_behind_it():
     router.set_down_links([2, 3], 10.0)
     router.set_down_links([], 20.0)
     assert compute_hub_limit(router) == 0
-    router.receive_response(0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 20.1)
+    receive_response(router, 0, LinkStateUpdate((LARGE_MEMBER_DOWN,)), 20.1)
     assert 0 < compute_hub_limit(router) <= 0.9 * 30
 
 

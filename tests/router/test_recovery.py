@@ -6,6 +6,7 @@ from checking.contended_network import build_adversarial_controller, build_conte
 from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.environment import Environment
+from geltrun.model.clock import PeerClocks
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 
@@ -53,6 +54,23 @@ def test_processes_that_restart_together_resume_their_plans(cluster):
     assert is_admitting(cluster)
 
 
+@pytest.mark.parametrize("down_sites", [[], [0], [1, 3]])
+def test_routers_that_reboot_together_resume_their_plans_and_votes(cluster, down_sites):
+    for site in down_sites:
+        cluster.stop_router(site)
+    restart_routers(cluster, list(cluster.routers), loses_power=True)
+    assert (cluster.routers[SITE].status.kind, is_admitting(cluster)) == ("plan", True)
+
+
+@pytest.mark.parametrize("down_site", HUBS)
+def test_either_witness_exposes_a_restored_disk_image(cluster, down_site):
+    cluster.stop_router(down_site)
+    machine = cluster.routers[SITE].machine
+    machine.marked_record = cluster.backups[machine]
+    restart_routers(cluster, [SITE], loses_power=True, is_restored=True)
+    assert (cluster.routers[SITE].status.version, is_admitting(cluster)) == (0, False)
+
+
 @pytest.mark.parametrize("loses_power", [False, True])
 def test_a_router_restored_with_its_witnesses_keeps_its_plan_and_admits_nothing(
     cluster, loses_power
@@ -66,7 +84,7 @@ def test_a_router_restored_with_its_witnesses_keeps_its_plan_and_admits_nothing(
 
 
 def test_an_unverified_router_falls_back_once_every_lease_has_ended(cluster):
-    restart_routers(cluster, [SITE, *HUBS], loses_power=True)
+    restart_routers(cluster, [SITE, *HUBS], is_restored=True)
     run_for(cluster, LEASE_CYCLES * SETTINGS.cycle_s)
     assert (cluster.routers[SITE].status.kind, is_admitting(cluster)) == ("safe", True)
 
@@ -87,27 +105,41 @@ def test_unverified_routers_form_no_majority(cluster):
 
 
 def test_a_late_witness_verifies_the_store(cluster):
-    cluster.routers[0].set_paused(True)
-    restart_routers(cluster, [SITE], loses_power=True)
-    assert not is_admitting(cluster)
-    cluster.routers[0].set_paused(False)
+    for site in 2, 3:
+        cluster.routers[site].set_paused(True)
+    cluster.stop_controller(cluster.controllers[1][0])
+    restart_routers(cluster, [0], loses_power=True)
+    assert not cluster.routers[0].core.policies.rate_limit_gbps.any()
+    cluster.routers[2].set_paused(False)
     run_for(cluster, 1)
-    assert is_admitting(cluster)
+    assert cluster.routers[0].core.policies.rate_limit_gbps.any()
 
 
-@pytest.mark.parametrize("offset_s", [-1000.0, -5.0, 5.0, 1000.0])
-def test_a_router_that_starts_with_a_wrong_clock_resumes_once_it_is_corrected(cluster, offset_s):
-    restart_routers(cluster, [SITE], clock_offset_s=offset_s)
-    assert not is_admitting(cluster)
-    cluster.routers[SITE].step_clock(-offset_s)
-    run_for(cluster, 1)
+@pytest.mark.parametrize("sites", [[SITE], [SITE, 0], [SITE, *HUBS]])
+@pytest.mark.parametrize("offset_s", [-1000.0, -1.5, 1.5, 5.0, 1000.0])
+def test_routers_that_start_with_a_wrong_clock_take_the_time_of_the_others(
+    cluster, sites, offset_s
+):
+    restart_routers(cluster, sites, clock_offset_s=offset_s)
     assert (cluster.routers[SITE].status.kind, is_admitting(cluster)) == ("plan", True)
+    for router in cluster.routers.values():
+        assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
+
+
+def test_a_router_whose_boot_clock_has_stopped_takes_the_time_of_the_others(cluster):
+    router, nonce = cluster.routers[0], cluster.routers[0].status.boot_nonce
+    router.clock.correct_offset(-8.0)
+    run_for(cluster, SETTINGS.cycle_s)
+    assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
+    assert router.status.boot_nonce != nonce
+    assert router.core.admits_traffic
 
 
 def test_one_neighbour_with_a_wrong_clock_delays_no_restart(cluster):
-    cluster.routers[0].step_clock(1000.0)
-    restart_routers(cluster, [SITE])
-    assert is_admitting(cluster)
+    cluster.routers[3].clock.correct_offset(-8.0)
+    restart_routers(cluster, [0])
+    assert cluster.routers[0].core.policies.rate_limit_gbps.any()
+    assert cluster.routers[0].read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
 
 
 @pytest.mark.parametrize("is_blank", [False, True])
@@ -121,13 +153,7 @@ def test_a_clock_before_the_epoch_makes_no_first_start(cluster, is_blank):
         None
     )  # The router cannot know before a neighbour's first message.
     restart_routers(cluster, [SITE], is_restored=is_blank, clock_offset_s=-1000.0)
-    assert not is_admitting(cluster)
-
-
-def test_a_router_that_its_neighbours_verified_forwards_but_abstains(cluster):
-    for loses_power in True, False:
-        restart_routers(cluster, [SITE], loses_power)
-        assert is_admitting(cluster) and cluster.routers[SITE].status.abstains
+    assert is_admitting(cluster) != is_blank
 
 
 def test_a_slice_keeps_its_quorum_when_its_first_router_loses_all_links():
@@ -158,7 +184,8 @@ def test_a_controller_forgets_failures_that_healed_while_all_routers_were_down(c
     assert is_admitting(cluster)
 
 
-def test_a_router_with_a_wrong_clock_still_advertises_a_failure(cluster):
+def test_a_router_with_a_disputed_clock_still_advertises_a_failure(cluster, monkeypatch):
+    monkeypatch.setattr(PeerClocks, "is_disputed", True)
     restart_routers(cluster, [1], clock_offset_s=-1000.0)
     cluster.log_external_fault(FaultKind.LINK_DOWN, 0, is_active=True)
     cluster.link_layer.set_link_failure(0, True)

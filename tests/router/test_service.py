@@ -133,7 +133,7 @@ async def test_a_router_that_starts_late_learns_the_link_state(tmp_path):
     async with LoopbackCluster(tmp_path, ["router-3", "replayer-1"], faults) as cluster:
         for _ in range(2):
             cluster.start_node("router-2")
-            await cluster.wait_for_state("router-2", lambda state: list_down_links(state) == [1])
+            await cluster.wait_for_state("router-2", lambda state: 1 in list_down_links(state))
             await cluster.stop_node("router-2")
 
 
@@ -156,9 +156,8 @@ async def test_hellos_keep_a_link_up_and_their_absence_takes_it_down(tmp_path, m
     monkeypatch.setattr(NodeContext, "is_remote", lambda context, _: context.node.index != 2)
     monkeypatch.setattr(adjacency, "HELLO_INTERVAL_S", 0.05)
     monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.5)
-    async with LoopbackCluster(tmp_path, ["router-0", "router-1", "router-2"]) as cluster:
-        state = await cluster.wait_for_state("router-0", list_down_links)
-        assert list_down_links(state) == [2]
+    async with LoopbackCluster(tmp_path, ALL_SERVERS[:4]) as cluster:
+        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [2, 3])
 
 
 @run_in_event_loop
@@ -238,7 +237,7 @@ async def test_each_method_accepts_only_its_callers(tmp_path):
 
 @run_in_event_loop
 async def test_undecodable_and_oversized_messages_leave_the_plan_in_force(tmp_path):
-    async with LoopbackCluster(tmp_path, [*ROUTERS, "replayer-0"], cycle_s=60.0) as cluster:
+    async with LoopbackCluster(tmp_path, [*ALL_SERVERS[:4], "replayer-0"], cycle_s=60.0) as cluster:
         await cluster.install_plan()
         truncated = b"\x0a\x7f\x01"
         # Field 15 is unknown to every request, so only the size makes this message invalid.

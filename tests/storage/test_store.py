@@ -2,12 +2,14 @@ import os
 import resource
 import shutil
 import sqlite3
+import time
 from contextlib import closing
 
 import pytest
 
 from geltrun.model.errors import InputError
-from geltrun.storage.store import FORMAT_VERSION, SqliteStore, StoreError
+from geltrun.model.write_marker import WriteMarker
+from geltrun.storage.store import FORMAT_VERSION, SqliteStore, StoreError, forget_boot
 
 RECORD = b"acknowledged plan"
 
@@ -68,7 +70,7 @@ def test_newer_format_is_refused_and_kept(path):
     with closing(sqlite3.connect(path)) as connection:
         connection.execute(f"PRAGMA user_version = {FORMAT_VERSION + 1}")
     content = path.read_bytes()
-    with pytest.raises(InputError, match="has format 2"):
+    with pytest.raises(InputError, match="has format 3"):
         SqliteStore(path)
     assert path.read_bytes() == content
 
@@ -102,3 +104,39 @@ def test_opening_syncs_the_write_ahead_log_and_new_directories(tmp_path, monkeyp
     with closing(SqliteStore(tmp_path / "nodes/router/store")):
         names = ("", "nodes", "nodes/router", "nodes/router/store-wal")
         assert {(tmp_path / name).stat().st_ino for name in names} <= synced_inodes
+
+
+def read_marker(path):
+    with closing(SqliteStore(path)) as store:
+        return store.marker
+
+
+def test_marker_survives_restarts_and_reboots(path):
+    assert [read_marker(path), read_marker(path)] == [WriteMarker.CURRENT_BOOT] * 2
+    forget_boot(path)
+    assert read_marker(path) is WriteMarker.EARLIER_BOOT
+
+
+@pytest.mark.parametrize("write_count", [1, 2])
+@pytest.mark.parametrize("kept_pattern", ["", "*marker*"])
+def test_no_restore_of_the_files_has_a_valid_marker(
+    path, tmp_path_factory, write_count, kept_pattern
+):
+    backup = tmp_path_factory.mktemp("backup")
+    shutil.copytree(
+        path.parent, backup, ignore=shutil.ignore_patterns(kept_pattern), dirs_exist_ok=True
+    )
+    time.sleep(0.02)  # The kernel's file timestamps advance once per timer tick.
+    with closing(SqliteStore(path)) as store:
+        for _ in range(write_count):
+            store.save(b"later plan")
+    shutil.copytree(backup, path.parent, dirs_exist_ok=True)
+    assert (load_record(path), read_marker(path)) == (RECORD, WriteMarker.INVALID)
+
+
+def test_failed_write_keeps_the_marker_of_the_previous_record(path):
+    with closing(SqliteStore(path)) as store:
+        store._connection.execute("PRAGMA max_page_count = 4")
+        with pytest.raises(StoreError):
+            store.save(bytes(100_000))
+    assert read_marker(path) is WriteMarker.CURRENT_BOOT

@@ -41,8 +41,8 @@ class Generation:
 Advertisement = LinkAdvertisement | IntentRecord | Generation
 
 
-# The record sequence of a router that is synchronized, but has not verified its store.
-UNVERIFIED_SEQUENCE = 1
+# The sequence of a router's first record.
+INITIAL_SEQUENCE = 1
 
 
 @dataclass(frozen=True)
@@ -50,10 +50,11 @@ class LinkStateUpdate:
     """From a router to a neighbour. The sequences are those of the routers' durable records."""
 
     advertisements: tuple[Advertisement, ...] = ()
-    record_sequence: int = UNVERIFIED_SEQUENCE  # the sender's; 0 until it is synchronized
+    record_sequence: int = INITIAL_SEQUENCE  # the sender's; 0 until it is synchronized
     witnessed_sequence: int = 0  # the highest that the sender has heard from the receiver
     needs_confirmation: bool = False  # the sender waits for an update in return
-    clock_s: float | None = None  # the sender's; None from version 0.2
+    clock_s: float = 0.0  # the sender's
+    is_clock_provisional: bool = False  # see ``model.clock``
 
     @property
     def is_synchronized(self) -> bool:
@@ -123,6 +124,7 @@ class ControllerState:
     is_frozen: bool
     software_version: str
     deployment_id: str
+    is_standby: bool = False
 
 
 class Refusal(StrEnum):

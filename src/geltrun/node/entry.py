@@ -7,13 +7,13 @@ import gc
 import logging
 import signal
 import socket
-import time
 from collections.abc import Callable, Coroutine, Iterator
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
 
+from geltrun.clock import node_clock
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
@@ -31,7 +31,6 @@ from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
-from geltrun.storage.write_marker import MarkedStore
 
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
 
@@ -103,6 +102,7 @@ def run_node(
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
     listen_address = options.get_listen_address()
+    node_clock.reset_offset()  # A forked process has its parent's.
     with options.lock_node(NODE_LOCK_NAME):
         _run_locked_node(options, load_role, listen_address, wait_for_start, log_path)
 
@@ -179,7 +179,7 @@ async def run_until_terminated(service: Coroutine[None, None, None]) -> None:
 def is_before_first_cycle(directory: RunDirectory) -> bool:
     """``geltrun run`` leaves ``epoch_s`` at 0 until every node has loaded."""
     settings = directory.read_manifest().settings
-    return settings.epoch_s == 0 or settings.is_before_epoch(time.time())
+    return settings.epoch_s == 0 or settings.is_before_epoch(node_clock.read_time())
 
 
 def initialize_store(options: NodeOptions, initial_record: bytes) -> None:
@@ -188,7 +188,7 @@ def initialize_store(options: NodeOptions, initial_record: bytes) -> None:
         store_path = options.data_directory / STORE_FILE_NAME
         with closing(SqliteStore(store_path)) as store:
             if store.load() is None:
-                MarkedStore(store, store_path).save(initial_record)
+                store.save(initial_record)
 
 
 def find_deployment(options: NodeOptions) -> Path:

@@ -2,12 +2,12 @@
 
 import asyncio
 import logging
-import time
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import suppress
 
 import grpc
 
+from geltrun.clock import node_clock
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.protocols.rpc.streams import ForwardingClient
@@ -29,7 +29,7 @@ class Adjacency:
         self,
         neighbour: int,
         synchronizer: Synchronizer,
-        receive_response: Callable[[int, LinkStateUpdate], None],
+        receive_response: Callable[[int, LinkStateUpdate, float], None],
     ) -> None:
         self.liveness = Liveness()
         self.has_signal = asyncio.Event()
@@ -73,7 +73,8 @@ class Adjacency:
     async def _run_synchronizations(self, client: ForwardingClient) -> None:
         while True:
             await self._needs_synchronization.wait()
-            update = self._synchronizer.build_update(self._neighbour, time.time())
+            update = self._synchronizer.build_update(self._neighbour, node_clock.read_time())
+            sent_at_s = node_clock.read_boot_clock()
             try:
                 response = await client.synchronize_database(
                     update, self._synchronizer.database.topology
@@ -84,7 +85,8 @@ class Adjacency:
                 )
             else:
                 self._needs_synchronization.clear()
-                self._receive_response(self._neighbour, response)
+                round_trip_s = node_clock.read_boot_clock() - sent_at_s
+                self._receive_response(self._neighbour, response, round_trip_s)
             await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
 
     async def _generate_advertisements(self) -> AsyncGenerator[LinkStateUpdate]:
@@ -98,7 +100,7 @@ class Adjacency:
                 self._advertisements_changed.clear()
                 advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
                 yield self._synchronizer.build_update(
-                    self._neighbour, time.time(), advertisements.values()
+                    self._neighbour, node_clock.read_time(), advertisements.values()
                 )
                 with suppress(TimeoutError):
                     async with asyncio.timeout(hello_interval_s):

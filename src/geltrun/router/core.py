@@ -4,7 +4,7 @@ The record in force is durable: a request takes effect only in ``finish_request`
 
 The parts, each with its invariants: ``sequencer`` (the order of requests, writes and replies),
 ``lease`` (the record), ``forwarding`` (the policies), ``synchronization`` (the neighbours),
-``recovery`` (whether the store is current) and ``intent`` (the operator's records).
+``witnesses`` and ``recovery`` (whether the store is current), and ``intent`` (operator records).
 ``controller.reservations`` proves that the allowances of a slice's routers fit its share.
 """
 
@@ -16,13 +16,14 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from geltrun.model import events
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
     Fence,
+    Generation,
     LinkStateUpdate,
     Refusal,
     RouterReply,
@@ -36,10 +37,10 @@ from geltrun.model.plan import (
     PolicyTable,
 )
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import RouterShares
+from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
+from geltrun.model.write_marker import WriteMarker
 from geltrun.router import migration
-from geltrun.router.clock import MAX_RESPONSE_DELAY_S
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
@@ -77,12 +78,11 @@ class Router:
         boot_nonce: int,
         is_first_start: bool = False,
         load_config: LoadConfig = refuse_migration,
-        has_marker: bool = False,
+        marker: WriteMarker = WriteMarker.INVALID,
     ) -> None:
         """``record`` is empty if the store was lost. ``boot_nonce`` differs at every start.
 
         ``is_first_start`` means before cycle 0, when there is no plan or failure to catch up on.
-        ``has_marker`` means that the write marker names ``record``.
         """
         self.config = config
         self._settings = settings
@@ -95,42 +95,46 @@ class Router:
         self._grant_monitor = GrantMonitor(log)
         self._logged_down_links: frozenset[int] = frozenset()
         self._must_erase = False
-        self._step_s = 0.0  # of the clock, since the last write began
+        self._awaits_shares = False
+        self._heartbeat_at_s = -math.inf
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
         # If the record holds a plan, then cycle 0 has passed and the clock is wrong.
         self.is_first_start = is_first_start and not (stored and stored.plan)
         self.synchronizer = Synchronizer(topology, config.site, settings, self.is_first_start)
-        has_marker |= self.is_first_start or not self.synchronizer.bundles
-        self._recovery = Recovery(config.site, settings, stored, has_marker, now_s)
-        self.synchronizer.merge_advertisements(self._record.list_intent())
+        if self.is_first_start or not self.synchronizer.bundles:
+            marker = WriteMarker.CURRENT_BOOT
+        self._recovery = Recovery(config.site, settings, stored, marker, now_s)
+        self._witnesses = self.synchronizer.witnesses
+        self._witnesses.heard_sequences |= self._record.witnessed_sequences
+        self.synchronizer.merge_advertisements(
+            filter(None, [*self._record.intent, self._record.generation])
+        )
         self._database = self.synchronizer.database
         self._intent = IntentReplica(
             config, self._database, self._record.intent, load_config, log, settings.share_mode
         )
         self._follow_intent()
-        self.synchronizer.record_sequence = self._recovery.announced_sequence
-        self.synchronizer.advance(now_s)
+        self._advance_recovery()
         self.forwarding = Forwarding(self.config, settings, log, self._database.link_state)
-        self.forwarding.start_lease(self._record, self.is_trusted, now_s)
-        self._was_synchronized = self.synchronizer.is_synchronized
+        self.forwarding.start_lease(self._record, self.admits_traffic, now_s)
 
     @property
-    def is_trusted(self) -> bool:
-        """Whether the router relies on its store, clock and link state, and so admits traffic."""
-        return self._is_caught_up and self._recovery.state is StoreState.CURRENT
+    def is_caught_up(self) -> bool:
+        """Whether the router relies on its clock, its link state and its deployments."""
+        return self.synchronizer.is_synchronized and self._intent.is_current
 
     @property
-    def accepts_requests(self) -> bool:
-        return self.synchronizer.is_synchronized and self.synchronizer.is_clock_confirmed
-
-    @property
-    def _is_caught_up(self) -> bool:
-        is_settled = not self._intent.is_behind and self._intent.settle_at_s == math.inf
-        return self.synchronizer.is_synchronized and is_settled
+    def admits_traffic(self) -> bool:
+        is_quarantined = self._recovery.is_quarantined(self._now_s)
+        return self.is_caught_up and not is_quarantined and not self._awaits_shares
 
     @property
     def _record(self) -> RouterRecord:
         return self._recovery.record
+
+    @property
+    def _generation(self) -> Generation | None:
+        return self._database.generations.get(self.config.slice_index)
 
     @property
     def policies(self) -> PolicyTable:
@@ -142,8 +146,8 @@ class Router:
 
     def begin_unsolicited_write(self) -> PendingWrite | None:
         """Return a write that no request waits for, if one is due."""
-        if self._recovery.state is StoreState.LOST and not self._was_synchronized:
-            return None  # The record holds times of a clock that may be wrong.
+        if self.synchronizer.is_starting and self._recovery.state is not StoreState.VERIFIED:
+            return None  # The record would get a valid marker before it has its quarantine.
         must_erase, self._must_erase = self._must_erase, False
         if self._intent.is_save_due(self._now_s) or must_erase:
             return self._build_write(None, self._record)
@@ -160,12 +164,12 @@ class Router:
             next_record = self._apply_request(request)
         except RefusalError as error:
             return self._refuse_request(request, error.refusal, str(error))
-        if next_record is self._record:
+        is_status_poll = isinstance(request, Fence) and not request.election_id
+        if is_status_poll or next_record is self._recovery.saved_record:
             return self._build_reply(request)
-        self._step_s, self.is_first_start = 0.0, False
-        next_record = self._recovery.begin_write(
-            next_record, self.synchronizer.confirmed_sequence, now_s
-        )
+        self.is_first_start = False
+        witnessed_sequence = max(self._witnesses.confirmed_sequences.values(), default=0)
+        next_record = self._recovery.begin_write(next_record, witnessed_sequence, now_s)
         return self._build_write(request, next_record)
 
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
@@ -177,6 +181,7 @@ class Router:
         if isinstance(request, Fence) and request.election_id > self._record.election_id:
             self._log(events.FenceAccepted(now_s, request.election_id))
         self._recovery.finish_write(pending.next_record)
+        self._advance_recovery()
         if isinstance(request, Plan):
             self._start_lease(request)
         self._merge_link_state()
@@ -186,14 +191,12 @@ class Router:
             return self._refuse_request(request, Refusal.FOREIGN, detail)
         return self._build_reply(request)
 
-    def may_acknowledge(self, sequence: int) -> bool:
-        """Return whether the record with ``sequence`` has the witness that it needs."""
-        if not self.synchronizer.has_live_neighbour:
-            sequence = min(sequence, self._recovery.essential_sequence)
-        return self.synchronizer.is_witnessed(sequence)
-
     def receive_intent(self, write: IntentWrite, now_s: float) -> None:
         self.receive_advertisements(self._intent.select_accepted(write, self._boot_nonce), now_s)
+
+    def clear_shares(self) -> None:
+        """Admit nothing until the next ``set_shares``, and police at the provisioned shares."""
+        self.shares, self._awaits_shares = RouterShares(b"", self._get_policer_share()), True
 
     def set_shares(self, shares: RouterShares, now_s: float) -> None:
         if shares is not self.shares:
@@ -205,18 +208,20 @@ class Router:
                 )
             self.shares, self._logged_policer_share = shares, shares.policer_share
             self.forwarding.set_granted_units(shares.granted_units, shares.expires_at_s)
+        if self._awaits_shares:
+            self._awaits_shares = False
+            self._merge_link_state()
         self._grant_monitor.log_changes(self.get_share_conditions(), shares.granted_units, now_s)
 
     def get_share_conditions(self) -> ShareConditions:
         database, intent = self._database, self._database.intent
         mode = intent.share_mode or self._settings.share_mode
-        is_trusted = self._is_caught_up and self.synchronizer.is_clock_confirmed
         return ShareConditions(
-            self.config, database.link_state, mode, is_trusted, intent.frozen_slices
+            self.config, database.link_state, mode, self.is_caught_up, intent.frozen_slices
         )
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
-        """Record the rate offered to each site. The policies follow after the pooling delay."""
+        """Record the rate offered to each site. The policies follow after the metering delay."""
         self.advance(now_s)
         self.forwarding.set_offered(offered_gbps)
 
@@ -230,38 +235,43 @@ class Router:
         self.advance(now_s)
         self._merge_link_state(advertisements)
 
-    def receive_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
+    def receive_response(
+        self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
+    ) -> None:
         """Take the response to an LSDB synchronization."""
         self.advance(now_s)
-        self.synchronizer.record_sequences(neighbour, response)
-        self.synchronizer.record_response(neighbour, response, now_s)
+        self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         sequence = response.witnessed_sequence
         if self._recovery.is_rolled_back(sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
-        self._recovery.record_witness(neighbour, sequence)
+        self._recovery.record_response(neighbour, len(self.synchronizer.bundles))
         self._merge_link_state(response.advertisements)
 
-    def record_clock_step(self, step_s: float) -> None:
-        """Call this before passing a reading of the stepped clock."""
-        self._step_s += step_s
-        self._intent.settle_at_s += step_s
+    def record_clock_step(self, step_s: float, now_s: float) -> None:
+        """The clock was corrected by ``step_s``, and now reads ``now_s``."""
+        if not self.synchronizer.is_starting:  # To other nodes this is a restart.
+            self._boot_nonce = (self._boot_nonce + 2**32) % 2**63
+        self._now_s, self._heartbeat_at_s = now_s, -math.inf
+        self.synchronizer.record_correction()
+        self._intent.record_clock_step(step_s)
         self.forwarding.record_clock_step(step_s)
-        self._recovery.record_clock_step(step_s)
-        self.synchronizer.doubt_clock()
+        # With a clock that is far behind, a start with an empty disk looks like a first start.
+        if self.is_first_start and step_s > 0 and not self._settings.is_before_epoch(now_s):
+            self._erase_store("the clock was behind when the store was initialized")
+        self.is_first_start = False
+        self._merge_link_state()
 
     def record_pause(self, now_s: float) -> None:
-        self.synchronizer.desynchronize()
-        self.forwarding.set_link_state(self._database.link_state, self.is_trusted, now_s)
+        self.synchronizer.record_pause()
+        self.forwarding.set_link_state(self._database.link_state, self.admits_traffic, now_s)
         self.advance(now_s)
         self._merge_link_state()
 
     def advance(self, now_s: float) -> None:
-        self._now_s = now_s
         self.forwarding.advance(now_s)
-        if self.is_first_start:
-            self._check_first_start()
-        synchronize_at_s = min(self.synchronizer.get_next_deadline(), self._intent.load_at_s)
-        if now_s >= min(synchronize_at_s, self._intent.settle_at_s, self._get_recovery_deadline()):
+        deadline_s = min(self.synchronizer.get_next_deadline(), self._get_recovery_deadline())
+        self._now_s = now_s
+        if now_s >= min(deadline_s, self._intent.load_at_s, self._intent.settle_at_s):
             self._merge_link_state()
 
     def get_next_deadline(self) -> float:
@@ -276,8 +286,8 @@ class Router:
     def get_status(self) -> RouterStatus:
         record, plan, kind = self._record, self._record.plan, self.forwarding.kind
         safe_at_s = plan.safe_at_s if plan else record.empty_until_s or 0.0
-        if self._recovery.state is not StoreState.CURRENT:
-            plan, kind, safe_at_s = None, ForwardingKind.EMPTY, self._recovery.ends_at_s
+        if self._recovery.is_quarantined(self._now_s):
+            plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
         return RouterStatus(
             site=self.config.site,
             deployment_id=self.config.deployment_id,
@@ -289,7 +299,7 @@ class Router:
             safe_at_s=safe_at_s,
             advertisements=tuple(self._database.advertisements.values()),
             clock_s=self._now_s,
-            abstains=self._now_s < record.abstains_until_s,
+            heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
         )
 
@@ -314,8 +324,20 @@ class Router:
         )
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
-        record = replace(record, intent=self._database.intent_records)
+        record = replace(
+            record,
+            intent=self._database.intent_records,
+            witnessed_sequences=dict(self._witnesses.heard_sequences),
+            generation=self._generation,
+        )
         return PendingWrite(request, record, encode_value(record))
+
+    def _get_policer_share(self) -> FloatArray:
+        """Only static shares can police at the larger share of a migration's two deployments."""
+        share = self.forwarding_config.policer_share
+        if self.get_share_conditions().mode is ShareMode.STATIC:
+            return share
+        return resize_with_zeros(self.config.policer_share, share.shape[1])
 
     def _follow_intent(self) -> bool:
         """Return whether the configuration has changed."""
@@ -347,45 +369,38 @@ class Router:
         )
         self._recovery.discard_record(self._now_s)
         self._must_erase = True
-        self.forwarding.start_lease(self._record, self.is_trusted, self._now_s)
+        self.forwarding.start_lease(self._record, self.admits_traffic, self._now_s)
         self._intent.record_restart()
 
-    def _check_first_start(self) -> None:
-        """With a clock that is far behind, a start with an empty disk looks like a first start."""
-        latest_s = max(self._now_s, self._settings.epoch_s) + 2 * self._settings.clock_error_s
-        if self.synchronizer.latest_clock_s > latest_s + MAX_RESPONSE_DELAY_S or self._step_s > 0:
-            self.is_first_start = self._was_synchronized = False
-            self.synchronizer.desynchronize()
-            self.synchronizer.doubt_clock()
-            self._erase_store("the clock was behind when the store was initialized")
-
     def _get_recovery_deadline(self) -> float:
-        return self._recovery.ends_at_s if self._was_synchronized else math.inf
+        return self._record.admits_at_s if self._recovery.is_quarantined(self._now_s) else math.inf
 
     def _advance_recovery(self) -> None:
-        """No lease is counted on the clock of the start until the neighbours have confirmed it."""
-        if self.synchronizer.is_synchronized and not self._was_synchronized:
-            self._was_synchronized = True
-            if self.synchronizer.was_clock_doubted:
-                self._recovery.restart_timer(self._now_s)
+        was_starting = self.synchronizer.is_starting
+        self.synchronizer.advance(self._now_s)
+        if was_starting and not self.synchronizer.is_starting:
+            empty_until_s = self._record.empty_until_s
+            self._recovery.start_quarantine(self._now_s)
+            if self._record.empty_until_s != empty_until_s:
                 self.forwarding.start_lease(self._record, False, self._now_s)
-            if self._recovery.state is not StoreState.CURRENT:
-                # Only those neighbours may know of a migration that the store has missed.
-                self.synchronizer.interrupt_pending()
-                self.synchronizer.advance(self._now_s)
-        if self._was_synchronized:
-            self._recovery.verify_store(self.synchronizer.bundles, self._now_s)
-            self._recovery.advance(self._now_s)
+        self._recovery.follow_generation(self._generation)
+        self._witnesses.sequence = self._record.sequence
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:
-        """Return the record after ``request``: the current object if nothing is to be written."""
+        """Return the record after ``request``: the current object if it changes nothing."""
         record = self._record
         self._check_recipient(request)
         if isinstance(request, Fence) and request.election_id == 0:
+            if request.active_election_id >= max(record.election_id, 1):
+                self._heartbeat_at_s = self._now_s
             return record
         self._check_election(request)
         if isinstance(request, Fence):
-            return record.apply_fence(request)
+            if request.generation and request.generation != self._generation:
+                self._merge_link_state([request.generation])
+            return self._record.apply_fence(request)
+        if not record.is_member(self._generation):
+            raise RefusalError(Refusal.FENCED, f"no fence has named {self._generation}")
         if request.boot_nonce != self._boot_nonce:
             raise RefusalError(
                 Refusal.BOOT_NONCE,
@@ -428,7 +443,7 @@ class Router:
                 compute_digest(plan.routing.policies.paths),
             )
         )
-        self.forwarding.start_lease(self._record, self.is_trusted, self._now_s, self._step_s)
+        self.forwarding.start_lease(self._record, self.admits_traffic, self._now_s)
 
     def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
@@ -443,7 +458,9 @@ class Router:
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
         config = self.config
-        routing = self.forwarding.find_plan_routing() if request.election_id else None
+        # A plan that has been in quarantine may be stale, and a frozen slice would renew it.
+        has_routing = request.election_id and self._record.admits_at_s == -math.inf
+        routing = self.forwarding.find_plan_routing() if has_routing else None
         return RouterReply(
             request.election_id,
             0,
@@ -458,10 +475,8 @@ class Router:
         synchronizer.merge_advertisements(advertisements)
         if self._follow_intent():
             self.forwarding.set_config(self.config)
-        synchronizer.advance(self._now_s)
         self._advance_recovery()
-        synchronizer.record_sequence = self._recovery.announced_sequence
         for link in sorted(synchronizer.down_links ^ self._logged_down_links):
             self._log(events.LinkStatusChanged(self._now_s, link, link in self._logged_down_links))
         self._logged_down_links = synchronizer.down_links
-        self.forwarding.set_link_state(self._database.link_state, self.is_trusted, self._now_s)
+        self.forwarding.set_link_state(self._database.link_state, self.admits_traffic, self._now_s)

@@ -21,6 +21,7 @@ class _Series(NamedTuple):
 
 class FlapDamper:
     def __init__(self, cycle_s: float) -> None:
+        self.cycle_s = cycle_s
         self._stable_s = STABLE_CYCLES * cycle_s
         self._series: dict[int, _Series] = {}  # by link
         self._failed_links: frozenset[int] = frozenset()

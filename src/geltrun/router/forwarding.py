@@ -6,7 +6,7 @@ Invariants:
    The allowance in force is the plan's, times the slice's current share over its provisioned one.
 2. The policies are a pure function of the record, lease state, link state, shares and offered
    rates. They are never fitted from earlier policies, so the order of inputs does not matter.
-3. A router that is not trusted (see ``router.recovery``) keeps its paths and admits no traffic.
+3. Unless ``admits_traffic`` is set, the policies keep their paths and have rate limits of 0.
 """
 
 import math
@@ -27,8 +27,8 @@ from geltrun.router.lease import RouterRecord
 from geltrun.te.shares.settings import FLOOR_FRACTION
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
-POOLING_DELAY_SCENARIO_S = 1.0
-MIN_POOLING_DELAY_S = 0.05
+METERING_DELAY_SCENARIO_S = 1.0
+MIN_METERING_DELAY_S = 0.05
 # Absorbs the rounding error of summing the loads of many headends.
 BUDGET_FRACTION = 1 - 1e-12
 
@@ -51,7 +51,7 @@ class Forwarding:
         self._offered_gbps: FloatArray = np.zeros(site_count)
         self._measured_gbps: FloatArray = self._offered_gbps
         self._granted_units, self._grants_expire_at_s = b"", math.inf
-        self._pool_at_s = math.inf
+        self._meter_at_s = math.inf
         self.policies = NO_POLICIES
         self.allowance = NO_ALLOWANCE
 
@@ -61,21 +61,13 @@ class Forwarding:
 
         A bridge fits the safe allowance as well, so its policies expire only with a grant.
         """
-        kind, end_s = self._get_lease_state()
+        kind, end_s = self._record.get_lease_state(self._now_s)
         return min(end_s if kind is ForwardingKind.PLAN else math.inf, self._grants_expire_at_s)
 
-    def start_lease(
-        self, record: RouterRecord, is_trusted: bool, now_s: float, step_s: float = 0.0
-    ) -> None:
-        """Forward by a record that was just recovered, or that holds a new plan.
-
-        ``step_s`` is how far the clock has stepped since that plan was validated.
-        """
-        self._record, self._is_trusted, self._now_s = record, is_trusted, now_s
-        # The latest clock reading during the current lease, so that an ended lease stays ended.
-        self._lease_clock_s = now_s
-        self._total_step_s = step_s or None  # of the clock, during the current lease
-        self.kind = self._get_lease_state()[0]
+    def start_lease(self, record: RouterRecord, admits_traffic: bool, now_s: float) -> None:
+        """Forward by a record that was just recovered, or that holds a new plan."""
+        self._record, self._admits_traffic, self._now_s = record, admits_traffic, now_s
+        self.kind = self._record.get_lease_state(self._now_s)[0]
         self._refit_policies(self.kind)
 
     def set_config(self, config: RouterConfig) -> None:
@@ -86,10 +78,10 @@ class Forwarding:
         is_safe = self.kind is ForwardingKind.SAFE
         self._refit_policies(ForwardingKind.SAFE if is_safe else ForwardingKind.REPAIR)
 
-    def set_link_state(self, link_state: LinkState, is_trusted: bool, now_s: float) -> None:
+    def set_link_state(self, link_state: LinkState, admits_traffic: bool, now_s: float) -> None:
         self._set_time(now_s)
-        if (link_state, is_trusted) != (self._link_state, self._is_trusted):
-            self._link_state, self._is_trusted = link_state, is_trusted
+        if (link_state, admits_traffic) != (self._link_state, self._admits_traffic):
+            self._link_state, self._admits_traffic = link_state, admits_traffic
             self._refit_policies(ForwardingKind.REPAIR)
 
     def set_granted_units(self, granted_units: bytes, expires_at_s: float) -> None:
@@ -102,33 +94,32 @@ class Forwarding:
             self._refit_policies(ForwardingKind.REPAIR)
 
     def set_offered(self, offered_gbps: FloatArray) -> None:
-        """Record the rate offered to each site. The policies follow after the pooling delay."""
+        """Record the rate offered to each site. The policies follow after the metering delay."""
         if self._settings.mode is Mode.BUDGETED and np.any(offered_gbps != self._offered_gbps):
             self._offered_gbps = offered_gbps.astype(np.float64)
-            delay_s = POOLING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
-            self._pool_at_s = min(self._pool_at_s, self._now_s + max(delay_s, MIN_POOLING_DELAY_S))
+            delay_s = METERING_DELAY_SCENARIO_S * self._settings.cycle_s / self._settings.interval_s
+            self._meter_at_s = min(
+                self._meter_at_s, self._now_s + max(delay_s, MIN_METERING_DELAY_S)
+            )
 
     def record_clock_step(self, step_s: float) -> None:
-        """Hold the bridge, which is safe at any time, until the lease has ended on both clocks."""
-        if self.get_leased_plan():
-            self._total_step_s = (self._total_step_s or 0.0) + step_s
-            self._lease_clock_s += min(step_s, 0.0)
+        self._now_s += step_s
+        self._meter_at_s += step_s
 
     def advance(self, now_s: float) -> None:
         self._set_time(now_s)
-        self._lease_clock_s = max(self._lease_clock_s, now_s)
-        is_pooling_due = now_s >= self._pool_at_s
-        if is_pooling_due:
-            self._measured_gbps, self._pool_at_s = self._offered_gbps, math.inf
-        kind = self._get_lease_state()[0]
+        is_metering_due = now_s >= self._meter_at_s
+        if is_metering_due:
+            self._measured_gbps, self._meter_at_s = self._offered_gbps, math.inf
+        kind = self._record.get_lease_state(self._now_s)[0]
         if kind is not self.kind:
             self.kind = kind
             self._refit_policies(kind)
-        elif is_pooling_due:
+        elif is_metering_due:
             self._refit_policies(ForwardingKind.REPAIR)
 
     def get_next_deadline(self) -> float:
-        return min(self._get_lease_state()[1], self._pool_at_s)
+        return min(self._record.get_lease_state(self._now_s)[1], self._meter_at_s)
 
     def find_plan_routing(self) -> Routing | None:
         """Return the last accepted plan's routing, if its deployment is loaded."""
@@ -162,13 +153,6 @@ class Forwarding:
             self._log(events.ForwardingChanged(expires_at_s, kind, version, self.policies))
         self._now_s = now_s
 
-    def _get_lease_state(self) -> tuple[ForwardingKind, float]:
-        if self._total_step_s is not None and (plan := self._record.plan):
-            safe_at_s = plan.safe_at_s + max(self._total_step_s, 0.0)
-            if self._lease_clock_s < safe_at_s:
-                return ForwardingKind.BRIDGE, safe_at_s
-        return self._record.get_lease_state(self._lease_clock_s)
-
     def _refit_policies(self, kind: ForwardingKind) -> None:
         routing = self._select_routing()
         share = migration.compute_usable_share(self._config)
@@ -177,7 +161,7 @@ class Forwarding:
             granted_share *= self._now_s < self._grants_expire_at_s
             share = np.maximum(granted_share, FLOOR_FRACTION * share)
         self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
-        if not self._is_trusted:
+        if not self._admits_traffic:
             self.allowance = NO_ALLOWANCE
         network = migration.build_forwarding_config(self._config).network
         budget_gbps = self._compute_budget()
@@ -208,5 +192,5 @@ class Forwarding:
         for site in self.get_avoided_sites():
             capacity_gbps[config.network.topology.find_outgoing_arcs(site)] = 0.0
         if self._settings.mode is not Mode.BUDGETED:
-            return np.where((capacity_gbps > 0) & self._is_trusted, np.inf, 0.0)
+            return np.where((capacity_gbps > 0) & self._admits_traffic, np.inf, 0.0)
         return self.allowance.to_dense(len(capacity_gbps)) * capacity_gbps * BUDGET_FRACTION

@@ -54,12 +54,22 @@ class IntentReplica:
         self.saved_records = saved_records
         other_id = config.other.deployment_id if config.other else ""
         self.selection = Selection(config.deployment_id, other_id, config.is_prepared)  # loaded
-        self.is_behind = False  # it knows of a selection that it has not loaded
-        self.load_at_s = self.settle_at_s = math.inf
+        self.load_at_s = math.inf  # finite while the selected deployments fail to load
+        self.settle_at_s = math.inf
         self._default_share_mode = share_mode
         self._followed: tuple[Selection, ShareMode] | None = None
         self._save_at_s = math.inf
         self._logged_flags: tuple[frozenset[int], ...] = (frozenset(),) * 3
+
+    @property
+    def is_current(self) -> bool:
+        """Whether the router has loaded its deployments, and has not just skipped a step."""
+        return self.load_at_s == self.settle_at_s == math.inf
+
+    def record_clock_step(self, step_s: float) -> None:
+        self.load_at_s += step_s
+        self.settle_at_s += step_s
+        self._save_at_s += step_s
 
     def select_accepted(self, write: IntentWrite, boot_nonce: int) -> list[IntentRecord]:
         """Return the records of ``write``, except for those that need another ballot."""
@@ -77,17 +87,17 @@ class IntentReplica:
         selections = dict(enumerate(self._database.intent.selections))
         selection = selections.get(config.slice_index, self.selection)
         if selection != self.selection:
-            if self.is_behind and now_s < self.load_at_s:
+            if now_s < self.load_at_s < math.inf:
                 return config
             try:
                 config, self.selection = self._load_config(selection), selection
             except (InputError, OSError) as error:
-                if not self.is_behind:
+                if self.load_at_s == math.inf:
                     logger.error("admitting no traffic until %s loads: %s", selection, error)
-                self.is_behind, self.load_at_s = True, now_s + RETRY_DELAY_S
+                self.load_at_s = now_s + RETRY_DELAY_S
                 return config
             self._log(events.MigrationStepApplied(now_s, selection.active_id, selection.other_id))
-        self.is_behind, self.load_at_s = False, math.inf
+        self.load_at_s = math.inf
         return config
 
     def detect_skipped_step(self, now_s: float) -> None:
@@ -116,7 +126,7 @@ class IntentReplica:
         self._logged_flags = ()
 
     def is_save_due(self, now_s: float) -> bool:
-        if self._save_at_s - RETRY_DELAY_S <= now_s < self._save_at_s:
+        if now_s < self._save_at_s < math.inf:
             return False
         self._save_at_s = math.inf
         records = self._database.intent_records

@@ -14,10 +14,10 @@ A lease only moves forward, until the next plan starts a new one::
 """
 
 import math
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 
-from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
-from geltrun.model.messages import UNVERIFIED_SEQUENCE, Fence, Refusal
+from geltrun.model.intent import IntentRecord
+from geltrun.model.messages import INITIAL_SEQUENCE, Fence, Generation, Refusal
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
@@ -32,14 +32,18 @@ class RouterRecord:
     election_id: int = 0
     plan: Plan | None = None
     empty_until_s: float | None = None  # set when the store was lost
-    drained_links: frozenset[int] = frozenset()  # these two are for version 0.2.0
-    is_site_drained: bool = False
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
-    sequence: int = UNVERIFIED_SEQUENCE + 1
-    is_verified: bool = True  # these three: see ``router.recovery``
-    quarantined_until_s: float = -math.inf
-    abstains_until_s: float = -math.inf
+    sequence: int = INITIAL_SEQUENCE
+    quarantined_until_s: float = -math.inf  # see ``router.recovery``
     intent: tuple[IntentRecord, ...] = ()
+    witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
+    generation: Generation | None = None  # the highest of the router's slice
+    generation_ids: tuple[int, int] = (0, 0)  # those that the last fence named
+
+    @property
+    def admits_at_s(self) -> float:
+        """When the quarantine ends; ``-math.inf`` if there has been none since the last plan."""
+        return max(self.quarantined_until_s, self.empty_until_s or -math.inf)
 
     @property
     def version(self) -> int:
@@ -55,15 +59,17 @@ class RouterRecord:
             return ForwardingKind.BRIDGE, self.plan.safe_at_s
         return ForwardingKind.PLAN, self.plan.bridge_at_s
 
-    def apply_fence(self, fence: Fence) -> "RouterRecord":
-        _check_increment("election ID", fence.election_id, self.election_id)
-        return replace(self, election_id=fence.election_id)
+    def is_member(self, generation: Generation | None) -> bool:
+        return generation is None or generation.generation_id in self.generation_ids
 
-    def list_intent(self) -> list[IntentRecord]:
-        """Return ``intent``, and the drains of version 0.2.0 as records of the lowest version."""
-        keys = [IntentKey(IntentKind.LINK_DRAIN, link) for link in self.drained_links]
-        keys += [IntentKey(IntentKind.SITE_DRAIN, self.site)] * self.is_site_drained
-        return [*self.intent, *(IntentRecord(key, Version(), is_set=True) for key in keys)]
+    def apply_fence(self, fence: Fence) -> "RouterRecord":
+        """Return this object if ``fence`` changes nothing."""
+        _check_increment("election ID", fence.election_id, self.election_id)
+        generation_id = fence.generation.generation_id if fence.generation else 0
+        generation_ids = generation_id, fence.next_generation_id or generation_id
+        if (fence.election_id, generation_ids) == (self.election_id, self.generation_ids):
+            return self
+        return replace(self, election_id=fence.election_id, generation_ids=generation_ids)
 
     def apply_plan(self, plan: Plan, settings: ClusterSettings, now_s: float) -> "RouterRecord":
         if plan.version <= self.version:
@@ -81,7 +87,7 @@ class RouterRecord:
                 Refusal.OVER_LIMIT,
                 f"safe_at_s is {plan.safe_at_s}; expected at most {lease_bound_s}",
             )
-        return replace(self, plan=plan, empty_until_s=None, abstains_until_s=-math.inf)
+        return replace(self, plan=plan, empty_until_s=None, quarantined_until_s=-math.inf)
 
 
 def _check_increment(name: str, value: int, current: int) -> None:

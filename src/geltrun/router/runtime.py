@@ -10,10 +10,8 @@ from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
 
-import msgspec
-
+from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
-from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import NeighbourLost, TimerDelayed
 from geltrun.model.intent import IntentWrite, OperationalState
@@ -29,16 +27,14 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.model.topology import Topology
 from geltrun.router.adjacency import Adjacency
-from geltrun.router.clock import MAX_READING_INTERVAL_S, ClockReading
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
+from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
-from geltrun.router.shares.agent import ShareCheckpoint
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
-from geltrun.storage.store import StoreError
-from geltrun.storage.write_marker import MarkedStore
+from geltrun.storage.store import SqliteStore, StoreError
 
 logger = logging.getLogger(__name__)
 
@@ -50,7 +46,7 @@ class RouterRuntime:
         self,
         config: RouterConfig,
         settings: ClusterSettings,
-        store: MarkedStore,
+        store: SqliteStore,
         log: EventLogWriter,
         data_plane: DataPlane,
         load_config: LoadConfig = refuse_migration,
@@ -61,12 +57,11 @@ class RouterRuntime:
 
         If that was before cycle 0, a slow start is a first start and then a pause, not a restart.
         """
-        reading = _read_clocks()
-        now_s = reading.now_s
+        now_s = node_clock.read_time()
         self._clock_error_s = settings.clock_error_s
         self._store = store
         self._log = log
-        uptime_s = max(reading.monotonic_s - locked_at_monotonic_s, 0.0)
+        uptime_s = max(time.monotonic() - locked_at_monotonic_s, 0.0)
         is_first_start = settings.is_before_epoch(now_s - uptime_s)
         self._core = Router(
             config,
@@ -77,16 +72,11 @@ class RouterRuntime:
             secrets.randbits(63),
             is_first_start,
             load_config,
-            store.is_current,
+            store.marker,
         )
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
-        self._share_checkpoint = None
-        with suppress(msgspec.DecodeError):  # there is none, or one of another version
-            self._share_checkpoint = decode_value(store.load_checkpoint() or b"", ShareCheckpoint)
-        self._sequencer = Sequencer(
-            self._core, settings, log.append, reading, share_checkpoint=self._share_checkpoint
-        )
+        self._sequencer = Sequencer(self._core, settings, log.append, node_clock)
         self._share_messages: deque[ShareMessage] = deque()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
@@ -165,7 +155,7 @@ class RouterRuntime:
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
-        self._synchronizer.record_sequences(neighbour, update)
+        self._synchronizer.record_update(neighbour, update, now_s)
         if update.advertisements:
             known = self._synchronizer.database.advertisements.values()
             self._throttle.add_advertisements(update.advertisements, known)
@@ -177,7 +167,7 @@ class RouterRuntime:
     ) -> LinkStateUpdate:
         """Repair first, unthrottled: the neighbour then accepts this router's flows."""
         now_s = self._read_clock()
-        self._synchronizer.record_sequences(neighbour, update)
+        self._synchronizer.record_update(neighbour, update, now_s)
         self._core.receive_advertisements(update.advertisements, now_s)
         self._publish_changes(now_s)
         return self._synchronizer.build_update(neighbour, self._read_clock())
@@ -230,8 +220,8 @@ class RouterRuntime:
                     min(self._wake_at_s - self._read_clock(), MAX_READING_INTERVAL_S)
                 ):
                     await self._deadline_moved.wait()
-            due_at_s, woken_at_s = max(self._wake_at_s, now_s), self._read_clock()
-            if woken_at_s > due_at_s + self._clock_error_s:
+            due_at_s, woken_at_s = max(self._wake_at_s, now_s), node_clock.read_time()
+            if woken_at_s > due_at_s + self._clock_error_s and not self._synchronizer.is_starting:
                 self._log.append(TimerDelayed(woken_at_s, due_at_s))
 
     def _follow_config(self, now_s: float) -> None:
@@ -248,7 +238,7 @@ class RouterRuntime:
         self.adjacencies_changed.set()
 
     def _read_clock(self) -> float:
-        return self._sequencer.observe_clock(_read_clocks())
+        return self._sequencer.observe_clock(time.thread_time())
 
     def _get_next_deadline(self) -> float:
         return min(self._sequencer.get_next_deadline(), self._throttle.get_next_deadline())
@@ -274,9 +264,11 @@ class RouterRuntime:
             self._own_down_links = down_links
             self._core.set_down_links(down_links, now_s)
 
-    def _receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
+    def _receive_response(
+        self, neighbour: int, response: LinkStateUpdate, round_trip_s: float
+    ) -> None:
         now_s = self._read_clock()
-        self._core.receive_response(neighbour, response, now_s)
+        self._core.receive_response(neighbour, response, round_trip_s, now_s)
         self._publish_changes(now_s)
 
     def _merge_due_advertisements(self, now_s: float) -> None:
@@ -308,9 +300,6 @@ class RouterRuntime:
         if self._core.shares.policer_share is not self._policer_share:
             self._policer_share = self._core.shares.policer_share
             self.data_plane.set_policer_share(self._policer_share, now_s)
-        if output.share_checkpoint is not self._share_checkpoint:
-            self._share_checkpoint = output.share_checkpoint
-            self._store.save_checkpoint(encode_value(output.share_checkpoint))
         if output.envelopes:
             causal_context = self.data_plane.get_causal_context()
             for receiver, message in output.envelopes:
@@ -328,8 +317,3 @@ class RouterRuntime:
         self._status = status
         self._status_changed.set()
         self._status_changed = asyncio.Event()
-
-
-def _read_clocks() -> ClockReading:
-    before_s, now_s, after_s = time.monotonic(), time.time(), time.monotonic()
-    return ClockReading(now_s, before_s, time.thread_time(), after_s - before_s)

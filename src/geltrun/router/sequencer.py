@@ -2,7 +2,7 @@
 
 A request passes through these stages, and at most one is being written::
 
-    queued --> being written --> awaiting a witness --> replied
+    queued --> being written --> awaiting witnesses --> replied
 
 The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` after each input to
 the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
@@ -17,16 +17,17 @@ from dataclasses import dataclass, replace
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
+from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
-from geltrun.router.clock import ClockMonitor, ClockReading
 from geltrun.router.core import PendingWrite, Router
+from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent, ShareCheckpoint
 from geltrun.router.shares.relay import Envelope
-from geltrun.router.synchronization import CONFIRMATION_TIMEOUT_S
+from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
 
@@ -54,7 +55,7 @@ class Output:
 class _HeldReply:
     reply: RouterReply
     send_reply: SendReply
-    sequence: int  # of the record that a witness must confirm
+    sequence: int  # of the record that the witnesses must confirm
 
 
 class Sequencer:
@@ -63,7 +64,7 @@ class Sequencer:
         router: Router,
         settings: ClusterSettings,
         log: events.EventSink,
-        reading: ClockReading,
+        clock: NodeClock,
         has_share_agent: bool = True,
         share_checkpoint: ShareCheckpoint | None = None,
     ) -> None:
@@ -73,31 +74,36 @@ class Sequencer:
         self._router = router
         self._settings = settings
         self._log = log
-        self._clock_monitor = ClockMonitor(settings.clock_error_s, reading)
+        self._clock, clock.peers = clock, router.synchronizer.clocks
+        self._pause_detector = PauseDetector()
         self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
         self._write: tuple[PendingWrite, SendReply | None] | None = None
-        # Without a live neighbour no reply is sent, and the oldest are dropped.
+        # While the witnesses are silent no reply is sent, and the oldest are dropped.
         self._held_replies: deque[_HeldReply] = deque(maxlen=2 * MAX_QUEUED_REQUESTS)
         self._overdue_at_s = math.inf
         self._pushed_status: RouterStatus | None = None
-        self._is_clock_doubted = False
-        self.share_agent: ShareAgent | None = None
-        if has_share_agent:
-            self._start_share_agent(reading.now_s, router.is_first_start)
+        self._has_share_agent = has_share_agent
+        self.share_agent: ShareAgent | None = None  # only on a confirmed clock
+        self._reading_gbps: FloatArray | None = None
+        self._advance_shares(clock.read_time())
 
-    def observe_clock(self, reading: ClockReading) -> float:
-        """Return the node clock, after reporting any step or pause to the router."""
-        if step_s := self._clock_monitor.detect_step(reading):
-            logger.error("the clock stepped by %+.3f s", step_s)
-            self._log(events.ClockStepped(reading.now_s, step_s))
-            self._router.record_clock_step(step_s)
-            self._share_checkpoint = None  # its leases cannot be timed on this clock
-            if self.share_agent:
-                self._start_share_agent(reading.now_s)
-        if self._clock_monitor.detect_pause(reading) and reading.now_s > self._settings.epoch_s:
-            self._router.record_pause(reading.now_s)
-        self._advance_shares(reading.now_s)
-        return reading.now_s
+    def observe_clock(self, cpu_s: float) -> float:
+        """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
+        clock, synchronizer = self._clock, self._router.synchronizer
+        if synchronizer.is_starting and synchronizer.clocks.is_disputed:
+            self._follow_wall_clock()
+        if step_s := synchronizer.correction_s:
+            clock.correct_offset(step_s)
+            logger.warning("corrected the clock by %+.3f s", step_s)
+            self._log(events.ClockStepped(clock.read_time(), step_s))
+            self._router.record_clock_step(step_s, clock.read_time())
+            self._held_replies.clear()
+        now_s = clock.read_time()
+        is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
+        if is_pause and now_s > self._settings.epoch_s:
+            self._router.record_pause(now_s)
+        self._advance_shares(now_s)
+        return now_s
 
     def submit_request(self, request: RouterRequest, send_reply: SendReply) -> None:
         """``advance`` later calls ``send_reply``, which must be a new object for each request."""
@@ -114,10 +120,11 @@ class Sequencer:
         self._pushed_status = None
 
     def receive_share_message(self, message: ShareMessage, now_s: float) -> None:
-        if self.share_agent and not self._is_clock_doubted:
+        if self.share_agent:
             self.share_agent.receive_message(message, now_s)
 
     def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
+        self._reading_gbps = reading_gbps
         if self.share_agent:
             self.share_agent.record_reading(reading_gbps, now_s)
 
@@ -147,33 +154,40 @@ class Sequencer:
         return Output(record, self._take_status(), envelopes, self._share_checkpoint)
 
     def get_next_deadline(self) -> float:
-        deadlines_s = [self._overdue_at_s]
+        deadlines_s = [-math.inf if self._router.synchronizer.correction_s else self._overdue_at_s]
         if self.share_agent:
             deadlines_s.append(
                 -math.inf if self._envelopes else self.share_agent.get_next_deadline()
             )
         return min([self._router.get_next_deadline(), *deadlines_s])
 
-    def _start_share_agent(self, now_s: float, is_first_start: bool = False) -> None:
-        conditions = self._router.get_share_conditions()
+    def _follow_wall_clock(self) -> None:
+        """Neighbours that agree on no time correct nothing, but an operator may set the clock."""
+        synchronizer, offset_s = self._router.synchronizer, self._clock.read_wall_offset()
+        if not synchronizer.correction_s and abs(offset_s) > synchronizer.clocks.tolerance_s:
+            synchronizer.correction_s = offset_s
+
+    def _start_share_agent(self, now_s: float) -> None:
         self.share_agent = ShareAgent(
-            conditions,
+            self._router.get_share_conditions(),
             self._settings,
             now_s,
-            is_first_start,
+            self._router.is_first_start,
             self._router.shares.policer_share,
-            None if self._is_clock_doubted else self._share_checkpoint,
-            self.share_agent.last_grant if self.share_agent else None,
+            self._share_checkpoint,
         )
+        if self._reading_gbps is not None:
+            self.share_agent.record_reading(self._reading_gbps, now_s)
 
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""
-        synchronizer, was_doubted = self._router.synchronizer, self._is_clock_doubted
-        self._is_clock_doubted = (
-            synchronizer.was_clock_doubted and not synchronizer.is_clock_confirmed
-        )
-        if self.share_agent and self._is_clock_doubted != was_doubted:
-            self._start_share_agent(now_s)  # No lease is timed on a doubted clock.
+        if self._has_share_agent and self._router.synchronizer.is_starting:
+            if self.share_agent:
+                self._share_checkpoint = None  # its leases were timed on a wrong clock
+            self.share_agent = None
+            self._router.clear_shares()
+        elif self._has_share_agent and not self.share_agent:
+            self._start_share_agent(now_s)
         if agent := self.share_agent:
             if envelopes := agent.advance(self._router.get_share_conditions(), now_s):
                 self._envelopes += envelopes
@@ -184,7 +198,7 @@ class Sequencer:
         """Process the queue up to the first request that needs a write."""
         if pending := self._router.begin_unsolicited_write():
             return pending, None
-        while self._requests and self._router.accepts_requests:
+        while self._requests and self._router.synchronizer.is_synchronized:
             send_reply = next(iter(self._requests))
             outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
             if isinstance(outcome, PendingWrite):
@@ -196,16 +210,22 @@ class Sequencer:
         if reply.refusal or not reply.election_id:  # It acknowledges nothing.
             send_reply(reply)
             return
-        sequence = self._router.synchronizer.record_sequence
+        sequence = self._router.synchronizer.witnesses.sequence
         self._held_replies.append(_HeldReply(reply, send_reply, sequence))
         self._overdue_at_s = min(self._overdue_at_s, now_s + CONFIRMATION_TIMEOUT_S)
 
     def _release_replies(self, now_s: float) -> None:
-        while self._held_replies and self._router.may_acknowledge(self._held_replies[0].sequence):
+        witnesses, neighbours = (
+            self._router.synchronizer.witnesses,
+            self._router.synchronizer.up_neighbours,
+        )
+        while self._held_replies and witnesses.is_witnessed(
+            self._held_replies[0].sequence, neighbours
+        ):
             held = self._held_replies.popleft()
             held.send_reply(held.reply)
         if self._held_replies and now_s >= self._overdue_at_s:
-            self._router.synchronizer.announce_to_all()
+            witnesses.announce_to_all()
         if not self._held_replies or now_s >= self._overdue_at_s:
             self._overdue_at_s = math.inf
 

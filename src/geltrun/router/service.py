@@ -2,12 +2,12 @@
 
 import asyncio
 import math
-import time
 from collections.abc import AsyncIterator
 from contextlib import AsyncExitStack, suppress
 
 import grpc
 
+from geltrun.clock import node_clock
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import LinkStatusChanged, MigrationStepApplied
@@ -54,7 +54,6 @@ from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.log_checkpoint import LoggedState
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.storage.store import SqliteStore
-from geltrun.storage.write_marker import MarkedStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -85,7 +84,7 @@ async def serve_router(
         return next_config
 
     _record_initial_state(context.event_log.state, build_forwarding_config(config))
-    store = MarkedStore(SqliteStore(context.store_path), context.store_path)
+    store = SqliteStore(context.store_path)
     data_plane = build_data_plane(context, build_forwarding_config(config))
     share_sender = ShareSender(context)
     runtime = RouterRuntime(
@@ -126,6 +125,7 @@ async def serve_router(
         if context.has_unix_streams:
             await stack.enter_async_context(serve_unix_streams(context.listen_address, forwarding))
         tasks.create_task(runtime.run_forever())
+        tasks.create_task(context.event_log.log_heartbeats(context.settings))
         running: dict[Adjacency, asyncio.Task[None]] = {}
         while True:
             await runtime.adjacencies_changed.wait()
@@ -214,7 +214,7 @@ class ForwardingService:
         self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
     ) -> forwarding_pb2.StreamSummary:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
-            liveness.record_message(time.time())
+            liveness.record_message(node_clock.read_time())
             self._runtime.receive_link_state(
                 sender.index, decode_link_state(message, self._runtime.topology)
             )

@@ -1,4 +1,4 @@
-"""What a router learns from its neighbours: link state, sequences and the time. No I/O.
+"""What a router learns from its neighbours: link state and the time. No I/O.
 
 In an *LSDB synchronization*, a router sends a neighbour its link-state database, and the neighbour
 responds with its own. One rule covers a restart, a pause and a partition: after any interruption of
@@ -8,34 +8,38 @@ an adjacency, the router does not rely on it until a synchronized neighbour has 
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
-- After a start or a step, its clock is unconfirmed until half of the responses agree with it.
 
-Neighbours are also *witnesses*: each update carries the sequence of the sender's durable record,
-and the highest one that the sender has heard from the receiver. A router holds each reply until a
-witness has confirmed its sequence. ``router.recovery`` relies on that.
+The states::
+
+    STARTING --the responses agree with the clock--> SYNCHRONIZED <--a response-- RESUMING
+    SYNCHRONIZED --a pause of the process--> RESUMING
+    SYNCHRONIZED, RESUMING --a correction of the clock--> STARTING
 """
 
 import math
 from collections.abc import Collection, Iterable
 from dataclasses import replace
-from itertools import islice
+from enum import Enum, auto
 
 import numpy as np
 
+from geltrun.model.clock import PeerClocks
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
-from geltrun.router.clock import ClockComparison
 from geltrun.router.damping import FlapDamper
-from geltrun.router.lease import RouterRecord
+from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
-# The nearest live neighbours that are told of each write at once. The others hear of it with the
-# next hello or advertisement.
-WITNESS_COUNT = 2
-# After this long without a confirmation, all neighbours are told.
-CONFIRMATION_TIMEOUT_S = 0.25
+# An update with an implausible clock may only be late, so it prompts a synchronization this rarely.
+CLOCK_CHECK_INTERVAL_S = 30.0
+
+
+class SynchronizationState(Enum):
+    STARTING = auto()  # the clock is unconfirmed
+    RESUMING = auto()
+    SYNCHRONIZED = auto()
 
 
 class Synchronizer:
@@ -44,46 +48,36 @@ class Synchronizer:
     """
 
     def __init__(
-        self,
-        topology: Topology,
-        site: int,
-        settings: ClusterSettings,
-        is_synchronized: bool,
+        self, topology: Topology, site: int, settings: ClusterSettings, is_first_start: bool
     ) -> None:
+        self.state = SynchronizationState.SYNCHRONIZED
         self.database = LinkStateDatabase(topology)
-        self._witnessed_sequences: dict[int, int] = {}  # by neighbour, since this start
-        self.is_synchronized = self.is_clock_confirmed = is_synchronized
-        self.was_clock_doubted = False
-        self.latest_clock_s = -math.inf  # of any synchronized neighbour
-        self._timeout_at_s = math.inf
-        self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.bundles = _find_bundles(topology, site)
-        self.record_sequence = RouterRecord.sequence  # to announce
-        self.confirmed_sequence = 0  # the highest that any neighbour has heard from this router
+        self.clocks = PeerClocks(settings.clock_error_s, len(self.bundles))
+        self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
+        self.witnesses = Witnesses()
+        self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
+        self.suppressed_links: frozenset[int] = frozenset()  # those of them that flap
+        self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
         self._site = site
-        self._settings = settings
-        self._clocks = ClockComparison(settings.clock_error_s)
         self._damper = FlapDamper(settings.cycle_s)
-        self._suppressed_links: frozenset[int] = frozenset()
-        self._overdue_sequence = 0  # announced to all neighbours
         self._failed_links: frozenset[int] = frozenset()
-        self._interrupted_neighbours: set[int] = set()
-        self._pending_neighbours = set() if is_synchronized else set(self.bundles)
-        self._has_synchronized_response = is_synchronized or not self.bundles
+        self._timeout_at_s = math.inf
+        self._has_synchronized_response = True
+        self._pending_neighbours: set[int] = set()  # have yet to respond
+        self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
+        self._clock_checks: dict[tuple[int, bool], float] = {}  # when the next one may start
         self._unflooded: dict[object, Advertisement] = {}
-        self._announced_sequences: dict[int, int] = {}  # by neighbour
-        self._neighbours_to_confirm: set[int] = set()
+        if not is_first_start:
+            self._desynchronize(SynchronizationState.STARTING)
 
     @property
-    def has_live_neighbour(self) -> bool:
-        return any(map(self._is_live, self.bundles))
+    def is_synchronized(self) -> bool:
+        return self.state is SynchronizationState.SYNCHRONIZED
 
-    def is_witnessed(self, sequence: int) -> bool:
-        return self.confirmed_sequence >= sequence or not self.bundles
-
-    def announce_to_all(self) -> None:
-        """Ask every neighbour to confirm the current sequence, since the nearest ones have not."""
-        self._overdue_sequence = self.record_sequence
+    @property
+    def is_starting(self) -> bool:
+        return self.state is SynchronizationState.STARTING
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
@@ -93,84 +87,94 @@ class Synchronizer:
         """A new bundle is down until its neighbour has responded, as after an interruption."""
         self.database.set_topology(topology)
         previous, self.bundles = self.bundles, _find_bundles(topology, self._site)
+        self.clocks.peer_count = len(self.bundles)
         self._interrupted_neighbours &= self.bundles.keys()
         self._interrupted_neighbours |= self.bundles.keys() - previous.keys()
         self._pending_neighbours &= self.bundles.keys()
-        self._neighbours_to_confirm &= self.bundles.keys()
         self.set_failed_links(select_own_links(topology, self._site, self._failed_links))
 
     def set_failed_links(self, links: Collection[int]) -> None:
         """Record which of this router's links have no signal or lead to a dead neighbour."""
         self._failed_links = frozenset(map(int, links))
-        self._interrupted_neighbours |= {each for each in self.bundles if not self._is_live(each)}
-        self._update_down_links()
+        for neighbour in self.bundles:
+            if not self._is_live(neighbour):
+                self._interrupted_neighbours.add(neighbour)
+                self.clocks.discard_peer(neighbour)
 
-    def desynchronize(self) -> None:
-        """Wait for one response again, because this router itself did not run."""
-        self.is_synchronized, self._has_synchronized_response = False, not self.bundles
-        self._timeout_at_s = math.inf
+    def record_pause(self) -> None:
+        self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
-    def interrupt_pending(self) -> None:
-        """Use no bundle to a neighbour that has not responded since the start."""
-        self._interrupted_neighbours |= self._pending_neighbours
-
-    def doubt_clock(self) -> None:
-        self.is_clock_confirmed, self.was_clock_doubted = not self.bundles, True
-        self._clocks = ClockComparison(self._settings.clock_error_s)
-        self._damper = FlapDamper(self._settings.cycle_s)
-        self._pending_neighbours, self._timeout_at_s = set(self.bundles), math.inf
+    def record_correction(self) -> None:
+        """The clock has stepped by ``correction_s``."""
+        step_s, self.correction_s = self.correction_s, 0.0
+        self.clocks.record_correction(step_s)
+        self._timeout_at_s += step_s
+        if abs(step_s) > self.clocks.tolerance_s:
+            self._damper, self._clock_checks = FlapDamper(self._damper.cycle_s), {}
+            self._desynchronize(SynchronizationState.STARTING)
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         for advertisement in self.database.merge_advertisements(advertisements):
             self._unflooded[advertisement.key] = advertisement
 
-    def record_sequences(self, neighbour: int, update: LinkStateUpdate) -> None:
-        if update.record_sequence > self._witnessed_sequences.get(neighbour, 0):
-            self._witnessed_sequences[neighbour] = update.record_sequence
-        self.confirmed_sequence = max(self.confirmed_sequence, update.witnessed_sequence)
-        if update.is_synchronized and update.clock_s is not None:
-            self.latest_clock_s = max(self.latest_clock_s, update.clock_s)
-        if update.needs_confirmation and neighbour in self.bundles:
-            self._neighbours_to_confirm.add(neighbour)
+    def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
+        """Take the sequences and the clock of an update that is no response."""
+        self.witnesses.record_update(neighbour, update)
+        if self.is_starting or not update.is_synchronized:
+            return
+        key = neighbour, update.is_clock_provisional
+        is_plausible = self._record_clock(neighbour, update, math.inf, now_s)
+        if not is_plausible and now_s >= self._clock_checks.get(key, now_s):
+            self._clock_checks[key] = now_s + CLOCK_CHECK_INTERVAL_S
+            self._pending_neighbours.add(neighbour)
 
-    def record_response(self, neighbour: int, response: LinkStateUpdate, now_s: float) -> None:
+    def record_response(
+        self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
+    ) -> None:
+        self.witnesses.record_update(neighbour, response)
+        if response.is_synchronized and self._is_live(neighbour):
+            self._interrupted_neighbours.discard(neighbour)
+        has_agreed = self.clocks.agrees_with(neighbour)
+        if not self._record_clock(neighbour, response, round_trip_s, now_s) and self.is_starting:
+            return
+        if has_agreed and not self.clocks.agrees_with(neighbour):
+            self._pending_neighbours = set(self.bundles)  # They decide which clock is wrong.
+        correction_s = self.clocks.compute_correction(self.is_starting)
+        if abs(correction_s) > self.clocks.tolerance_s:
+            self.correction_s = correction_s
         self._pending_neighbours.discard(neighbour)
-        self._clocks.record_response(neighbour, response.clock_s, now_s)
-        if response.is_synchronized:
-            self._has_synchronized_response = True
-            if self._is_live(neighbour):
-                self._interrupted_neighbours.discard(neighbour)
-                self._update_down_links()
-        if not (self.is_synchronized and self.is_clock_confirmed):
-            self._timeout_at_s = min(self._timeout_at_s, now_s + RESPONSE_TIMEOUT_S)
+        self._has_synchronized_response |= response.is_synchronized
+        if not self.is_synchronized:
+            is_complete = self._has_synchronized_response and not any(
+                map(self._is_live, self._pending_neighbours)
+            )
+            delay_s = 0.0 if is_complete and not self.clocks.is_disputed else RESPONSE_TIMEOUT_S
+            self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
 
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due. From then on, keep this router's entry current."""
-        self._suppressed_links = self._damper.find_suppressed_links(self._failed_links, now_s)
-        self._update_down_links()
-        if not (self.is_synchronized and self.is_clock_confirmed):
-            self._evaluate_responses(now_s)
+        if now_s >= self._timeout_at_s:
+            self._finish_synchronization()
+        self.suppressed_links = self._damper.find_suppressed_links(self._failed_links, now_s)
+        bundles = (self.bundles[neighbour] for neighbour in self._interrupted_neighbours)
+        self.down_links = down_links = self._failed_links.union(self.suppressed_links, *bundles)
+        self.up_neighbours = [each for each, links in self.bundles.items() if links - down_links]
         entry = self.database.get_link_advertisement(self._site)
-        if not self.is_synchronized:
-            # It still forwards transit traffic, so it reports failures, without using its clock.
-            if not self.down_links.issubset(entry.down_links):
-                down_links = tuple(sorted(self.down_links.union(entry.down_links)))
-                entry = replace(entry, sequence=entry.sequence + 1, down_links=down_links)
-                self.merge_advertisements([entry])
-            return
-        expected = self.build_own_entry(entry.sequence)
-        if entry != expected:
+        sequence, generation_ids = entry.sequence + 1, []
+        if self.is_synchronized:
             # With the clock in it, the sequence usually exceeds those of unreachable copies too.
-            sequence = max(entry.sequence + 1, int(now_s * 1000))
-            self.merge_advertisements([replace(expected, sequence=sequence)])
-
-    def build_own_entry(self, sequence: int = 0) -> LinkAdvertisement:
-        generation_ids = []
-        if self.down_links and any(links <= self.down_links for links in self.bundles.values()):
+            sequence = max(sequence, int(now_s * 1000))
+        elif down_links.issubset(entry.down_links):
+            return
+        else:  # It still forwards transit traffic, so it reports failures.
+            down_links = down_links.union(entry.down_links)
+        if len(self.up_neighbours) < len(self.bundles) and self.is_synchronized:
             generation_ids = [each.generation_id for each in self.database.generations.values()]
-        return LinkAdvertisement(
-            self._site, sequence, tuple(sorted(self.down_links)), tuple(sorted(generation_ids))
+        expected = LinkAdvertisement(
+            self._site, entry.sequence, tuple(sorted(down_links)), tuple(sorted(generation_ids))
         )
+        if entry != expected:
+            self.merge_advertisements([replace(expected, sequence=sequence)])
 
     def list_awaited_neighbours(self) -> list[int]:
         awaited = self._interrupted_neighbours | self._pending_neighbours
@@ -181,15 +185,10 @@ class Synchronizer:
     def take_updates(self) -> dict[int, list[Advertisement]]:
         """Return the advertisements to send, by neighbour. An empty list carries sequences."""
         flooded, self._unflooded = list(self._unflooded.values()), {}
-        updates = dict.fromkeys(self.bundles if flooded else self._neighbours_to_confirm, flooded)
-        self._neighbours_to_confirm = set()
-        witness_count = None if self._overdue_sequence == self.record_sequence else WITNESS_COUNT
-        for neighbour in islice(filter(self._is_live, self.bundles), witness_count):
-            is_announced = self._announced_sequences.get(neighbour) == self.record_sequence
-            if self.is_synchronized and not is_announced:
-                self._announced_sequences[neighbour] = self.record_sequence
-                updates[neighbour] = flooded
-        return updates
+        receivers = self.witnesses.take_receivers(
+            self.up_neighbours if self.is_synchronized else []
+        )
+        return dict.fromkeys(self.bundles if flooded else receivers & self.bundles.keys(), flooded)
 
     def build_update(
         self, neighbour: int, now_s: float, advertisements: Iterable[Advertisement] | None = None
@@ -199,30 +198,38 @@ class Synchronizer:
             advertisements = self.database.advertisements.values()
         return LinkStateUpdate(
             tuple(advertisements),
-            self.record_sequence if self.is_synchronized else 0,
-            self._witnessed_sequences.get(neighbour, 0),
-            self.is_synchronized
-            and self._announced_sequences.get(neighbour, 0) > self.confirmed_sequence,
+            self.witnesses.sequence if self.is_synchronized else 0,
+            self.witnesses.heard_sequences.get(neighbour, 0),
+            self.is_synchronized and self.witnesses.needs_confirmation(neighbour),
             now_s,
+            self.is_starting or self.clocks.is_provisional,
         )
 
-    def _evaluate_responses(self, now_s: float) -> None:
-        is_timeout = now_s >= self._timeout_at_s
-        if not self.is_clock_confirmed and self._clocks.is_outvoted:
-            self.was_clock_doubted = True
-            if is_timeout:
-                self._pending_neighbours |= self._clocks.disagreeing_neighbours
-                self._timeout_at_s = math.inf
-        elif is_timeout or (self._has_synchronized_response and not self._pending_neighbours):
-            self.is_synchronized = self.is_clock_confirmed = True
-            self._timeout_at_s = math.inf
+    def _desynchronize(self, state: SynchronizationState) -> None:
+        self.state, self._has_synchronized_response = state, False
+        self._timeout_at_s = math.inf if self.bundles else -math.inf
+        self._pending_neighbours = set(self.bundles if self.is_starting else ())
+
+    def _finish_synchronization(self) -> None:
+        if self.is_starting:
+            if self.clocks.is_disputed:
+                self._desynchronize(self.state)
+                return
+            # Even a tolerated error is corrected now, because no later step is permitted.
+            self.correction_s = self.clocks.compute_correction(self.is_starting)
+            if self.correction_s:
+                return
+            self._interrupted_neighbours |= self._pending_neighbours
+        self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
+
+    def _record_clock(
+        self, neighbour: int, update: LinkStateUpdate, round_trip_s: float, now_s: float
+    ) -> bool:
+        offset_s, is_provisional = update.clock_s - now_s, update.is_clock_provisional
+        return self.clocks.record_response(neighbour, offset_s, round_trip_s, is_provisional)
 
     def _is_live(self, neighbour: int) -> bool:
         return not self.bundles.get(neighbour, frozenset()) <= self._failed_links
-
-    def _update_down_links(self) -> None:
-        bundles = (self.bundles[neighbour] for neighbour in self._interrupted_neighbours)
-        self.down_links = self._failed_links.union(self._suppressed_links, *bundles)
 
 
 def _find_bundles(topology: Topology, site: int) -> dict[int, frozenset[int]]:

@@ -8,12 +8,13 @@ import numpy as np
 from geltrun.controller.election import Election
 from geltrun.controller.reservations import ReservationTable
 from geltrun.lab.simulation.processes import RouterProcess
+from geltrun.model.clock import NodeClock, PeerClocks
 from geltrun.model.plan import ForwardingKind
-from geltrun.router.clock import ClockComparison
+from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
-from geltrun.router.recovery import Recovery, StoreState
+from geltrun.router.recovery import Recovery
 from geltrun.router.shares.grants import GrantTable
 from geltrun.router.shares.owner import Grant, ShareOwner
 
@@ -51,12 +52,9 @@ def omit_fencing(monkeypatch):
 
 
 def start_safe_after_disk_loss(monkeypatch):
-    def discard_and_trust(recovery, now_s):
-        discard_record(recovery, now_s)
-        recovery.state = StoreState.CURRENT
-
-    discard_record = Recovery.discard_record
-    monkeypatch.setattr(Recovery, "discard_record", discard_and_trust)
+    monkeypatch.setattr(
+        RouterRecord, "admits_at_s", property(lambda record: record.quarantined_until_s)
+    )
     get_lease_state = RouterRecord.get_lease_state
     monkeypatch.setattr(
         RouterRecord,
@@ -93,19 +91,21 @@ def trust_restored_store(monkeypatch):
 
 
 def trust_store_unless_contradicted(monkeypatch):
-    def initialize_with_marker(recovery, site, settings, record, has_marker, now_s):
-        initialize(recovery, site, settings, record, True, now_s)
+    def initialize_with_marker(recovery, site, settings, record, marker, now_s):
+        initialize(recovery, site, settings, record, WriteMarker.CURRENT_BOOT, now_s)
 
     initialize = Recovery.__init__
     monkeypatch.setattr(Recovery, "__init__", initialize_with_marker)
 
 
 def trust_clock_at_start(monkeypatch):
-    monkeypatch.setattr(ClockComparison, "is_outvoted", False)
+    monkeypatch.setattr(PeerClocks, "record_response", lambda *_: True)
+    monkeypatch.setattr(PeerClocks, "is_disputed", False)
 
 
-def omit_clock_step_report(monkeypatch):
-    monkeypatch.setattr(Router, "record_clock_step", lambda *_: None)
+def follow_wall_clock(monkeypatch):
+    monkeypatch.setattr(NodeClock, "read_time", lambda clock: clock.read_wall_clock())
+    monkeypatch.setattr(PeerClocks, "compute_correction", lambda *_: 0.0)
 
 
 def omit_policy_expiry(monkeypatch):
@@ -166,7 +166,7 @@ BROKEN_INVARIANTS = {
     trust_restored_store: "share",
     trust_store_unless_contradicted: "recovery",
     trust_clock_at_start: "lease",
-    omit_clock_step_report: "lease",
+    follow_wall_clock: "lease",
     omit_policy_expiry: "lease",
     omit_quorum: "share",
 }

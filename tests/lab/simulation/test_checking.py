@@ -20,7 +20,7 @@ from tests.lab.simulation import planted_bugs
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
 # In the first, `omit_bridge` overloads a link, which few schedules do.
-COMPLETE_SEEDS = [1860, *range(0, 1000, 10)]
+COMPLETE_SEEDS = [1670, *range(0, 1000, 10)]
 
 
 pytestmark = pytest.mark.usefixtures("silence_logging")

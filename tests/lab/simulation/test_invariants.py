@@ -10,6 +10,7 @@ from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster, InvariantError
 from checking.operator import MigratingDeployment, migrate_slices, set_flag
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
+from geltrun.model.clock import PeerClocks
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.model.messages import Fence
@@ -92,7 +93,7 @@ def test_a_migration_skips_a_drained_and_paused_router_that_later_resumes():
     cluster = migrate_without_paused_router()
     cluster.run_until(50)
     router = cluster.routers[SITE].core
-    assert router.is_trusted and router.config.deployment_id == "reversed"
+    assert router.admits_traffic and router.config.deployment_id == "reversed"
 
 
 def test_a_skipped_router_that_resumes_on_its_old_deployment_violates_capacity(monkeypatch):
@@ -181,8 +182,11 @@ def step_clock_after_disk_loss():
     """The clock is ahead by the whole tolerated error, and the two steps cancel inexactly."""
     cluster = start_cluster()
     cluster.stop_controller(cluster.controllers[0][0])
-    cluster.environment.draw_clock_offset = lambda _: SETTINGS.clock_error_s
     restart_with_record(cluster, None)
+    cluster.run_until(cluster.scheduler.now_s + 2)
+    cluster.routers[SITE].clock.peers = PeerClocks(0.0, 0)
+    cluster.routers[SITE].clock.correct_offset(SETTINGS.clock_error_s)
+    cluster.routers[SITE].step_clock(SETTINGS.clock_error_s)
     for step_s in 4050.4, -4050.4:
         cluster.routers[SITE].step_clock(step_s)
     return cluster
@@ -196,6 +200,10 @@ def test_a_rounding_error_at_the_end_of_a_lost_lease_is_tolerated():
 
 def test_admitting_a_microsecond_before_the_end_of_a_lost_lease_violates_recovery():
     cluster = step_clock_after_disk_loss()
-    cluster.routers[SITE].core._recovery.ends_at_s -= 1e-6
+    cluster.run_until(cluster.scheduler.now_s + 2)
+    core = cluster.routers[SITE].core
+    record = core._recovery.record
+    record = core._recovery.record = replace(record, empty_until_s=record.empty_until_s - 1e-6)
+    cluster.routers[SITE].run_step(lambda now_s: core.forwarding.start_lease(record, False, now_s))
     with pytest.raises(InvariantError, match="recovery"):
         cluster.run_until(80)

@@ -19,10 +19,11 @@ from geltrun.lab.simulation.flooding import (
     HOP_PROCESSING_S,
     PAUSE_DETECTION_DELAY_S,
 )
+from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
 from geltrun.model.codec import compute_digest
-from geltrun.model.events import ClockStepped, CycleTimed, DemandEstimated, ForwardingChanged
+from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
@@ -118,13 +119,14 @@ def test_a_power_loss_discards_the_unsynced_log_records_and_a_restart_does_not()
     assert not list_repairs(FaultKind.ROUTER_POWER_LOSS)
 
 
-def test_overlapping_clock_steps_add_up_and_end():
+def test_overlapping_clock_steps_add_up_and_end(monkeypatch):
+    steps_s = []
+    monkeypatch.setattr(RouterProcess, "step_clock", lambda _, step_s: steps_s.append(step_s))
     faults = [
         Fault(FaultKind.CLOCK_STEP, 2, 1, 3, step_s=20.0),
         Fault(FaultKind.CLOCK_STEP, 2, 2, step_s=-500.0),
     ]
-    log = simulate_contended_network(faults)["router-2"]
-    steps_s = [event.step_s for event in log if isinstance(event, ClockStepped)]
+    simulate_contended_network(faults)
     assert steps_s == pytest.approx([20, -500, -20], abs=0.1)
 
 

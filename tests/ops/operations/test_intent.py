@@ -349,7 +349,7 @@ def test_controller_keeps_a_freeze_that_its_partitioned_routers_have_lost(cluste
         cluster.link_layer.set_link_failure(int(link), True)
     restart_routers(cluster, snapshot)
     run_cycles(cluster, 3)
-    assert cluster.routers[0].core.accepts_requests
+    assert cluster.routers[0].synchronizer.is_synchronized
     assert not cluster.routers[0].synchronizer.database.intent_records
     assert cluster.controllers[1][0].core.is_frozen
 

@@ -142,7 +142,9 @@ def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_resta
         ring.cluster.start_router(2)
         expected = provision_ring().share[:, TOPOLOGY.find_outgoing_arcs(2)]
     else:
-        ring.cluster.routers[2].step_clock(20.0)
+        ring.cluster.routers[2].clock.correct_offset(20.0)
+        ring.cluster.routers[2].synchronizer.correction_s = -20.0
+        ring.cluster.routers[2].run_step(lambda _: None)
     ring.run_until(110)
     shares = ring.cluster.routers[2].core.shares
     assert shares.has_unknown_grants
@@ -161,8 +163,7 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
     for time_s in range(107, 145):
         ring.run_until(time_s)
         assert [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)] == expected, time_s
-    steps_s = [event.step_s for _, event in ring.events if isinstance(event, ClockStepped)]
-    assert steps_s == pytest.approx([step_s, -step_s])
+    assert not any(isinstance(event, ClockStepped) for _, event in ring.events)
 
 
 def test_a_router_without_share_messages_holds_its_slice_back_for_one_lease_only():

@@ -2,7 +2,6 @@
 
 import asyncio
 import math
-import time
 from collections import defaultdict
 from collections.abc import AsyncGenerator, AsyncIterator, Collection, Sequence
 from contextlib import suppress
@@ -10,6 +9,7 @@ from dataclasses import replace
 
 import numpy as np
 
+from geltrun.clock import node_clock
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
@@ -23,8 +23,8 @@ from geltrun.node.context import Call, NodeContext
 from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_flow_update
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient, authorize_sender, consume_stream
-from geltrun.router.clock import MAX_READING_INTERVAL_S
 from geltrun.router.data_plane import DataPlane, DataPlaneListener
+from geltrun.router.pauses import MAX_READING_INTERVAL_S
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -36,7 +36,9 @@ class EmulatedDataPlane(DataPlane):
 
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
         super().__init__(context, config)
-        self._forwarder = Forwarder(config, context.settings, context.event_log.append, time.time())
+        self._forwarder = Forwarder(
+            config, context.settings, context.event_log.append, node_clock.read_time()
+        )
         self._topology = config.network.topology
         self._expires_at_s = math.inf
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
@@ -51,7 +53,7 @@ class EmulatedDataPlane(DataPlane):
 
     async def run(self, listener: DataPlaneListener) -> None:
         while True:
-            now_s = time.time()
+            now_s = node_clock.read_time()
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self._conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
@@ -61,14 +63,14 @@ class EmulatedDataPlane(DataPlane):
                 self._reading_at_s = reading.arrives_at_s
                 listener.receive_reading(reading.rate_gbps)
             self._update_ingress(now_s)
-            for neighbour, update in self._forwarder.advance(time.time()).items():
+            for neighbour, update in self._forwarder.advance(node_clock.read_time()).items():
                 self._flow_updates[neighbour] = update
                 self._flows_changed[neighbour].set()
             self._wake_at_s = self._get_next_deadline()
             self._deadline_moved.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(
-                    min(self._wake_at_s - time.time(), MAX_READING_INTERVAL_S)
+                    min(self._wake_at_s - node_clock.read_time(), MAX_READING_INTERVAL_S)
                 ):
                     await self._deadline_moved.wait()
 
@@ -164,7 +166,7 @@ class EmulatedDataPlane(DataPlane):
         def handle_update(message: forwarding_pb2.FlowUpdate) -> None:
             update = decode_flow_update(message, self._topology, self.config.site)
             self._latest_flow_call[sender] = call
-            self._forwarder.receive_update(sender.index, update, time.time())
+            self._forwarder.receive_update(sender.index, update, node_clock.read_time())
             self._reschedule_timer()
 
         neighbours = [NodeId(Role.ROUTER, site) for site in self._forwarder.neighbours]
@@ -174,7 +176,7 @@ class EmulatedDataPlane(DataPlane):
         finally:
             if self._latest_flow_call.get(sender) is call:
                 del self._latest_flow_call[sender]
-                self._forwarder.withdraw_flows(sender.index, time.time())
+                self._forwarder.withdraw_flows(sender.index, node_clock.read_time())
                 self._reschedule_timer()
 
     async def StreamConditions(

@@ -2,7 +2,6 @@
 
 import asyncio
 import struct
-import time
 from collections import deque
 from collections.abc import AsyncGenerator, AsyncIterator
 from concurrent.futures import Executor, ThreadPoolExecutor
@@ -12,6 +11,7 @@ from typing import Any, BinaryIO
 
 import grpc
 
+from geltrun.clock import node_clock
 from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.flows import SiteConditions
@@ -99,23 +99,23 @@ async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, 
     async def generate_conditions() -> AsyncGenerator[SiteConditions]:
         """Yield the current conditions, then each later one ahead of its time."""
         sent_times_s = deque([0.0], MAX_PENDING_CONDITIONS)
-        cycle = settings.get_cycle(time.time())
+        cycle = settings.get_cycle(node_clock.read_time())
         while True:
             changes = schedule.list_conditions(site, cycle)
-            past_count = sum(each.effective_at_s <= time.time() for each in changes)
+            past_count = sum(each.effective_at_s <= node_clock.read_time() for each in changes)
             for conditions in changes[max(past_count - 1, 0) :]:
                 send_at_s = conditions.effective_at_s - settings.cycle_s / 2
                 await _sleep_until(max(send_at_s, sent_times_s[0]))
                 sent_times_s.append(conditions.effective_at_s)
                 yield conditions
             await _sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
-            cycle = max(cycle + 1, settings.get_cycle(time.time()))
+            cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
     async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
         await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)
 
 
 async def _sleep_until(time_s: float) -> None:
-    # The loop covers a wall clock that is adjusted during the sleep.
-    while (remaining_s := time_s - time.time()) > 0:
+    # The event loop's timers do not count a suspend of the machine.
+    while (remaining_s := time_s - node_clock.read_time()) > 0:
         await asyncio.sleep(min(remaining_s, 1.0))

@@ -153,7 +153,7 @@ class SimulatedCluster:
         if self.share_network and node.role is Role.ROUTER:
             self.share_network.checkpoints.pop(node.index, None)
         if node in self.machines:
-            self.machines[node].marked_record = None
+            self.machines[node].has_rebooted = True
 
     def step_wall_clock(self, node: NodeId, step_s: float) -> None:
         self.machines[node].wall_clock_error_s += step_s

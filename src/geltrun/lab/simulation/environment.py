@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from geltrun.model.events import EventSink
 from geltrun.model.node import NodeId
 from geltrun.model.shares import ShareMessage
+from geltrun.model.write_marker import WriteMarker
 
 WRITE_DURATION_S = 0.002
 SOLVE_DURATION_S = 0.1  # at least twice a warm planning step on 180 sites
@@ -15,8 +16,15 @@ class Machine:
     node: NodeId
     log: EventSink
     record: bytes | None  # the content of the disk
-    marked_record: bytes | None = None  # what the write marker names; lost with the power
+    marked_record: bytes | None = None  # the last one written; only a disk image restores this
+    has_rebooted: bool = False  # since the last write
     wall_clock_error_s: float = 0.0  # the sum of its steps
+
+    @property
+    def marker(self) -> WriteMarker:
+        if self.record != self.marked_record:
+            return WriteMarker.INVALID
+        return WriteMarker.EARLIER_BOOT if self.has_rebooted else WriteMarker.CURRENT_BOOT
 
 
 @dataclass(frozen=True)
@@ -67,5 +75,5 @@ class Environment:
         return 0.0
 
     def draw_clock_offset(self, node: NodeId) -> float:
-        """Return the node's clock minus true time, which holds until it restarts."""
+        """Return the wall clock of a starting node minus true time."""
         return 0.0

@@ -12,8 +12,8 @@ from typing import Protocol
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.router.clock import MAX_READING_INTERVAL_S
 from geltrun.router.liveness import HOLD_TIME_S
+from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.synchronization import Synchronizer
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
@@ -40,7 +40,9 @@ class LinkStateSpeaker(Protocol):
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None: ...
 
-    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None: ...
+    def receive_response(
+        self, neighbour: int, response: LinkStateUpdate, sent_at_s: float
+    ) -> None: ...
 
 
 class LinkLayer:
@@ -178,9 +180,9 @@ class LinkLayer:
 
         def deliver_response(response: LinkStateUpdate) -> None:
             del self._open_synchronizations[site, neighbour]
-            self.speakers[site].receive_response(neighbour, response)
+            self.speakers[site].receive_response(neighbour, response, sent_at_s)
 
-        adjacency = self._adjacencies.get((site, neighbour))
+        adjacency, sent_at_s = self._adjacencies.get((site, neighbour)), self._scheduler.now_s
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
             self._open_synchronizations[site, neighbour] = adjacency
             self._send_update(site, neighbour)
@@ -227,16 +229,17 @@ class TransitSpeaker:
         self._request_updates()
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
-        def apply_update(now_s: float) -> None:
-            self.synchronizer.record_sequences(neighbour, update)
-            self.synchronizer.merge_advertisements(update.advertisements)
-            self._send_updates()
+        self.run_step(partial(self.synchronizer.record_update, neighbour, update))
+        self._merge_update(update)
 
-        self.run_step(apply_update)
+    def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
+        record_response = partial(self.synchronizer.record_response, neighbour, response)
+        self.run_step(lambda now_s: record_response(now_s - sent_at_s, now_s))
+        self._merge_update(response)
 
-    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
-        self.run_step(partial(self.synchronizer.record_response, neighbour, response))
-        self.receive_update(neighbour, response)
+    def _merge_update(self, update: LinkStateUpdate) -> None:
+        self.run_step(lambda _: self.synchronizer.merge_advertisements(update.advertisements))
+        self._request_updates()
 
     def _request_updates(self) -> None:
         self.run_step(lambda _: self._send_updates())

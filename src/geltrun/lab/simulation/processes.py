@@ -20,6 +20,7 @@ from geltrun.lab.simulation.flooding import LinkLayer, Step
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.lab.simulation.share_network import ShareNetwork
 from geltrun.model.arrays import FloatArray
+from geltrun.model.clock import NodeClock
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
@@ -33,7 +34,6 @@ from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
-from geltrun.router.clock import ClockReading
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
 
@@ -77,21 +77,28 @@ class Process(ABC):
         self.node = machine.node
         self.is_alive = True
         self.step_count = 0
-        self._clock_offset_s = cluster.environment.draw_clock_offset(self.node)
-        self._clock_offset_s += machine.wall_clock_error_s
+        self._wall_offset_s = cluster.environment.draw_clock_offset(self.node)
+        self._wall_offset_s += machine.wall_clock_error_s
+        self.clock = NodeClock(
+            lambda: cluster.scheduler.now_s, lambda: cluster.scheduler.now_s + self._wall_offset_s
+        )
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time
         self._paused_at_s = self._total_pause_s = 0.0
 
     def read_clock(self) -> float:
-        return self.cluster.scheduler.now_s + self._clock_offset_s
+        return self.clock.read_time()
+
+    @property
+    def _clock_offset_s(self) -> float:
+        return self.read_clock() - self.cluster.scheduler.now_s
 
     @property
     def is_paused(self) -> bool:
         return self._paused_steps is not None
 
     def step_clock(self, step_s: float) -> None:
-        self._clock_offset_s += step_s
+        self._wall_offset_s += step_s
         self.run_step(lambda _: None)
 
     def schedule_step(self, delay_s: float, step: Step) -> None:
@@ -140,6 +147,7 @@ class Process(ABC):
         """Return whether the write call reports that ``record`` is durable."""
         if outcome.is_stored:
             self.machine.record = self.machine.marked_record = record
+            self.machine.has_rebooted = False
         if outcome.crashes:
             raise _CrashError
         return outcome.is_reported
@@ -159,7 +167,7 @@ class RouterProcess(Process):
             boot_nonce,
             is_first_start,
             partial(cluster.load_router_config, config.site),
-            has_marker=machine.record == machine.marked_record,
+            machine.marker,
         )
         self.synchronizer = self.core.synchronizer
         self.slice_index = config.slice_index
@@ -170,7 +178,7 @@ class RouterProcess(Process):
             self.core,
             cluster.settings,
             machine.log,
-            self._read_clocks(),
+            self.clock,
             has_share_agent,
             checkpoints.get(self.node.index),
         )
@@ -191,14 +199,18 @@ class RouterProcess(Process):
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
         def apply_update(now_s: float) -> None:
-            self.synchronizer.record_sequences(neighbour, update)
+            self.synchronizer.record_update(neighbour, update, now_s)
             if update.advertisements:
                 self.core.receive_advertisements(update.advertisements, now_s)
 
         self.run_step(apply_update)
 
-    def receive_response(self, neighbour: int, response: LinkStateUpdate) -> None:
-        self.run_step(partial(self.core.receive_response, neighbour, response))
+    def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
+        def apply_response(now_s: float) -> None:
+            round_trip_s = self.cluster.scheduler.now_s - sent_at_s
+            self.core.receive_response(neighbour, response, round_trip_s, now_s)
+
+        self.run_step(apply_response)
 
     def receive_share_message(self, message: ShareMessage) -> None:
         self.run_step(partial(self.sequencer.receive_share_message, message))
@@ -214,13 +226,10 @@ class RouterProcess(Process):
     def push_status(self, now_s: float) -> None:
         self.sequencer.request_status()
 
-    def _read_clocks(self) -> ClockReading:
-        """A simulated router does not poll its clocks, so it counts as running unless paused."""
-        true_s = self.cluster.scheduler.now_s
-        return ClockReading(self.read_clock(), true_s, true_s - self._total_pause_s)
-
     def _execute_step(self, step: Step, now_s: float) -> float:
-        step(self.sequencer.observe_clock(self._read_clocks()))
+        # A simulated router does not poll its clock, so it counts as running unless paused.
+        now_s = self.sequencer.observe_clock(self.cluster.scheduler.now_s - self._total_pause_s)
+        step(now_s)
         output = self.sequencer.advance(now_s)
         self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
         if output.record is not None:

@@ -2,7 +2,6 @@
 
 import logging
 import ssl
-import time
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
 from dataclasses import dataclass
@@ -11,6 +10,7 @@ from pathlib import Path
 
 import prometheus_client
 
+from geltrun.clock import node_clock
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.http_server import Request, Response, serve_http
@@ -74,6 +74,7 @@ def build_tls_context(certificate_directory: Path, node: NodeId) -> ssl.SSLConte
 def collect_node_samples(
     settings: ClusterSettings, message_counts: Mapping[str, int]
 ) -> Iterator[Sample]:
-    yield Sample(Metric.CYCLE, settings.get_cycle(time.time()))
+    yield Sample(Metric.CYCLE, settings.get_cycle(node_clock.read_time()))
     yield Sample(Metric.CYCLE_SECONDS, settings.cycle_s)
+    yield Sample(Metric.WALL_CLOCK_OFFSET_SECONDS, node_clock.read_wall_offset())
     yield from label_samples(Metric.LOG_MESSAGES_TOTAL, message_counts.items())

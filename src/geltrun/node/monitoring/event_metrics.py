@@ -1,12 +1,12 @@
 """Metrics and log lines derived from a node's events, so that the cores need no instrumentation."""
 
-import time
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
 
 import numpy as np
 
+from geltrun.clock import node_clock
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.messages import Refusal
@@ -57,7 +57,9 @@ class MonitoredEventLog(EventLogWriter):
             yield from label_samples(Metric.ROUTER_SHARE_MODE, modes)
             yield Sample(Metric.ROUTER_UNGRANTED_ARCS, self._grants.ungranted_arc_count)
         if self._load:
-            byte_counts = enumerate(self._compute_policed_gigabits(time.time()) * BYTES_PER_GIGABIT)
+            byte_counts = enumerate(
+                self._compute_policed_gigabits(node_clock.read_time()) * BYTES_PER_GIGABIT
+            )
             yield from label_samples(Metric.ROUTER_POLICER_DROPPED_BYTES_TOTAL, byte_counts)
         if self._estimated_gbps is not None:
             byte_rate = self._estimated_gbps * BYTES_PER_GIGABIT

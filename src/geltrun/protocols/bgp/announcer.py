@@ -6,13 +6,13 @@ router's latest plan and skips the earlier ones.
 
 import asyncio
 import logging
-import time
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
 
 import grpc
 
+from geltrun.clock import node_clock
 from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.protocols.bgp import sr_policy
@@ -68,7 +68,7 @@ class Announcer:
                 try:
                     await self.read_table(stub)
                     while not watch.done():
-                        await self.send_changes(stub, time.time())
+                        await self.send_changes(stub, node_clock.read_time())
                         await asyncio.sleep(POLL_INTERVAL_S)
                 except grpc.aio.AioRpcError as error:
                     logger.warning("call to GoBGP on port %d failed: %s", api_port, error.details())

@@ -15,6 +15,7 @@ import grpc
 import numpy as np
 from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 
+from geltrun.clock import node_clock
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
@@ -47,7 +48,7 @@ class _Router:
         self.clock_change_s = 0.0  # the largest correction of a timestamp in the last read
         self._stub = gnmi_pb2_grpc.gNMIStub(channel)
         self._site_count = site_count
-        self._clock_offset_s = time.monotonic() - time.time()
+        self._clock_offset_s = time.monotonic() - node_clock.read_time()
         self._totals = np.zeros(0, _TOTAL)
 
     async def measure_rates(self, timeout_s: float) -> None:
@@ -116,10 +117,10 @@ class GnmiReader:
         read_at_s = settings.get_time(last_cycle, offset_s)
         if not self._has_baseline:
             self._has_baseline = bool(await self._read_routers(timeout_s))
-            read_at_s = max(read_at_s, time.time() + min(BASELINE_INTERVAL_S, timeout_s))
-        while (remaining_s := read_at_s - time.time()) > 0:
+            read_at_s = max(read_at_s, node_clock.read_time() + min(BASELINE_INTERVAL_S, timeout_s))
+        while (remaining_s := read_at_s - node_clock.read_time()) > 0:
             await asyncio.sleep(min(remaining_s, 1.0))
-        time_s = settings.to_scenario_seconds(time.time())
+        time_s = settings.to_scenario_seconds(node_clock.read_time())
         routers = await self._read_routers(timeout_s)
         results = [router.integrate_rates(time_s, settings.interval_s) for router in routers]
         return [

@@ -75,6 +75,7 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
         witnessed_sequence=update.witnessed_sequence,
         needs_confirmation=update.needs_confirmation,
         clock_s=update.clock_s,
+        is_clock_provisional=update.is_clock_provisional,
     )
 
 
@@ -94,7 +95,8 @@ def decode_link_state(
         decode_advertisements(message),
         *sequences,
         message.needs_confirmation,
-        message.clock_s or None,
+        message.clock_s,
+        message.is_clock_provisional,
     )
 
 

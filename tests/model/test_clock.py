@@ -1,0 +1,66 @@
+from types import SimpleNamespace
+
+import pytest
+
+from geltrun.model.clock import MAX_DRIFT_S, SLEW_RATE, NodeClock, PeerClocks
+
+DAY_S = 86400
+
+
+def build_clock():
+    machine = SimpleNamespace(boot_s=0.0, wall_s=0.0)
+    return machine, NodeClock(lambda: machine.boot_s, lambda: machine.wall_s)
+
+
+def build_peers(peer_count, established_s=(), provisional_s=()):
+    peers = PeerClocks(1.0, peer_count)
+    for peer, offset_s in enumerate([*established_s, *provisional_s]):
+        assert peers.record_response(peer, offset_s - 0.01, 0.02, peer >= len(established_s))
+    return peers
+
+
+def test_clock_follows_daily_corrections_of_the_wall_clock_for_months_without_a_step():
+    (machine, clock), previous_s = build_clock(), 0.0
+    for true_s in range(600, 100 * DAY_S, 600):
+        machine.boot_s, machine.wall_s = true_s * (1 + 1e-5), true_s + true_s % DAY_S * 1e-5
+        now_s = clock.read_time()
+        assert now_s == pytest.approx(true_s, abs=1.0)
+        assert now_s - previous_s == pytest.approx(600, rel=1.1 * SLEW_RATE)
+        previous_s = now_s
+
+
+@pytest.mark.parametrize("rate_error", [-1e-4, 1e-4])
+def test_peers_hold_the_clock_of_a_machine_without_ntp_for_months(rate_error, caplog):
+    machine, clock = build_clock()
+    clock.peers = PeerClocks(1.0, 2)
+    for true_s in range(300, 100 * DAY_S, 300):
+        machine.boot_s = machine.wall_s = true_s * (1 + rate_error)
+        for peer in range(2):
+            clock.peers.record_response(peer, true_s - clock.read_time(), 0.0)
+        assert clock.read_time() == pytest.approx(true_s, abs=MAX_DRIFT_S + 0.2)
+    assert "ignoring the wall clock" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("peer_count", "established_s", "provisional_s", "expected_s"),
+    [
+        (3, [20], [0, 0], 20),
+        (3, [20, 20, -500], [], 20),
+        (3, [0, 0, 20], [], 0),
+        (3, [], [20, 20, 20], 20),
+        (9, [], [20, 20, 20], 0),
+        (2, [1.5, 1.2], [], 1.19),
+    ],
+)
+def test_starting_node_takes_the_time_of_established_peers_or_of_most_peers(
+    peer_count, established_s, provisional_s, expected_s
+):
+    peers = build_peers(peer_count, established_s, provisional_s)
+    assert peers.compute_correction(is_starting=True) == pytest.approx(expected_s)
+
+
+@pytest.mark.parametrize(("offset_s", "round_trip_s"), [(-20.0, 20.0), (float("nan"), 0.1)])
+def test_late_or_invalid_response_corrects_nothing(offset_s, round_trip_s):
+    peers = PeerClocks(1.0, 1)
+    assert not peers.record_response(0, offset_s, round_trip_s)
+    assert peers.compute_correction() == 0
