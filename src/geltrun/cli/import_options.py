@@ -11,7 +11,7 @@ from geltrun.ops.formats import sndlib
 from geltrun.ops.formats.table import read_text
 from geltrun.ops.formats.topology_import import TopologyOptions
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
-from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT
+from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS
 
 
 def add_file_options(parser: argparse.ArgumentParser) -> None:
@@ -19,11 +19,11 @@ def add_file_options(parser: argparse.ArgumentParser) -> None:
     add("--traffic", type=Path, metavar="FILE", help="CSV, text matrices, REPETITA, SNDlib or .npz")
     add("--sites", type=Path, metavar="FILE", help="CSV with site,latitude,longitude")
     for option, units in [
-        ("--traffic-unit", GBPS_PER_UNIT),
+        ("--traffic-unit", TRAFFIC_UNITS),
         ("--capacity-unit", GBPS_PER_UNIT),
         ("--latency-unit", MS_PER_UNIT),
     ]:
-        add(option, choices=units, help="required if the file does not state it")
+        add(option, choices=units, metavar="UNIT", help="if the file states none: %(choices)s")
     add(
         "--default-capacity-gbps",
         type=parse_positive_number,

@@ -73,7 +73,7 @@ def test_ambiguous_or_malformed_topology_is_refused(tmp_path, file_name, text, e
     [
         ("source,target,rate\nParis,London,1", "pass --traffic-unit"),
         ("source,target,rate_mbps\nParis,London,1\nParis,,2", "row 3: target is ''"),
-        ("source,target,rate (MB/s)\nParis,London,1", "--traffic-column rate=HEADER"),
+        ("source,target,rate (pps)\nParis,London,1", "--traffic-column rate=HEADER"),
         ("source,target,rate_gbps\nParis,London,", "no rows of traffic"),
         (LONG_HEADER + "202601051430,Paris,London,1", "time is '202601051430'"),
         ("source;target;rate_mbps\nParis;London;1,5\nLondon;Paris;1.200", "'1.200'"),

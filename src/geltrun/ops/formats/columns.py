@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping, Sequence
 from dataclasses import dataclass, field
 
 from geltrun.model.errors import InputError, shorten_message
-from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, normalize_units
+from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS, normalize_units
 
 logger = logging.getLogger(__name__)
 
@@ -46,7 +46,7 @@ LINK_FIELDS = (
 TRAFFIC_FIELDS = (
     Field("source", f"{_SOURCE} ingress"),
     Field("target", f"{_TARGET} egress"),
-    Field("rate", "traffic demand throughput value", GBPS_PER_UNIT),
+    Field("rate", "traffic demand throughput value", TRAFFIC_UNITS),
     Field("time", "timestamp datetime date_time epoch ts", (*MS_PER_UNIT, "ns", "utc")),
     Field("class", "traffic_class"),
 )
@@ -76,7 +76,8 @@ class Schema:
             unknown_columns -= exact.keys()
             if name := normalize_header(self.mapping.get(each.name, "")):
                 # A mapped header may end in its unit.
-                columns[name] = exact.get(f"{each.name}_{name.rpartition('_')[2]}", each.name)
+                suffixes = (f"_{unit}" for unit in each.units)
+                columns[name] = each.name + next(filter(f"_{name}".endswith, suffixes), "")
             elif exact.keys().isdisjoint(self.mapping):
                 has_name = any(name in exact and name not in mapped for name in names)
                 columns = (

@@ -1,9 +1,11 @@
 """Parse each supported topology format into rows of nodes and edges, without interpreting them."""
 
+import logging
 import math
 import re
 from collections.abc import Mapping
-from dataclasses import dataclass
+from contextlib import suppress
+from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Any
 from xml.etree.ElementTree import ParseError
@@ -27,6 +29,9 @@ from geltrun.ops.formats.table import (
 MAX_EDGE_COUNT = 2 * MAX_LINK_COUNT  # a directed file has two edges per link
 MAX_GRAPH_BYTES = 64 * 2**20  # a parsed document takes up to 30 times its size
 _NODE_SCHEMA = Schema([Field("id"), Field("label"), Field("name"), *SITE_FIELDS[1:]])
+_EDGE_FIELDS = (*LINK_FIELDS, Field("length_km", "dist"))  # as TopoHub names it
+
+logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -48,13 +53,15 @@ def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
     schema = Schema(LINK_FIELDS, column_mapping, "--column")
     if text.startswith("Node_num:"):
         return _parse_abilene(path, text)
-    if sndlib.is_native_format(text):
+    if sndlib.is_sndlib(text):
         return _parse_sndlib(path, text)
     if suffix == ".graph":
         return _parse_repetita(path, text)
     if suffix in (".gml", ".graphml", ".json"):
         parse_document = _parse_node_link if suffix == ".json" else _parse_with_networkx
-        return _convert_document(path, parse_document(path, text), schema)
+        return _convert_document(
+            path, parse_document(path, text), replace(schema, fields=_EDGE_FIELDS)
+        )
     rows = parse_table(path, text, ["source", "target"], schema)
     if rows is None:
         raise InputError(
@@ -65,22 +72,27 @@ def read_graph_file(path: Path, column_mapping: Mapping[str, str]) -> GraphFile:
 
 
 def _parse_sndlib(path: Path, text: str) -> GraphFile:
-    nodes = list(limit_rows(sndlib.parse_records(path, text, "NODES"), MAX_SITE_COUNT))
-    # Some instances have drawing coordinates in place of degrees.
-    if any(
-        abs(node.parse_number(column, -math.inf, math.inf, 0.0)) > max_degrees
-        for node in nodes
-        for column, max_degrees in (("latitude", 90), ("longitude", 180))
-    ):
-        nodes = [Row(node.location, {"site": node.get_text("site")}) for node in nodes]
+    rows = limit_rows(sndlib.parse_records(path, text, "NODES"), MAX_SITE_COUNT)
+    nodes = _drop_drawing_coordinates({row.get_text("site"): row for row in rows}, 180)
     edges = list(limit_rows(sndlib.parse_records(path, text, "LINKS"), MAX_EDGE_COUNT))
-    column = f"capacity{sndlib.find_unit_suffix(text)}"
     for index, edge in enumerate(edges):
-        if edge.parse_number(column, 0, math.inf) == 0:
-            first_module = edge.get_text("modules").partition(" ")[0]
-            cells = {**edge.cells, column: "", f"module_{column}": first_module}
-            edges[index] = Row(edge.location, cells)
-    return GraphFile({node.get_text("site"): node for node in nodes}, edges, is_directed=False)
+        column = next(column for column in edge.cells if column.startswith("capacity"))
+        if edge.parse_number(column, 0, math.inf, default=0.0) == 0:
+            edges[index] = replace(edge, cells={**edge.cells, column: ""})
+    return GraphFile(nodes, edges, is_directed=False)
+
+
+def _drop_drawing_coordinates(nodes: dict[str, Row], max_longitude: float) -> dict[str, Row]:
+    for node in nodes.values():
+        for column, maximum in ("latitude", 90), ("longitude", max_longitude):
+            if abs(value := node.parse_number(column, -math.inf, math.inf, 0.0)) > maximum:
+                message = "%s: %s is %g, so the coordinates are not degrees and are ignored"
+                logger.warning(message, node.location, column, value)
+                return {
+                    node_id: Row(row.location, {"site": row.get_text("site")})
+                    for node_id, row in nodes.items()
+                }
+    return nodes
 
 
 def _parse_abilene(path: Path, text: str) -> GraphFile:
@@ -154,6 +166,7 @@ def _convert_document(path: Path, document: _NodeLinkDocument, schema: Schema) -
     check_count(path, "nodes", len(document.nodes), 1, MAX_SITE_COUNT)
     check_count(path, "edges", len(records), 0, MAX_EDGE_COUNT)
     nodes = {}
+    _convert_positions(document.nodes)
     for index, cells in enumerate(_map_attributes(f"{path}, nodes", document.nodes, _NODE_SCHEMA)):
         node_id = cells.get("id", "")
         name = cells.get("label") or cells.get("name") or node_id
@@ -165,7 +178,18 @@ def _convert_document(path: Path, document: _NodeLinkDocument, schema: Schema) -
         Row(f"{path}, edge from {cells.get('source')} to {cells.get('target')}", cells)
         for cells in _map_attributes(f"{path}, edges", records, schema)
     ]
-    return GraphFile(nodes, edges, document.directed)
+    return GraphFile(_drop_drawing_coordinates(nodes, 360), edges, document.directed)
+
+
+def _convert_positions(nodes: list[dict[str, Any]]) -> None:
+    """Read ``pos`` as [longitude, latitude], unless it is a layout of networkx, from -1 to 1."""
+    with suppress(msgspec.ValidationError):
+        located = [node for node in nodes if node.get("pos")]
+        positions = msgspec.convert([node["pos"] for node in located], list[tuple[float, float]])
+        columns = _NODE_SCHEMA.find_columns(list({key for node in nodes for key in node}))
+        if "latitude" not in columns and any(max(map(abs, each)) > 1 for each in positions):
+            for node in located:
+                node["longitude"], node["latitude"] = node.pop("pos")
 
 
 def _map_attributes(

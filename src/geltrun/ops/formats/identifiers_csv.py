@@ -58,7 +58,7 @@ def _read_colors(path: Path) -> tuple[int, ...]:
     colors, seen = list(POLICY_COLORS), set[Hashable]()
     for row in read_table(path, ("class", "color")):
         _add_unique(seen, _parse_class(row), row, "class", "one row per class")
-        colors[_parse_class(row)] = _parse_integer(row, "color", 1, MAX_COLOR)
+        colors[_parse_class(row)] = row.parse_integer("color", 1, MAX_COLOR)
     if len(set(colors)) < len(colors):
         named_colors = dict(zip(CLASS_NAMES, colors, strict=True))
         raise InputError(f"{path} gives the colors {named_colors}; expected distinct ones")
@@ -72,7 +72,7 @@ def _parse_sids(
     for row in rows:
         key = [row.parse_site(column, site_index) for column in ("source", "target")]
         key += [_parse_class(row)] if has_class else []
-        label = _parse_integer(row, "sid", MIN_LABEL, MAX_LABEL)
+        label = row.parse_integer("sid", MIN_LABEL, MAX_LABEL)
         expected = "one SID per policy" if has_class else "one SID for all links to a neighbour"
         _add_unique(seen, tuple(key), row, "target", expected)
         _add_unique(labels, (key[0], label), row, "sid", "a label that its source uses only once")
@@ -96,12 +96,6 @@ def _parse_class(row: Row) -> int:
     if (name := row.get_text("class").lower() or "default") not in CLASS_NAMES:
         raise row.build_error("class", ", ".join(CLASS_NAMES))
     return CLASS_NAMES.index(name)
-
-
-def _parse_integer(row: Row, column: str, minimum: int, maximum: int) -> int:
-    if not (value := row.parse_number(column, minimum, maximum)).is_integer():
-        raise row.build_error(column, "an integer")
-    return int(value)
 
 
 def _add_unique(seen: set[Hashable], key: Hashable, row: Row, column: str, expected: str) -> None:

@@ -23,8 +23,9 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
         name = row.get_text("node").lower()
         if name in entries or strip_instance(name) not in required_names:
             raise row.build_error("node", "a node of the deployment that has no earlier row")
-        port = _parse_port(row, "port")
-        metrics_port = _parse_port(row, "metrics_port") if row.get_text("metrics_port") else None
+        port = row.parse_integer("port", 1, MAX_PORT)
+        has_metrics = bool(row.get_text("metrics_port"))
+        metrics_port = row.parse_integer("metrics_port", 1, MAX_PORT) if has_metrics else None
         if not row.get_text("data_directory") or "\0" in row.get_text("data_directory"):
             raise row.build_error("data_directory", "a path")
         data_directory = str(PurePosixPath(row.get_text("data_directory")))
@@ -52,10 +53,3 @@ def _parse_host(row: Row) -> str:
         except ValueError:
             raise row.build_error("host", "a host name or an IP address, without a port") from None
     return host
-
-
-def _parse_port(row: Row, column: str) -> int:
-    port = row.parse_number(column, 1, MAX_PORT)
-    if not port.is_integer():
-        raise row.build_error(column, "an integer")
-    return int(port)

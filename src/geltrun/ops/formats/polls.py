@@ -2,6 +2,7 @@
 
 import logging
 import re
+from calendar import SATURDAY, SUNDAY
 from contextlib import suppress
 from datetime import UTC, datetime
 from functools import lru_cache
@@ -21,6 +22,7 @@ MAX_JITTER = 0.25  # of the interval
 MAX_MISSED_POLLS = 12
 MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
 MIN_REPORTED_FRACTION = 2 / 3  # of the polls; a pair with rows in fewer is idle in the others
+CLOCK_CHANGE_HOURS = {(SATURDAY, 23), *((SUNDAY, hour) for hour in range(4))}
 
 logger = logging.getLogger(__name__)
 
@@ -79,6 +81,20 @@ def assign_rows(
     row = np.empty(len(time_s), np.int64)
     row[order] = first_row + np.cumsum(step_count) - np.cumsum(step_count)[first]
     return row, interval_s
+
+
+def check_local_times(origin: object, time_s: FloatArray, row: IntArray, pair: IntArray) -> None:
+    """Refuse the hour that repeats when daylight saving time ends, whose rates would be summed."""
+    cell_row = np.unique(row * (pair.max() + 1) + pair) // (pair.max() + 1)
+    rows, first_sample, sample_count = np.unique(row, return_index=True, return_counts=True)
+    samples_per_pair = sample_count / np.bincount(cell_row)[rows]
+    is_repeated = samples_per_pair >= 1.5 * np.quantile(samples_per_pair, 0.25, method="lower")
+    times = [datetime.fromtimestamp(each, UTC) for each in time_s[first_sample[is_repeated]]]
+    if times and all((time.weekday(), time.hour) in CLOCK_CHANGE_HOURS for time in times):
+        raise InputError(
+            f"{origin}: the times from {times[0]:%Y-%m-%d %H:%M} occur twice, as when daylight "
+            "saving time ends; expected Unix times, or times with an offset such as +02:00 or Z"
+        )
 
 
 def _is_staggered(time_s: FloatArray, pair: IntArray, default_interval_s: float) -> bool:

@@ -18,7 +18,9 @@ from geltrun.ops.formats.units import Quantity
 from geltrun.storage.files import read_file
 
 DELIMITERS = ",;\t|"
-MISSING_VALUES = frozenset({"", "-", "n/a", "#n/a", "nan", "none", "null"})
+MISSING_VALUES = frozenset(
+    {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "none", "null"}
+)
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
@@ -54,6 +56,11 @@ class Row:
             return default
         return self._convert_number(column, text, minimum, maximum)
 
+    def parse_integer(self, column: str, minimum: int, maximum: int) -> int:
+        if not (value := self.parse_number(column, minimum, maximum)).is_integer():
+            raise self.build_error(column, "an integer")
+        return int(value)
+
     def parse_quantity(
         self, quantity: Quantity, column: str = "", default: float = math.nan
     ) -> float:
@@ -64,7 +71,7 @@ class Row:
             return default
         text, factor = quantity.split_cell(column, text)
         value = self._convert_number(column, text, 0, quantity.maximum / factor)
-        return value if factor == 1 else round(factor * value, 12)
+        return value if factor == 1 else round(factor * value, 12) or factor * value
 
     def get_site_name(self, column: str) -> str:
         if not (name := self.get_text(column)):

@@ -91,6 +91,13 @@ def build_topology(origin: Path, sites: Sequence[Site], links: Sequence[Link]) -
     circuit_links: dict[str, int] = {}
     group_links = defaultdict(list)
     for index, link in enumerate(links):
+        for capacity_gbps in link.capacity_gbps, link.reverse_capacity_gbps:
+            if capacity_gbps and capacity_gbps < limits.MIN_CAPACITY_GBPS:
+                raise InputError(
+                    f"{origin}: the link from {sites[link.source].name} to "
+                    f"{sites[link.target].name} has a capacity of {capacity_gbps:g} Gbps; "
+                    f"expected 0, or at least {limits.MIN_CAPACITY_GBPS:g}"
+                )
         if link.circuit_id and circuit_links.setdefault(link.circuit_id, index) != index:
             raise InputError(f"{origin}: two links have circuit_id {link.circuit_id!r}")
         for name in link.groups:

@@ -2,6 +2,7 @@
 
 import logging
 import math
+import re
 from collections import Counter, defaultdict, deque
 from collections.abc import Callable, Collection, Mapping
 from dataclasses import dataclass, field, replace
@@ -31,6 +32,10 @@ INACTIVE_STATUSES = (
     "decommissioned decommissioning deprovisioning retired cancelled canceled terminated planned "
     "disconnected disabled inactive offline down out_of_service ordered pending provisioning"
 )
+# What an inventory has for the far end of a one-ended circuit. NAN and NA are names of places.
+NO_SITE = re.compile(r"[-?\u2010-\u2015]+|nan|NaN|(?i:#?n/a|none|null|tbd|unknown)")
+# SNMP's ifSpeed reports this for every faster port (RFC 2863).
+MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
 
 logger = logging.getLogger(__name__)
@@ -53,8 +58,11 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
     path, options = Path(path), options or TopologyOptions()
     graph = read_graph_file(path, options.columns)
     edges = _select_active_edges(path, graph.edges, options.active_statuses)
+    listed_sites = read_sites(options.sites_path) if options.sites_path else None
+    if graph.nodes is None:
+        edges = _select_two_ended_edges(edges, {site.name for site in listed_sites or ()})
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
-    sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), options.sites_path)
+    sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
     links = _convert_edges(path, edges, node_index, options)
     is_directed = graph.is_directed or options.is_directed
     if is_directed is None and _lists_both_directions(links):
@@ -88,6 +96,19 @@ def _select_active_edges(path: Path, edges: list[Row], statuses: Collection[str]
     return active_edges
 
 
+def _select_two_ended_edges(edges: list[Row], site_names: set[str]) -> list[Row]:
+    selected = []
+    for edge in edges:
+        names = {edge.get_text("source"), edge.get_text("target")} - site_names
+        if name := next(filter(NO_SITE.fullmatch, names), None):
+            logger.warning(
+                "%s: leaving out the circuit, whose end %r is no site", edge.location, name
+            )
+        else:
+            selected.append(edge)
+    return selected
+
+
 def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
     """Return the sites that ``edges`` name. Two spellings of a name would split a site in two."""
     nodes: dict[str, Row] = {}
@@ -103,7 +124,7 @@ def _collect_nodes(edges: list[Row]) -> dict[str, Row]:
 
 
 def _convert_nodes(
-    nodes: dict[str, Row], sites_path: Path | None
+    nodes: dict[str, Row], sites: list[Site] | None
 ) -> tuple[list[Site], dict[str, int]]:
     """Return the sites, and each node ID's site index."""
     if all(node_id.isdecimal() for node_id in nodes):
@@ -116,9 +137,8 @@ def _convert_nodes(
         else row
         for node_id, row in nodes.items()
     ]
-    if sites_path is None:
+    if sites is None:
         return parse_sites(rows), index_names(nodes)
-    sites = read_sites(sites_path)
     site_index = index_names(site.name for site in sites)
     is_unnamed = list(name_count) == [str(index) for index in range(len(sites))]
     if is_unnamed and site_index.keys() != name_count.keys():
@@ -130,15 +150,9 @@ def _convert_nodes(
 def _convert_edges(
     path: Path, edges: list[Row], node_index: dict[str, int], options: TopologyOptions
 ) -> list[Link]:
+    unit = options.capacity_unit
     capacity, reverse_capacity, module_capacity = (
-        Quantity(
-            name,
-            GBPS_PER_UNIT,
-            limits.MAX_RATE_GBPS,
-            path,
-            "--capacity-unit",
-            options.capacity_unit,
-        )
+        Quantity(name, GBPS_PER_UNIT, limits.MAX_RATE_GBPS, path, "--capacity-unit", unit)
         for name in ("capacity", "reverse_capacity", "module_capacity")
     )
     latency = Quantity(
@@ -167,6 +181,12 @@ def _convert_edges(
                 *parse_link_names(edge),
                 edge.parse_quantity(reverse_capacity, default=capacity_gbps),
             )
+        )
+    if saturated_count := sum(abs(link.capacity_gbps - MAX_IF_SPEED_GBPS) < 1e-3 for link in links):
+        logger.warning(
+            "%s: %d links have 4.295 Gbps, the maximum of SNMP's ifSpeed; export ifHighSpeed",
+            path,
+            saturated_count,
         )
     if module_count:
         logger.warning(

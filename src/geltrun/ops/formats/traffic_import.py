@@ -4,6 +4,8 @@ import math
 import re
 from array import array
 from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import replace
+from itertools import chain
 from pathlib import Path
 
 import numpy as np
@@ -19,9 +21,10 @@ from geltrun.ops.formats.polls import parse_time
 from geltrun.ops.formats.repetita import parse_section
 from geltrun.ops.formats.traffic_npz import normalize_traffic, read_traffic
 from geltrun.ops.formats.traffic_samples import TrafficSamples
-from geltrun.ops.formats.units import GBPS_PER_UNIT, Quantity
+from geltrun.ops.formats.units import GIGABITS_PER_UNIT, TRAFFIC_GBPS_PER_UNIT, Quantity
 
 DEFAULT_INTERVAL_S = 300.0
+LOCAL_TIME = re.compile(r"[ T][\d:.,]+$")  # without an offset
 TIME_LIKE = re.compile(r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T]|$)|\d\d?:\d\d|1\d{9}(?:000)*$")
 
 
@@ -36,11 +39,11 @@ def import_traffic(
 ) -> TrafficSeries:
     """Read long or matrix CSV, one flattened matrix per line, REPETITA, SNDlib or ``.npz``.
 
-    ``unit`` (a key of ``GBPS_PER_UNIT``) and ``interval_s`` apply where the file states none.
+    ``unit`` (one of ``TRAFFIC_UNITS``) and ``interval_s`` apply where the file states none.
     ``columns`` maps columns to the headers of a long CSV, and ``classes`` its labels to classes.
     """
     path = Path(path)
-    rate = Quantity("rate", GBPS_PER_UNIT, MAX_RATE_GBPS, path, "--traffic-unit", unit)
+    rate = Quantity("rate", TRAFFIC_GBPS_PER_UNIT, MAX_RATE_GBPS, path, "--traffic-unit", unit)
     if path.suffix.lower() == ".npz":
         rate.get_factor("gbps")
         return read_traffic(path, topology)
@@ -50,58 +53,73 @@ def import_traffic(
     if text.startswith("DEMANDS "):
         samples = TrafficSamples(path, list(map(str, range(topology.site_count))), {})
         names = ["label", "source", "target", "rate_kbps"]
-        _add_long_form(samples, parse_section(path, text, "DEMANDS", names, MAX_PAIR_COUNT), rate)
-    elif sndlib.is_native_format(text):
-        _add_long_form(samples, sndlib.parse_records(path, text, "DEMANDS"), rate)
-    elif rows := table.parse_table(path, text, ["source", "target"], schema):
-        _add_long_form(samples, rows if "time" in schema.mapping else _check_times(rows), rate)
-    elif rows := _find_matrix_rows(path, text, samples):
+        demands = parse_section(path, text, "DEMANDS", names, MAX_PAIR_COUNT)
+        return _read_long_form(samples, iter(demands), rate, interval_s)
+    if sndlib.is_sndlib(text):
+        records = sndlib.parse_records(path, text, "DEMANDS")
+        return _read_long_form(samples, records, rate, interval_s)
+    if rows := table.parse_table(path, text, ["source", "target"], schema):
+        rows = rows if "time" in schema.mapping else _check_times(rows)
+        return _read_long_form(samples, rows, rate, interval_s)
+    if rows := _find_matrix_rows(path, text, samples):
         _add_matrix_form(samples, rows, rate)
-    elif text.lstrip()[:1].isdecimal():
-        rate_gbps = _parse_flattened_form(path, text, topology.site_count) * rate.get_factor(None)
-        source, target = np.indices([topology.site_count] * 2, np.int32).reshape(2, -1)
-        series = TrafficSeries(source, target, rate_gbps, 0.0, interval_s)
-        return normalize_traffic(path, series, topology)
-    else:
+        return samples.build_series(interval_s)
+    if not text.lstrip()[:1].isdecimal():
         raise InputError(
             f"{path}: expected a header row with source,target,rate_gbps (--traffic-column maps "
             "other names), a header row of the topology's site names, "
             f"or {topology.site_count**2} numbers per line"
         )
-    return samples.build_series(interval_s)
+    rate_gbps = _parse_flattened_form(path, text, topology.site_count) * rate.get_factor(None)
+    source, target = np.indices([topology.site_count] * 2, np.int32).reshape(2, -1)
+    series = TrafficSeries(source, target, rate_gbps, 0.0, interval_s)
+    return normalize_traffic(path, series, topology)
 
 
-def _add_long_form(samples: TrafficSamples, rows: Iterable[table.Row], rate: Quantity) -> None:
-    rate_column = time_column = ""
-    for row in rows:
-        if not rate_column:
-            rate_column = rate.find_column(row.cells)
-            time_column = _find_time_column(row)
-            if rate_column not in row.cells:
-                raise InputError(
-                    f"{rate.path}: expected rate_gbps, or --traffic-column rate=HEADER"
-                )
+def _read_long_form(
+    samples: TrafficSamples, rows: Iterator[table.Row], rate: Quantity, interval_s: float
+) -> TrafficSeries:
+    if (first_row := next(rows, None)) is None:
+        raise InputError(f"{rate.path} has no rows of traffic")
+    if is_volume := "rate_bytes" in first_row.cells or rate.option_unit == "bytes":
+        rate = replace(rate, factors=GIGABITS_PER_UNIT)
+    rate_column, time_column = rate.find_column(first_row.cells), _find_time_column(first_row)
+    if rate_column not in first_row.cells:
+        expected = "rate_bytes" if is_volume else "rate_gbps"
+        raise InputError(f"{rate.path}: expected {expected}, or --traffic-column rate=HEADER")
+    for row in chain([first_row], rows):
         time_s = parse_time(row.get_text(time_column)) if time_column else 0.0
         if time_s is None:
             raise row.build_error(time_column, "Unix time or ISO 8601, as in 2026-01-05 14:30")
         source, target = row.get_site_name("source"), row.get_site_name("target")
         rate_gbps = row.parse_quantity(rate, rate_column)
         samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"))
+    has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
+    series = samples.build_series(interval_s, has_local_times)
+    return _convert_volumes(series, rate) if is_volume else series
+
+
+def _convert_volumes(series: TrafficSeries, volume: Quantity) -> TrafficSeries:
+    """``series`` holds the gigabits of each time bin."""
+    if series.row_count == 1:
+        raise InputError(f"{volume.path} counts bytes; expected two times, for the length of a bin")
+    change = np.diff(series.rate_gbps, axis=0)
+    if not volume.option_unit and np.sum(change > 0) >= 10 * (np.sum(change < 0) + 1):
+        raise InputError(
+            f"{volume.path}: the bytes grow like cumulative counters; "
+            "if they are the bytes of each time bin, pass --traffic-unit bytes"
+        )
+    return replace(series, rate_gbps=series.rate_gbps / series.interval_s)
 
 
 def _check_times(rows: Iterable[table.Row]) -> Iterator[table.Row]:
     """Refuse times under an unknown header, because the polls of each pair would be summed."""
-    columns: list[str] | None = None
+    columns: list[str] = []
     first_times: dict[tuple[str, str, str], str] = {}
-    for row in rows:
-        if columns is None:
-            columns = [
-                column
-                for column, text in row.cells.items()
-                if column.startswith("column ")
-                and TIME_LIKE.match(text)
-                and not _find_time_column(row)
-            ]
+    for index, row in enumerate(rows):
+        if index == 0 and not _find_time_column(row):
+            ignored = (column for column in row.cells if column.startswith("column "))
+            columns = [column for column in ignored if TIME_LIKE.match(row.cells[column])]
         for column in columns:
             key = column, row.get_text("source"), row.get_text("target")
             if first_times.setdefault(key, row.get_text(column)) != row.get_text(column):

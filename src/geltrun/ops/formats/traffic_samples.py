@@ -13,8 +13,8 @@ from geltrun.model.classes import CLASS_NAMES, NO_CLASSES, TrafficClass
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_traffic_size
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
+from geltrun.ops.formats import polls
 from geltrun.ops.formats.columns import format_names
-from geltrun.ops.formats.polls import assign_rows, find_missed_cells, interpolate_gaps
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
@@ -71,7 +71,9 @@ class TrafficSamples:
         sites = self._spelling_sites.get(fold_spelling(name), [])
         return sites[0] if len(sites) == 1 else -1
 
-    def build_series(self, default_interval_s: float) -> TrafficSeries:
+    def build_series(
+        self, default_interval_s: float, has_local_times: bool = False
+    ) -> TrafficSeries:
         """Allocate the dense rates only once, because they can be far larger than the file."""
         indexes = np.asarray(self._indexes).reshape(-1, 3)
         time_s, sample_gbps = np.asarray(self._values).reshape(-1, 2).T
@@ -79,9 +81,11 @@ class TrafficSamples:
         if np.isnan(sample_gbps).all():
             raise InputError(f"{self._path} has no rows of traffic with a rate")
         keys, pair = np.unique(compute_pair_keys(*indexes.T), return_inverse=True)
-        row, interval_s = assign_rows(self._path, time_s, pair, default_interval_s)
+        row, interval_s = polls.assign_rows(self._path, time_s, pair, default_interval_s)
         shape = int(row.max()) + 1, len(keys)
         check_traffic_size(self._path, *shape)
+        if has_local_times:
+            polls.check_local_times(self._path, time_s, row, pair)
 
         cells, sample_cell = np.unique(row * len(keys) + pair, return_inverse=True)
         cell_gbps = np.bincount(sample_cell, np.nan_to_num(sample_gbps))
@@ -92,10 +96,10 @@ class TrafficSamples:
         rate_gbps = np.zeros(shape, np.float32 if is_large else np.float64)
         rate_gbps.flat[cells] = np.where(has_rate, cell_gbps, np.nan)
         polled_rows = np.unique(row)
-        missed_cells = find_missed_cells(cells, polled_rows, len(keys))
+        missed_cells = polls.find_missed_cells(cells, polled_rows, len(keys))
         rate_gbps.flat[missed_cells] = np.nan
         blank_pairs = np.union1d(cells[~has_rate] % len(keys), missed_cells % len(keys))
-        interpolate_gaps(self._path, rate_gbps, polled_rows, blank_pairs)
+        polls.interpolate_gaps(self._path, rate_gbps, polled_rows, blank_pairs)
         idle_count = len(polled_rows) * len(keys) - len(cells) - len(missed_cells)
         for count, message in [
             (len(pair) - len(cells), "rows repeat a pair and are added to its rate"),

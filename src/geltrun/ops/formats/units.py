@@ -9,26 +9,31 @@ from unicodedata import normalize
 
 from geltrun.model.errors import InputError
 
-GBPS_PER_UNIT = {
-    "bps": 1e-9,
-    "kbps": 1e-6,
-    "mbps": 1e-3,
-    "gbps": 1.0,
-    "tbps": 1e3,
+_GIGA_PER_PREFIX = {"": 1e-9, "k": 1e-6, "m": 1e-3, "g": 1.0, "t": 1e3}
+GBPS_PER_UNIT = {f"{prefix}bps": factor for prefix, factor in _GIGA_PER_PREFIX.items()}
+# No link's speed is stated in bytes, so "10 GB/s" there is a typing error.
+TRAFFIC_GBPS_PER_UNIT = GBPS_PER_UNIT | {
+    **{f"{prefix}bytes_per_s": 8 * factor for prefix, factor in _GIGA_PER_PREFIX.items()},
     "abilene": 800 / 300 * 1e-9,  # 100 bytes per 5 minutes
 }
+GIGABITS_PER_UNIT = {"bytes": 8e-9}  # the volume of one time bin
+TRAFFIC_UNITS = (*TRAFFIC_GBPS_PER_UNIT, *GIGABITS_PER_UNIT)
 MS_PER_UNIT = {"us": 1e-3, "ms": 1.0, "s": 1e3}
 # A number and its unit, as in "10 Gbps", "400G", "100GbE" or "2.5 ms".
 _NUMBER_WITH_UNIT = re.compile(r"([\d.,]+)\s*([^\W\d][^\d\s]*)")
+_PER_SECOND = r"(?:p|/|[ _]per[ _])s(?:ec|econd)?\b"
 _UNIT_ABBREVIATIONS = {"m": "mbps", "g": "gbps", "ge": "gbps", "gbe": "gbps", "t": "tbps"}
 
 
 def normalize_units(text: str) -> str:
-    """Return lower case with one spelling per unit. Bytes per second do not become bits."""
-    text = re.sub(
-        r"(?<![A-Za-z])([kKMGT])B(?:ps|/s)\b", r"\1bytes/s", normalize("NFKC", text)
-    ).lower()
-    return re.sub(r"b(?:its?)?/s(?:ec)?\b", "bps", text).replace("\N{GREEK SMALL LETTER MU}s", "us")
+    """Return lower case with one spelling per unit. A capital B means bytes, except in GBPS."""
+    # In a header in title case, as in "Rate Bps", the B may mean either, so it is no unit.
+    text = re.sub(r"^([A-Z].*)[ _]Bps$", r"\1", normalize("NFKC", text))
+    text = re.sub(r"(?<![A-Za-z])([kKMGT]?)B(?=ps|/s)", r"\1bytes", text).lower()
+    text = re.sub(f"bytes?{_PER_SECOND}", "bytes_per_s", text.replace("octet", "byte"))
+    return re.sub(f"b(?:its?)?{_PER_SECOND}", "bps", text).replace(
+        "\N{GREEK SMALL LETTER MU}s", "us"
+    )
 
 
 @dataclass(frozen=True)
@@ -53,7 +58,7 @@ class Quantity:
         path, option, unit = self.path, self.option, file_unit or self.option_unit
         if unit is None or unit not in self.factors:
             units = "|".join(self.factors)
-            raise InputError(f"{path} does not state its unit; pass {option} {units}")
+            raise InputError(f"{path} does not state its unit clearly; pass {option} {units}")
         if self.option_unit not in (None, unit):
             raise InputError(f"{path} is in {file_unit}, but {option} is {self.option_unit}")
         return self.factors[unit]

@@ -1,0 +1,175 @@
+"""Files whose literal reading gives a wrong network or wrong rates."""
+
+import json
+from datetime import datetime, timedelta
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from geltrun.cli.main import main
+
+LINKS = "source,target,capacity_gbps,latency_ms\nA,B,100,1\nB,C,10,1\n"
+SNDLIB_XML = """<?xml version="1.0" encoding="ISO-8859-1"?>
+<network xmlns="http://sndlib.zib.de/network" version="1.0">
+ <meta><unit>MBITPERSEC</unit></meta>
+ <networkStructure>
+  <nodes coordinatesType="geographical">
+   <node id="Oslo"><coordinates><x>10.7</x><y>59.9</y></coordinates></node>
+   <node id="Rome"><coordinates><x>12.5</x><y>41.9</y></coordinates></node>
+  </nodes>
+  <links>
+   <link id="L1"><source>Oslo</source><target>Rome</target>
+    <preInstalledModule><capacity>2500</capacity></preInstalledModule></link>
+   <link id="L2"><source>Oslo</source><target>Rome</target>
+    <additionalModules><addModule><capacity>155</capacity></addModule></additionalModules></link>
+  </links>
+ </networkStructure>
+ <demands><demand id="D1">
+  <source>Rome</source><target>Oslo</target><demandValue> 420.0 </demandValue>
+ </demand></demands>
+</network>
+"""
+
+
+@pytest.fixture
+def import_links(tmp_path):
+    def import_text(text, name="links.csv", **options):
+        (tmp_path / name).write_text(text)
+        return api.import_topology(tmp_path / name, api.TopologyOptions(**options))
+
+    return import_text
+
+
+@pytest.fixture
+def import_rates(tmp_path, import_links):
+    def import_samples(header, samples, **options):
+        """Return the Gbps from A to B for (time, cell) ``samples``."""
+        rows = [f"time,source,target,{header}", *(f"{time},A,B,{cell}" for time, cell in samples)]
+        (tmp_path / "traffic.csv").write_text("\n".join(rows))
+        traffic = api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS), **options)
+        return traffic.rate_gbps[:, 0].tolist()
+
+    return import_samples
+
+
+def list_times(start, minutes):
+    return [str(datetime.fromisoformat(start) + timedelta(minutes=each)) for each in minutes]
+
+
+@pytest.mark.parametrize(
+    ("unit", "expected_gbps"),
+    [(unit, 8) for unit in ["Bps", "B/s", "bytes/sec", "octets/s"]]
+    + [(unit, 8e6) for unit in ["MBps", "MB/s", "MB/sec", "MByte/s"]]
+    + [(unit, 1e6) for unit in ["Mbps", "MBPS", "Mb/sec", "Mbits/s"]],
+)
+def test_bytes_and_bits_per_second_differ(import_rates, unit, expected_gbps):
+    time, columns = "2026-01-05", {"rate": f"Peak ({unit})"}
+    rates = [
+        *import_rates(f"Rate ({unit})", [(time, 10**9)]),
+        *import_rates(f"Peak ({unit})", [(time, 10**9)], columns=columns),
+        *import_rates("rate", [(time, f"{10**9} {unit}")]),
+    ]
+    assert rates == pytest.approx([expected_gbps] * 3)
+
+
+def test_a_header_in_title_case_needs_a_unit(import_rates):
+    with pytest.raises(api.InputError, match="--traffic-unit"):
+        import_rates("Rate Bps", [("2026-01-05", 1e9)])
+    assert import_rates("Rate Bps", [("2026-01-05", 1e9)], unit="bytes_per_s") == [8]
+
+
+@pytest.mark.parametrize(("header", "unit"), [("bytes", None), ("In Octets", None), ("n", "bytes")])
+def test_bytes_per_bin_are_divided_by_its_length(import_rates, header, unit):
+    samples = list(zip(list_times("2026-01-05", [0, 1, 3]), [75e9, 150e9, 0], strict=True))
+    options = {"columns": {"rate": header}, "unit": unit}
+    assert import_rates(header, samples, **options) == pytest.approx([10, 20, 10, 0])
+    with pytest.raises(api.InputError, match="two times"):
+        import_rates(header, samples[:1], **options)
+
+
+def test_cumulative_bytes_are_not_read_as_bins(import_rates):
+    samples = [(t, 75e9 * index) for index, t in enumerate(list_times("2026-01-05", range(12)))]
+    with pytest.raises(api.InputError, match="cumulative"):
+        import_rates("rate_bytes", samples)
+    assert import_rates("rate_bytes", samples, unit="bytes")[1] == pytest.approx(10)
+
+
+@pytest.mark.parametrize("order", [list, sorted])
+@pytest.mark.parametrize("step_minutes", [5, 60])
+@pytest.mark.parametrize("start", ["2026-10-25 00:00", "2026-10-31 23:00"])  # Europe, America
+def test_the_repeated_hour_of_autumn_is_not_summed(import_rates, start, step_minutes, order):
+    summer = list_times(start, range(0, 180, step_minutes))
+    winter = list_times(start, range(120, 300, step_minutes))
+    with pytest.raises(api.InputError, match=f"from {winter[0][:16]} occur twice"):
+        import_rates("rate_gbps", order((time, 60) for time in summer + winter))
+    times = [f"{time}+02:00" for time in summer] + [f"{time}+01:00" for time in winter]
+    assert import_rates("rate_gbps", order((time, 60) for time in times)) == [60] * len(times)
+    # Two routers of one site repeat every time.
+    assert import_rates("rate_gbps", order((time, 30) for time in summer * 2)) == [60] * len(summer)
+
+
+@pytest.mark.parametrize("name", ["-", "\N{EM DASH}", "n/a", "NULL", "TBD", "?"])
+def test_a_placeholder_joins_no_circuits(import_links, name, caplog):
+    topology = import_links(f"{LINKS}A,{name},10,1\n{name},C,10,1\n")
+    assert (topology.site_names, topology.link_count) == (("A", "B", "C"), 2)
+    assert "row 5: leaving out the circuit" in caplog.text
+
+
+def test_a_site_may_resemble_a_placeholder(import_links, tmp_path):
+    assert import_links(f"{LINKS}NAN,NA,10,1\n").link_count == 3
+    (tmp_path / "sites.csv").write_text("site\nA\nB\nC\nTBD\n")
+    assert import_links(f"{LINKS}A,TBD,10,1\n", sites_path=tmp_path / "sites.csv").link_count == 3
+
+
+@pytest.mark.parametrize(("unit", "speed"), [("bps", 2**32 - 1), ("mbps", 4295)])
+def test_a_saturated_if_speed_is_reported(import_links, unit, speed, caplog):
+    import_links(f"source,target,speed\nA,B,{speed}\nB,C,4000\n", capacity_unit=unit)
+    assert "1 links have 4.295 Gbps, the maximum of SNMP's ifSpeed" in caplog.text
+
+
+@pytest.mark.parametrize("cells", ["1e-300,1", "1,1e-300"])
+@pytest.mark.parametrize("unit", ["gbps", "mbps"])
+def test_a_capacity_below_one_bit_per_second_is_refused(import_links, unit, cells):
+    with pytest.raises(api.InputError, match=r"from A to B has a capacity of 1e-30\d Gbps"):
+        import_links(f"source,target,capacity_{unit},reverse_capacity_{unit}\nA,B,{cells}\n")
+
+
+def test_drawing_coordinates_are_ignored(import_links, caplog):
+    nodes = "node [ id 0 lon 12 lat 34 ] node [ id 1 lon 41 lat 215 ]"
+    text = f"graph [ {nodes} edge [ source 0 target 1 ] ]"
+    topology = import_links(text, "map.gml", default_capacity_gbps=10)
+    assert np.isnan([topology.latitude, topology.longitude]).all()
+    assert topology.link_latency_ms.tolist() == [1]
+    assert "node 1: latitude is 215" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("position", "expected"),
+    [
+        ([10.7, 59.9], [10.7, 59.9]),
+        ([10, 340], [np.nan] * 2),
+        ([0.3, -1.0], [np.nan] * 2),
+        ("27,18", [np.nan] * 2),
+    ],
+)
+def test_node_link_json_has_positions_and_distances(import_links, position, expected):
+    nodes = [{"id": 0, "pos": position}, {"id": 1}]
+    edges = [{"source": 0, "target": 1, "dist": 500.0, "capacity_gbps": 1}]
+    topology = import_links(json.dumps({"nodes": nodes, "edges": edges}), "map.json")
+    np.testing.assert_equal([topology.longitude[0], topology.latitude[0]], expected)
+    assert topology.link_latency_ms.tolist() == [2.5]
+
+
+def test_sndlib_xml_holds_a_topology_and_its_traffic(import_links, tmp_path):
+    topology = import_links(SNDLIB_XML, "net.xml")
+    assert topology.latitude.tolist() == [59.9, 41.9]
+    assert topology.link_capacity_gbps.tolist() == [2.5, 0.155]
+    assert topology.circuit_ids == {0: "L1", 1: "L2"}
+    assert main(["import", str(tmp_path / "net.xml"), str(tmp_path / "scenario")]) == 0
+    traffic = api.read_scenario(tmp_path / "scenario").traffic
+    assert (traffic.source.tolist(), traffic.rate_gbps.tolist()) == ([1], [[0.42]])
+    pixel_text = SNDLIB_XML.replace("geographical", "pixel")
+    assert np.isnan(import_links(pixel_text, "net.xml").latitude).all()
+    with pytest.raises(api.InputError, match="cannot parse"):
+        import_links(SNDLIB_XML[:300], "net.xml")
