@@ -3,7 +3,7 @@
 The checker sees true time and every node at once. It reads what the nodes log and what the routers
 hold in force, and calls none of the protocol's code.
 
-share       On each arc, the allowances of a slice's running routers sum to at most its share.
+share       On each arc, the allowances of a slice's routers that can reach it fit the share.
 limits      A router's rate limits fit its allowance, of the capacity left by failures over 1 s old.
 integrity   A router only accepts or recovers a plan that a controller of its slice sent to it.
 durability  A router that kept its disk recovers no version below the last acknowledged one.
@@ -24,7 +24,7 @@ import os
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
-from functools import partial
+from functools import lru_cache, partial
 
 import msgspec
 import numpy as np
@@ -35,12 +35,14 @@ from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model import events
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan
+from geltrun.model.plan import NO_ALLOWANCE, Allowance, ForwardingKind, Plan, PolicyTable
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
 from geltrun.router.liveness import HOLD_TIME_S
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
@@ -169,6 +171,24 @@ class CheckedCluster(SimulatedCluster):
         has_expired = self.scheduler.now_s >= router.expires_at_s
         return NO_ALLOWANCE if has_expired else router.core.allowance
 
+    def compute_usable_allowance(self, router: RouterProcess) -> FloatArray:
+        """Return ``get_allowance`` by arc, with 0 where the router's traffic cannot arrive.
+
+        Traffic needs links that both ends have up. A router also does not count on the arcs beyond
+        a partition that has just healed, until it learns of that or sends traffic to them.
+        """
+        topology, site, policies = self._topology, router.node.index, router.core.policies
+        is_usable = _find_reachable_arcs(topology, site, self._find_down_links())
+        known_down_links = router.synchronizer.database.link_state.down_links
+        if (
+            is_usable & ~(is_known := _find_reachable_arcs(topology, site, known_down_links))
+        ).any():
+            is_used = (
+                policies.paths.compute_arc_load(_compute_flow(policies), topology.arc_count) > 0
+            )
+            is_usable = is_usable & (is_known | is_used)
+        return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
+
     def format_history(self) -> str:
         """Return one line per logged event, with its true time and its scalar fields."""
         lines = []
@@ -177,6 +197,10 @@ class CheckedCluster(SimulatedCluster):
             scalars = (f"{k}={v}" for k, v in fields if isinstance(v, int | float | str | tuple))
             lines.append(f"{time_s:9.3f} {writer:13} {type(event).__name__} {' '.join(scalars)}")
         return "\n".join(lines)
+
+    def _find_down_links(self) -> frozenset[int]:
+        speakers = self.link_layer.speakers.values()
+        return frozenset().union(*(each.synchronizer.down_links for each in speakers))
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
         if not condition:
@@ -251,12 +275,13 @@ class CheckedCluster(SimulatedCluster):
 
     def _check_state(self) -> None:
         self.event_count += 1
+        down_links = self._find_down_links()
         for site, router in self.routers.items():
             step_count, due_at_s = self._checked_steps.get(router, (-1, 0.0))
             if step_count != router.step_count or self.scheduler.now_s >= due_at_s:
                 self._checked_steps[router] = router.step_count, self._check_lease(router)
-            core = router.core
-            state = core.policies, core.allowance, core.shares, router.synchronizer.down_links
+            core, link_state = router.core, router.synchronizer.database.link_state
+            state = core.policies, core.allowance, core.shares, link_state, down_links
             if self._checked_states.get(site) != state:
                 self._checked_states[site] = state
                 self._check_share(router.slice_index)
@@ -299,10 +324,7 @@ class CheckedCluster(SimulatedCluster):
     def _check_share(self, slice_index: int) -> None:
         sites = self.routers.keys() & self.slice_sites[slice_index]
         routers = [self.routers[site] for site in sites]
-        total = np.zeros(self._topology.arc_count)
-        for router in routers:
-            allowance = self.get_allowance(router)
-            total[allowance.arc] += allowance.fraction
+        total = np.sum([self.compute_usable_allowance(router) for router in routers], axis=0)
         share = self.deployment.share[slice_index]
         arc = int((total - share).argmax())
         if total[arc] > share[arc] + TOLERANCE:
@@ -348,7 +370,7 @@ class CheckedCluster(SimulatedCluster):
             and (IS_STRICT or not self._is_flooding_blocked(router, link, settled_at_s))
         ]
         capacity_gbps = self._topology.compute_arc_capacity(failed_links)
-        flow_gbps = policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
+        flow_gbps = _compute_flow(policies)
         if failed_links:
             # A router that is cut off cannot learn of a failure, and its traffic cannot reach it.
             is_live = capacity_gbps * self.link_layer.find_adjacent_arcs()
@@ -358,3 +380,17 @@ class CheckedCluster(SimulatedCluster):
         self._check_invariant(
             excess_gbps <= TOLERANCE, "limits", router.node, "exceeds by", excess_gbps
         )
+
+
+def _compute_flow(policies: PolicyTable) -> FloatArray:
+    """Return each path's Gbps at the rate limits."""
+    return policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
+
+
+@lru_cache(maxsize=4096)
+def _find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
+    """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
+    is_live, sites = topology.compute_arc_capacity(down_links) > 0, [site]
+    for each in sites:
+        sites.extend(set(topology.arc_head[is_live & (topology.arc_tail == each)]) - set(sites))
+    return np.isin(topology.arc_tail, sites)

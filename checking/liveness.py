@@ -2,6 +2,7 @@
 
 progress    With a controller up, every connected router admits traffic by a plan within 5 s.
 takeover    Within 10 s, those plans are from an instance that still reaches the slice.
+            A second instance that the inventory does not list has one cycle more.
 continuity  No controller's fault and no step of a wall clock makes a router stop admitting traffic.
 stability   While no fault starts or ends, a router changes from one instance to another only once.
 resumption  Without controllers, a router that restarts with its disk admits traffic within 5 s, if
@@ -29,6 +30,7 @@ class LivenessChecker:
     def __init__(self, cluster: CheckedCluster, environment: RandomEnvironment) -> None:
         self._cluster = cluster
         self._environment = environment
+        self._has_duplicate = False  # two controllers have run under one name
         self._states: dict[str, object] = {}
         self._router_deadline_s = self._controller_deadline_s = -math.inf
         self._neighbours: dict[int, list[int]] = {}  # the connected ones, by site
@@ -89,9 +91,13 @@ class LivenessChecker:
             self._admitting_sites.clear()
             self._find_neighbours(down_links)
         active = [p for each in cluster.controllers.values() for p in each if self._is_active(p)]
+        nodes = [process.node for each in cluster.controllers.values() for process in each]
+        self._has_duplicate |= len(set(nodes)) < len(nodes)
+        is_unlisted = self._has_duplicate and cluster.scenario.controllers_per_slice == 1
+        delay_s = TAKEOVER_DEADLINE_S + cluster.settings.cycle_s * is_unlisted
         # Nothing tells a controller that a channel has stopped losing messages.
-        channels = set(environment.blocked_channels), TAKEOVER_DEADLINE_S + MAX_RETRY_DELAY_S
-        deadline_s = find_deadline({"active": (active, TAKEOVER_DEADLINE_S), "channels": channels})
+        channels = set(environment.blocked_channels), delay_s + MAX_RETRY_DELAY_S
+        deadline_s = find_deadline({"active": (active, delay_s), "channels": channels})
         self._controller_deadline_s = max(self._controller_deadline_s, deadline_s)
 
     def _find_neighbours(self, down_links: set[int]) -> None:

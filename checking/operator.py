@@ -218,8 +218,7 @@ class OperatedCluster(CheckedCluster):
     def _check_share(self, slice_index: int) -> None:
         routers, total = self._list_forwarding_routers(), np.zeros(self.deployment.share.shape)
         for router in routers:
-            allowance = self.get_allowance(router)
-            total[router.slice_index, allowance.arc] += allowance.fraction
+            total[router.slice_index] += self.compute_usable_allowance(router)
         self._check_invariant(total.sum(axis=0).max() <= 1 + TOLERANCE, "capacity", total)
         for router in select_trusted(routers):
             arcs = self._topology.find_outgoing_arcs(router.node.index)
