@@ -100,9 +100,9 @@ groups:
           summary: Slice {{ $labels.slice }} loses traffic to its shares on underused links.
 
       - alert: GeltrunGrantsLapsed
-        expr: count by (job, slice) (geltrun_router_ungranted_arcs > 0)
-        for: 1m
-        labels: {severity: critical}
+        expr: count by (job, slice) (max_over_time(geltrun_router_ungranted_arcs[1m]) > 0)
+        for: 2m
+        labels: {severity: warning}
         annotations:
           summary: Slice {{ $labels.slice }} has {{ $value }} routers without grants on live links.
 

@@ -143,15 +143,15 @@ tests:
           - exp_labels: {slice: "1", severity: warning}
             exp_annotations: {summary: Slice 1 has had no live traffic for two cycles.}
 
-  - name: lapsed grants alert, and a restart's few seconds without grants do not
+  - name: grants that keep lapsing alert, and a restart's few seconds without grants do not
     interval: 15s
     input_series:
-      - {series: 'geltrun_router_ungranted_arcs{slice="0"}', values: 0 12 0+0x8}
-      - {series: 'geltrun_router_ungranted_arcs{slice="1"}', values: 0 2+0x9}
+      - {series: 'geltrun_router_ungranted_arcs{slice="0"}', values: 0 12 0+0x11}
+      - {series: 'geltrun_router_ungranted_arcs{slice="1"}', values: 0 2 2 0 0 2 0 0 2 2 0 2 0}
     alert_rule_test:
       - {alertname: GeltrunGrantsLapsed, eval_time: 30s}
       - alertname: GeltrunGrantsLapsed
-        eval_time: 2m
+        eval_time: 3m
         exp_alerts:
-          - exp_labels: {slice: 1, severity: critical}
+          - exp_labels: {slice: 1, severity: warning}
             exp_annotations: {summary: Slice 1 has 1 routers without grants on live links.}
