@@ -63,6 +63,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Scaling imported traffic to a load](scaling-to-a-load.md)
 - [Offline planning](offline-planning.md)
 - [Predicting a deployment](predicting-a-deployment.md)
+- [Predicting a drain](predicting-a-drain.md)
 
 ## Emulation and evaluation
 

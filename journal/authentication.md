@@ -8,7 +8,7 @@ prevent the second, because two clusters can share an authority.
 | --- | --- |
 | Certificates in `run` and `configure` | Not built. It breaks the documented plaintext gNMI and metrics clients of `run`. One gRPC port is either TLS or plaintext, so a plaintext cluster could not change over node by node. |
 | gRPC over Unix sockets | Not built. Outside clients use the TCP addresses of `processes.json`. |
-| **A key file, and an HMAC token per caller and callee** | Chosen. Reads stay anonymous, old nodes ignore the metadata, and an upgraded cluster starts to enforce when the file appears. |
+| **A key file, and an HMAC token per caller and callee** | Chosen. Reads stay anonymous, old nodes ignore the metadata, and an upgraded cluster starts to enforce when the file appears. That last part was reversed in 0.4.0: a node without a key no longer starts, because a cluster that skipped the step stayed open to every caller. |
 
 Call credentials need a secure channel, and gRPC's stream interceptors put a task and a queue before
 every `write`, so a small channel wrapper adds the metadata. The Unix streams of `run` check the peer's user ID.
