@@ -7,6 +7,7 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import cached_property
 
+from geltrun.cli.operation_options import add_force_argument
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.ops.operations.client import OperatorClient
@@ -24,11 +25,7 @@ REACTION_WARNINGS = {
 
 def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--dry-run", action="store_true", help="only print the predicted loss")
-    parser.add_argument(
-        "--force",
-        action="store_true",
-        help="proceed even if a site is cut off, or interactive traffic or over 1%% of all is lost",
-    )
+    add_force_argument(parser)
 
 
 async def fetch_model(

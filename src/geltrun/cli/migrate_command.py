@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 from collections import Counter
+from dataclasses import replace
 from pathlib import Path
 
 from tabulate import tabulate
@@ -11,6 +12,7 @@ from geltrun.cli.argument_types import parse_index
 from geltrun.cli.operation_options import (
     MIGRATION_TIMEOUT_S,
     add_cluster_arguments,
+    add_force_argument,
     print_skipped_nodes,
     run_operation,
 )
@@ -33,13 +35,23 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add("--to", type=Path, metavar="DEPLOYMENT_DIRECTORY", help="the target of the step")
     add("--slice", type=parse_index, nargs="+", default=[], metavar="N", help="default: all")
     add("--inventory", type=Path, metavar="FILE", help="the inventory CSV with the added routers")
+    add_force_argument(parser)
+    parser.set_defaults(dry_run=False)
 
 
 def run_command(arguments: argparse.Namespace) -> int:
     async def apply_step(client: OperatorClient) -> None:
         target = read_deployment(arguments.to)
-        other_ids = set(list_loaded_ids(await client.fetch_quorum())) - {target.deployment_id}
-        migration = Migration(client, min(other_ids, default=target.deployment_id), target)
+        states = await client.fetch_quorum()
+        other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
+        source_id = min(other_ids, default=target.deployment_id)
+        migration = Migration(client, source_id, target)
+        if arguments.step == Step.PREPARE and migration.retires_links and not arguments.force:
+            from geltrun.cli.change_preview import Preview, fetch_model  # loads the solver
+
+            source = read_deployment(client.catalog.get_directory(source_id))
+            before = await fetch_model(client, states, source)
+            Preview(before, replace(before, deployment=target)).review_change(arguments)
         await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)

@@ -35,6 +35,14 @@ def add_drain_arguments(parser: argparse.ArgumentParser) -> None:
     add("--site", nargs="+", default=[], metavar="NAME", help="applies to transit traffic only")
 
 
+def add_force_argument(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument(
+        "--force",
+        action="store_true",
+        help="proceed even if a site is cut off, or interactive traffic or over 1%% of all is lost",
+    )
+
+
 def add_freeze_arguments(parser: argparse.ArgumentParser) -> None:
     add_cluster_arguments(parser)
     parser.add_argument("--slice", type=parse_index, required=True, metavar="N")

@@ -7,6 +7,7 @@ import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 
 import numpy as np
@@ -25,7 +26,7 @@ from geltrun.model.events import (
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
-from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import drain, impact
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
@@ -135,6 +136,16 @@ def test_dry_run_predicts_the_loss_and_changes_nothing(cluster, run_operation):
 )
 def test_harmful_or_invalid_change_is_refused(run_operation, command, expected_text):
     assert expected_text in run_operation(command, expected_status=2)
+
+
+def test_migration_to_an_incomplete_export_is_refused(cluster, run_operation, tmp_path):
+    scenario = read_scenario(cluster.root / "scenario")
+    topology = build_topology([*LINKS[:4], LINKS[5], (5, 0, 400, 1)])
+    write_scenario(replace(scenario, topology=topology), tmp_path / "export")
+    options = "--from", cluster.directory
+    assert run_command("provision", tmp_path / "export", tmp_path / "new", *options) == 0
+    output = run_operation(f"migrate prepare CLUSTER --to {tmp_path / 'new'}", expected_status=2)
+    assert "this would lose 20.0" in output
 
 
 def test_forced_drain_of_repeated_links_cuts_a_site_off(cluster, run_operation):

@@ -122,7 +122,7 @@ class ClusterModel:
         site_count = network.topology.site_count
         rate_gbps = np.zeros((site_count, site_count, CLASS_COUNT))
         for site, headend in self.headends.items():
-            rate_gbps[site] = headend.offered_gbps.T
+            rate_gbps[site] = resize_with_zeros(headend.offered_gbps, site_count).T
         source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
         traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
         return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
@@ -140,7 +140,7 @@ class ClusterModel:
         budget_gbps = allowance.to_dense(topology.arc_count) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
-        offered_gbps = headend.offered_gbps
+        offered_gbps = resize_with_zeros(headend.offered_gbps, topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, deployment.network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         return np.asarray(policies.scatter_rates(admitted_gbps, offered_gbps.shape).sum(axis=1))
@@ -224,7 +224,7 @@ def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
         find_connected_pairs(each.usable_topology, each.link_state.drained_sites)
         for each in (before, after)
     )
-    is_lost = was_connected & ~is_connected
+    is_lost = was_connected & ~is_connected[: len(was_connected), : len(was_connected)]
     lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
         site_name = before.deployment.network.topology.site_names[lost_count.argmax()]

@@ -54,6 +54,13 @@ class Migration:
         self._ballot = Ballot(self._common_slices, can_skip_drained_sites=True)
         self.skipped_nodes: list[NodeId] = []  # did not respond, and so may lack the target's files
 
+    @property
+    def retires_links(self) -> bool:
+        """A return to a smaller topology does not count, so that nothing can refuse it."""
+        source, target = self._source.topology, self._target.network.topology
+        is_return = target.link_count < source.link_count
+        return not is_return and bool(target.retired_links - source.retired_links)
+
     async def apply_step(
         self, step: Step, slices: Collection[int], inventory: Inventory | None = None
     ) -> None:
