@@ -4,12 +4,14 @@ Each schedule enables a random subset of the fault kinds (swarm testing): with a
 frequent faults would keep the slice from the states in which the rare ones matter.
 """
 
+import os
 import random
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
 from itertools import product
 
+from checking.clock_faults import ClockFaults
 from checking.contended_network import (
     EDGE_SLICE,
     build_adversarial_controller,
@@ -91,7 +93,19 @@ class FaultSchedule:
             "link_failure": self._fail_link,
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
             "split_brain": self._split_slice,
-        } | ({"mass_reboot": self._reboot_routers} if IS_STRICT else {})
+        } | (self._list_strict_faults() if IS_STRICT else {})
+
+    def _list_strict_faults(self) -> dict[str, StartFault]:
+        clock_faults = ClockFaults(self.cluster, self._generator)
+        faults: dict[str, StartFault] = {
+            "mass_reboot": self._reboot_routers,
+            "image_restore": self._restore_image,
+            "wrong_clock": clock_faults.step_wall_clock,
+            "clock_drift": clock_faults.start_drift,
+            "suspend": clock_faults.suspend_machine,
+        }
+        omitted = os.environ.get("GELTRUN_OMIT", "").split(",")
+        return faults | {kind: lambda: None for kind in omitted if kind}
 
     def _draw_network(self, edge_count: int, is_saturated: bool) -> tuple[Scenario, Deployment]:
         if not IS_STRICT:
@@ -176,6 +190,29 @@ class FaultSchedule:
         self._take_backups()
         return restore_nodes
 
+    def _restore_image(self) -> Action | None:
+        """Restore one router's whole disk, with its write marker.
+
+        Only its witnesses can expose that, so all of its neighbours must have run since the backup.
+        """
+
+        def restore_router() -> None:
+            is_witnessed = speakers.items() <= link_layer.speakers.items() and not (
+                link_layer.failed_links or link_layer.paused_at_s
+            )
+            if is_witnessed and (router := cluster.routers.get(site)):
+                self.environment.backups[machine] = image
+                self.environment.restored_machines.add(machine)
+                cluster.erase_memory(machine.node)
+                cluster.crash_process(router, delay_s=0.0)
+                machine.marked_record = marked_record
+
+        cluster, link_layer = self.cluster, self.cluster.link_layer
+        machine = self._generator.choice(self._list_router_machines(self._choose_slice()))
+        site, image, marked_record = machine.node.index, machine.record, machine.marked_record
+        speakers = {other: each for other, each in link_layer.speakers.items() if other != site}
+        return restore_router if len(speakers) == cluster.scenario.topology.site_count - 1 else None
+
     def _pause_router(self) -> Action | None:
         """Its timers are late, by a fraction of a second or by more than a lease."""
         if not (routers := [each for each in self.cluster.routers.values() if not each.is_paused]):
@@ -208,10 +245,9 @@ class FaultSchedule:
     def _pause_controller(self) -> Action | None:
         if not (processes := self._list_controllers()):
             return None
-        process = self._generator.choice(processes)
-        return self._toggle_fault(
-            FaultKind.CONTROLLER_PAUSE, process.node.index, process.set_paused
-        )
+        set_paused = partial(self.cluster.set_process_paused, self._generator.choice(processes))
+        set_paused(True)
+        return partial(set_paused, False)
 
     def _start_partition(self) -> Action:
         """Block random directions of one slice's channels, separately for each instance."""

@@ -153,13 +153,23 @@ class CheckedCluster(SimulatedCluster):
         delay_s = PAUSE_DETECTION_S * is_paused
         self.scheduler.call_later(delay_s + REPAIR_DEADLINE_S, self._checked_states.clear)
 
-    def crash_process(self, process: Process) -> None:
+    def set_process_paused(self, process: Process, is_paused: bool) -> None:
+        if isinstance(process, RouterProcess):
+            self.set_router_paused(process, is_paused)
+        else:
+            node = process.node
+            self.log_external_fault(
+                FaultKind.CONTROLLER_PAUSE, node.index, is_paused, node.instance
+            )
+            process.set_paused(is_paused)
+
+    def crash_process(self, process: Process, delay_s: float | None = None) -> None:
         """A router can crash after a plan has reached its disk, and before it logs that plan."""
         if isinstance(process, RouterProcess) and process.machine.record:
             site, plan = process.node.index, decode_value(process.machine.record, RouterRecord).plan
             if plan and plan.boot_nonce == process.status.boot_nonce:
                 self._stored_plans[site].append((plan, len(self._accepted_plans[site])))
-        super().crash_process(process)
+        super().crash_process(process, delay_s)
 
     def stop_router(self, site: int) -> None:
         if self._pauses_s.pop(site, _NO_PAUSE)[1] == math.inf:

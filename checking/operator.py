@@ -8,6 +8,7 @@ policer    A slice's allowances on an arc never exceed what the arc's policer pa
 mode       No router has static shares while another has dynamic ones.
 confirmed  In the end every node follows the last confirmed command on each subject, or a command
            that did not end before that one started.
+completion In the end, repeating the commands finishes a migration or a change of the share mode.
 
 Any number of disks can be lost or restored, but not the last of three or more copies of a record.
 """
@@ -22,7 +23,7 @@ import numpy as np
 from checking.command_runner import CommandRunner
 from checking.contended_network import build_adversarial_controller
 from checking.fuzzing import SETTINGS, FaultSchedule
-from checking.invariants import TOLERANCE, CheckedCluster
+from checking.invariants import IS_STRICT, TOLERANCE, CheckedCluster, InvariantError
 from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import ControllerConfig, Deployment, RouterConfig
@@ -37,6 +38,7 @@ from geltrun.model.intent import (
 from geltrun.model.migration import Selection, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Routing
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations import ballot, commands
 from geltrun.ops.operations.commands import Command
@@ -149,12 +151,34 @@ class OperatedCluster(CheckedCluster):
             confirmed_count += len(starts_s)
         return confirmed_count
 
-    def crash_process(self, process: Process) -> None:
+    def check_completion(self) -> bool:
+        """Return whether the faults have left a migration or a change of mode unfinished."""
+
+        def finish_changes() -> Command[None]:
+            version = Version(int(self.scheduler.now_s * 1000))
+            if is_in_transition:
+                site_slice = self.deployment.network.site_slice.tolist()
+                yield from ballot.change_share_mode(site_slice, self.settings.share_mode, version)
+            yield from migrate_slices(self.deployment, Step, "reversed", (), version)
+
+        states = [router.core.get_operational_state() for router in self.routers.values()]
+        is_in_transition = any(state.share_mode is ShareMode.TRANSITION for state in states)
+        if not (is_in_transition or any(state.selection.other_id for state in states)):
+            return False
+        for _ in range(LEASE_CYCLES + 1):
+            outcomes = self.start_command(finish_changes(), {})
+            self.finish_commands()
+            if outcomes == [None]:
+                return True
+            self.run_until(self.scheduler.now_s + self.settings.cycle_s)
+        raise InvariantError("completion", self.scheduler.now_s, str(outcomes[0]))
+
+    def crash_process(self, process: Process, delay_s: float | None = None) -> None:
         content = process.machine.record
         is_last_copy = isinstance(process, RouterProcess) and self._has_last_copy(
             process.node.index
         )
-        super().crash_process(process)
+        super().crash_process(process, delay_s)
         if is_last_copy:
             process.machine.record = content
 
@@ -272,6 +296,8 @@ class OperatorSchedule(FaultSchedule):
         self.cluster.scheduler.call_later(1.0, self._start_commands)
         cycle_count = super().run()
         self.environment.fault_count["confirmed_operation"] += self.cluster.check_confirmed()
+        if IS_STRICT:
+            self.environment.fault_count["unfinished_migration"] += self.cluster.check_completion()
         return cycle_count
 
     def _build_cluster(self, seed: int, network: object) -> CheckedCluster:

@@ -96,6 +96,10 @@ class SimulatedCluster:
     def find_controller(self, node: NodeId) -> ControllerProcess | None:
         return next((each for each in self.controllers[node.index] if each.node == node), None)
 
+    def find_process(self, node: NodeId) -> Process | None:
+        is_router = node.role is Role.ROUTER
+        return self.routers.get(node.index) if is_router else self.find_controller(node)
+
     def start_nodes(self) -> None:
         sites = range(self.deployment.network.topology.site_count)
         self.link_layer.attach_speakers(
@@ -157,12 +161,11 @@ class SimulatedCluster:
 
     def step_wall_clock(self, node: NodeId, step_s: float) -> None:
         self.machines[node].wall_clock_error_s += step_s
-        is_router = node.role is Role.ROUTER
-        if process := self.routers.get(node.index) if is_router else self.find_controller(node):
+        if process := self.find_process(node):
             process.step_clock(step_s)
 
-    def crash_process(self, process: Process) -> None:
-        """Stop ``process``, and start it again after the environment's restart delay."""
+    def crash_process(self, process: Process, delay_s: float | None = None) -> None:
+        """Stop ``process``, and start it again after ``delay_s``, by default the environment's."""
         node, record = process.node, process.machine.record
         process.machine.record = self.environment.draw_surviving_record(process.machine)
         if self.environment.draw_power_loss(node):
@@ -183,7 +186,9 @@ class SimulatedCluster:
             start_process()
 
         self.log_external_fault(kind, node.index, is_active=True, instance=node.instance)
-        self.scheduler.call_later(self.environment.draw_restart_delay(node), restart_process)
+        if delay_s is None:
+            delay_s = self.environment.draw_restart_delay(node)
+        self.scheduler.call_later(delay_s, restart_process)
 
     def log_external_fault(
         self, kind: FaultKind, target: int, is_active: bool, instance: int = 0

@@ -79,8 +79,10 @@ class Process(ABC):
         self.step_count = 0
         self._wall_offset_s = cluster.environment.draw_clock_offset(self.node)
         self._wall_offset_s += machine.wall_clock_error_s
+        self.boot_offset_s = 0.0  # of the boot clock from true time
         self.clock = NodeClock(
-            lambda: cluster.scheduler.now_s, lambda: cluster.scheduler.now_s + self._wall_offset_s
+            lambda: cluster.scheduler.now_s + self.boot_offset_s,
+            lambda: cluster.scheduler.now_s + self._wall_offset_s,
         )
         self._paused_steps: list[Step] | None = None
         self._timer_s = math.inf  # true time

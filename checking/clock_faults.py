@@ -1,0 +1,88 @@
+"""Faults of a machine's clocks. A machine can hold several nodes, which then share its error.
+
+Fewer than half of the routers have a wrong clock at any time: a majority would define the time.
+"""
+
+import random
+from functools import partial
+
+from checking.invariants import CheckedCluster
+from geltrun.lab.simulation.scheduler import Action
+from geltrun.model.node import NodeId, Role
+
+STEP_SCALES_S = (1.0, 5.0, 100.0, 1e4, 1e8)
+# Seconds per second: of a poor oscillator, and of a time daemon that slews away a large error.
+DRIFT_RATES = (200e-6, 0.01, 0.083)
+DRIFT_INTERVAL_S = 1.0
+
+
+class ClockFaults:
+    """Each fault returns the action that ends it."""
+
+    def __init__(self, cluster: CheckedCluster, generator: random.Random) -> None:
+        self._cluster = cluster
+        self._generator = generator
+        self._faulty_nodes: set[NodeId] = set()
+
+    def step_wall_clock(self) -> Action:
+        """Half of the time the nodes also restart, and so begin on the wrong clock."""
+        cluster, generator, nodes = self._cluster, self._generator, self._choose_nodes()
+        step_s = generator.uniform(-1, 1) * generator.choice(STEP_SCALES_S)
+        restarts = generator.random() < 0.5
+        for node in nodes:
+            cluster.step_wall_clock(node, step_s)
+            if restarts and (process := cluster.find_process(node)):
+                cluster.crash_process(process)
+        return partial(self._correct_wall_clocks, nodes)
+
+    def start_drift(self) -> Action:
+        """The boot clock and the wall clock run at the same wrong rate."""
+
+        def advance_clocks() -> None:
+            if nodes:
+                self._cluster.scheduler.call_later(DRIFT_INTERVAL_S, advance_clocks)
+                self._shift_clocks(nodes, rate * DRIFT_INTERVAL_S)
+
+        rate = self._generator.choice([-1, 1]) * self._generator.choice(DRIFT_RATES)
+        nodes = self._choose_nodes()
+        advance_clocks()
+        return partial(self._correct_wall_clocks, nodes)
+
+    def suspend_machine(self) -> Action:
+        """As under a hypervisor, no clock counts the time. The wall clock is set at the resume."""
+
+        def set_paused(is_paused: bool) -> None:
+            for process in processes:
+                cluster.set_process_paused(process, is_paused)
+
+        def resume_machine() -> None:
+            for process in filter(lambda each: each.is_paused, processes):
+                process.boot_offset_s -= cluster.scheduler.now_s - start_s
+            self._correct_wall_clocks(nodes)
+            set_paused(False)
+
+        cluster, nodes, start_s = self._cluster, self._choose_nodes(), self._cluster.scheduler.now_s
+        processes = [p for p in map(cluster.find_process, nodes) if p and not p.is_paused]
+        set_paused(True)
+        return resume_machine
+
+    def _choose_nodes(self) -> list[NodeId]:
+        candidates = [node for node in self._cluster.machines if node not in self._faulty_nodes]
+        self._generator.shuffle(candidates)
+        site_count, nodes = self._cluster.scenario.topology.site_count, []
+        for node in candidates[: self._generator.choice([1, 1, 2, 4])]:
+            if 2 * sum(n.role is Role.ROUTER for n in {node, *self._faulty_nodes}) < site_count:
+                self._faulty_nodes.add(node)
+                nodes.append(node)
+        return nodes
+
+    def _shift_clocks(self, nodes: list[NodeId], step_s: float) -> None:
+        for node in nodes:
+            if process := self._cluster.find_process(node):
+                process.boot_offset_s += step_s
+            self._cluster.step_wall_clock(node, step_s)
+
+    def _correct_wall_clocks(self, nodes: list[NodeId]) -> None:
+        while nodes:
+            self._faulty_nodes.remove(node := nodes.pop())
+            self._cluster.step_wall_clock(node, -self._cluster.machines[node].wall_clock_error_s)
