@@ -67,34 +67,24 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
     # A policer does not count its drops by class.
     drop_fraction = min(snapshot.policer_drop_gbps.sum() / (admitted_gbps.sum() or 1.0), 1.0)
     delivered_gbps = admitted_gbps.sum(axis=(1, 2)) * (1 - drop_fraction)
+
+    def build_outcome(
+        capacity_gbps: FloatArray, delivered_gbps: FloatArray, load_gbps: FloatArray
+    ) -> Outcome:
+        peak = _find_peak(snapshot, compute_utilization(load_gbps, capacity_gbps))
+        is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
+        return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)
+
     return Comparison(
         duration_s,
         offered_gbps.sum(axis=(1, 2)) * duration_s,
         delay * duration_s,
-        _build_outcome(
-            snapshot,
-            duration_s,
-            snapshot.capacity_gbps,
-            delivered_gbps,
-            snapshot.slice_load_gbps.sum(axis=0),
-        ),
-        _build_outcome(
-            snapshot, duration_s, routing.capacity_gbps, *routing.route_traffic(offered_gbps)
-        ),
+        build_outcome(snapshot.capacity_gbps, delivered_gbps, snapshot.slice_load_gbps.sum(axis=0)),
+        build_outcome(routing.capacity_gbps, *routing.route_traffic(offered_gbps)),
     )
 
 
-def _build_outcome(
-    snapshot: Snapshot,
-    duration_s: float,
-    capacity_gbps: FloatArray,
-    delivered_gbps: FloatArray,
-    load_gbps: FloatArray,
-) -> Outcome:
-    topology = snapshot.cluster.network.topology
-    utilization = compute_utilization(load_gbps, capacity_gbps)
-    arc = utilization.argmax()
+def _find_peak(snapshot: Snapshot, utilization: FloatArray) -> PeakLoad:
+    topology, arc = snapshot.cluster.network.topology, utilization.argmax()
     link = topology.site_names[topology.arc_tail[arc]], topology.site_names[topology.arc_head[arc]]
-    peak = PeakLoad(float(utilization[arc]), snapshot.time_s, link)
-    is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
-    return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)
+    return PeakLoad(float(utilization[arc]), snapshot.time_s, link)

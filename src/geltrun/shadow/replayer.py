@@ -7,12 +7,12 @@ plans then expire, as they would in a deployment without telemetry.
 import asyncio
 import logging
 import math
-import time
 from collections.abc import AsyncGenerator, Iterator
 from pathlib import Path
 
 import numpy as np
 
+from geltrun.clock import node_clock
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import TrafficPolled
 from geltrun.model.flows import SiteConditions
@@ -61,7 +61,7 @@ class _LiveReplayer:
 
     async def poll_forever(self) -> None:
         while True:
-            started_at_s = time.time()
+            started_at_s = node_clock.read_time()
             try:
                 self._record_poll(await self._source.measure_traffic())
                 self._error = None
@@ -72,11 +72,11 @@ class _LiveReplayer:
                 self._has_polled.notify_all()
             poll_s = self._source.poll_s
             await asyncio.sleep(
-                min(self._get_due_time(started_at_s) + poll_s - time.time(), poll_s)
+                min(self._get_due_time(started_at_s) + poll_s - node_clock.read_time(), poll_s)
             )
 
     def get_error(self) -> str | None:
-        age_s = time.time() - self._traffic.polled_at_s
+        age_s = node_clock.read_time() - self._traffic.polled_at_s
         if self._error is None and age_s > STALE_POLL_COUNT * self._source.poll_s:
             return f"Prometheus has not responded for {age_s:.0f} s"
         return self._error
@@ -87,11 +87,13 @@ class _LiveReplayer:
         """A controller that may lack an earlier read of these counters gets two."""
         settings = self._context.settings
         read_at_s = settings.get_time(last_cycle, offset_s)
-        await asyncio.sleep(read_at_s - time.time())
-        await self._wait_for_poll(self._get_due_time(time.time()))
+        await asyncio.sleep(read_at_s - node_clock.read_time())
+        await self._wait_for_poll(self._get_due_time(node_clock.read_time()))
         has_earlier_read = self._has_served_read and first_cycle == last_cycle
         self._has_served_read = True
-        reads = self._traffic.list_reads(max(last_cycle, settings.get_cycle(time.time())))
+        reads = self._traffic.list_reads(
+            max(last_cycle, settings.get_cycle(node_clock.read_time()))
+        )
         return reads[-1:] if has_earlier_read else reads
 
     async def stream_conditions(self, site: int) -> None:
@@ -125,7 +127,7 @@ class _LiveReplayer:
             if warning not in self._warnings:
                 logger.warning("%s", warning)
         self._series_counts, self._warnings = measurement.series_counts, warnings
-        self._traffic.add_poll(measurement.rate_gbps, time.time())
+        self._traffic.add_poll(measurement.rate_gbps, node_clock.read_time())
         own_gbps = np.zeros(measurement.rate_gbps.shape, np.float32)
         own_gbps[self._sites] = self._traffic.offered_gbps[self._sites]
         demands = build_demands(np.where(own_gbps > 0, own_gbps, np.nan))

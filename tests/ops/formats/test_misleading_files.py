@@ -148,6 +148,7 @@ def test_drawing_coordinates_are_ignored(import_links, caplog):
     ("position", "expected"),
     [
         ([10.7, 59.9], [10.7, 59.9]),
+        (["10.7", "59.9"], [10.7, 59.9]),
         ([10, 340], [np.nan] * 2),
         ([0.3, -1.0], [np.nan] * 2),
         ("27,18", [np.nan] * 2),
@@ -173,3 +174,17 @@ def test_sndlib_xml_holds_a_topology_and_its_traffic(import_links, tmp_path):
     assert np.isnan(import_links(pixel_text, "net.xml").latitude).all()
     with pytest.raises(api.InputError, match="cannot parse"):
         import_links(SNDLIB_XML[:300], "net.xml")
+
+
+def test_a_bad_cell_is_named_although_its_column_has_no_unit(import_links):
+    with pytest.raises(api.InputError, match="row 3: capacity is '10 Gig'"):
+        import_links("source,target,speed\nA,B,100G\nB,C,10 Gig\n")
+
+
+def test_a_matrix_may_name_its_sources_last_and_reports_unknown_rates(
+    import_links, tmp_path, caplog
+):
+    (tmp_path / "matrix.csv").write_text("C,B,\n7,n/a,A\n")
+    traffic = api.import_traffic(tmp_path / "matrix.csv", import_links(LINKS), "gbps")
+    assert (traffic.target.tolist(), traffic.rate_gbps.tolist()) == ([1, 2], [[0, 7]])
+    assert "1 blank or missed rates" in caplog.text

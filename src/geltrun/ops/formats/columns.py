@@ -108,5 +108,11 @@ class Schema:
             logger.warning("%s: ignoring the columns %s", origin, format_names(ignored))
 
 
+def log_count(origin: object, count: int, message: str) -> None:
+    """Warn that ``message`` applies to ``count`` items of a file, unless there are none."""
+    if count:
+        logger.warning("%s: %d %s", origin, count, message)
+
+
 def format_names(names: Collection[str]) -> str:
     return shorten_message(", ".join(map(repr, names)))

@@ -185,7 +185,9 @@ def _convert_positions(nodes: list[dict[str, Any]]) -> None:
     """Read ``pos`` as [longitude, latitude], unless it is a layout of networkx, from -1 to 1."""
     with suppress(msgspec.ValidationError):
         located = [node for node in nodes if node.get("pos")]
-        positions = msgspec.convert([node["pos"] for node in located], list[tuple[float, float]])
+        positions = msgspec.convert(
+            [node["pos"] for node in located], list[tuple[float, float]], strict=False
+        )
         columns = _NODE_SCHEMA.find_columns(list({key for node in nodes for key in node}))
         if "latitude" not in columns and any(max(map(abs, each)) > 1 for each in positions):
             for node in located:

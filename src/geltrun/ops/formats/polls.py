@@ -1,6 +1,5 @@
 """Arrange timestamped rates in evenly spaced rows, and fill in the polls that were missed."""
 
-import logging
 import re
 from calendar import SATURDAY, SUNDAY
 from contextlib import suppress
@@ -13,6 +12,7 @@ from scipy.ndimage import binary_opening
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S
+from geltrun.ops.formats.columns import log_count
 
 MIN_UNIX_TIME_S = 1e8  # a smaller number is a row index or a spreadsheet's day count
 # The years 1989 to 2100. In this range, 202601051430 is not a time in milliseconds.
@@ -23,8 +23,6 @@ MAX_MISSED_POLLS = 12
 MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
 MIN_REPORTED_FRACTION = 2 / 3  # of the polls; a pair with rows in fewer is idle in the others
 CLOCK_CHANGE_HOURS = {(SATURDAY, 23), *((SUNDAY, hour) for hour in range(4))}
-
-logger = logging.getLogger(__name__)
 
 
 @lru_cache(maxsize=4096)
@@ -139,22 +137,13 @@ def interpolate_gaps(
         known_gbps = rate_gbps[known_rows, pair]
         rate_gbps[rows, pair] = np.interp(rows, known_rows, known_gbps) if len(known_rows) else 0
         blank_count += len(rows)
-    if blank_count:
-        logger.warning(
-            "%s: %d blank or missed rates are interpolated, or 0 for a pair that has no other rate",
-            origin,
-            blank_count,
-        )
+    message = "blank or missed rates are interpolated, or 0 for a pair that has no other rate"
+    log_count(origin, blank_count, message)
     missed_rows = np.setdiff1d(np.arange(len(rate_gbps)), polled_rows)
     for row, index in zip(missed_rows, np.searchsorted(polled_rows, missed_rows), strict=True):
         before, after = polled_rows[index - 1 : index + 1]
         weight = (row - before) / (after - before)
         rate_gbps[row] = (1 - weight) * rate_gbps[before] + weight * rate_gbps[after]
     if len(missed_rows):
-        logger.warning(
-            "%s: %d of %d polls are missing and are interpolated; the first is cycle %d",
-            origin,
-            len(missed_rows),
-            len(rate_gbps),
-            missed_rows[0],
-        )
+        message = f"polls are missing and are interpolated; the first is cycle {missed_rows[0]}"
+        log_count(origin, len(missed_rows), f"of {len(rate_gbps)} {message}")

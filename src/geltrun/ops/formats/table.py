@@ -54,7 +54,7 @@ class Row:
         text = self.get_text(column)
         if text.lower() in MISSING_VALUES and default is not None:
             return default
-        return self._convert_number(column, text, minimum, maximum)
+        return self._check_range(column, self._convert_number(column, text), minimum, maximum)
 
     def parse_integer(self, column: str, minimum: int, maximum: int) -> int:
         if not (value := self.parse_number(column, minimum, maximum)).is_integer():
@@ -69,8 +69,10 @@ class Row:
         text = self.get_text(column)
         if text.lower() in MISSING_VALUES:
             return default
-        text, factor = quantity.split_cell(column, text)
-        value = self._convert_number(column, text, 0, quantity.maximum / factor)
+        text, factor = quantity.split_cell(text)
+        value = self._convert_number(column, text)
+        factor = factor or quantity.get_factor(quantity.column_units.get(column))
+        self._check_range(column, value, 0, quantity.maximum / factor)
         return value if factor == 1 else round(factor * value, 12) or factor * value
 
     def get_site_name(self, column: str) -> str:
@@ -84,7 +86,7 @@ class Row:
             raise self.build_error(column, "a site of the topology")
         return index
 
-    def _convert_number(self, column: str, text: str, minimum: float, maximum: float) -> float:
+    def _convert_number(self, column: str, text: str) -> float:
         if not text.isascii():
             text = normalize("NFKC", text).replace("\N{MINUS SIGN}", "-")
         if self.has_decimal_comma:
@@ -94,9 +96,11 @@ class Row:
         if self.has_decimal_comma and "," in text:
             raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
         try:
-            value = float(text)
+            return float(text)
         except ValueError:
             raise self.build_error(column, "a number with no unit or digit grouping") from None
+
+    def _check_range(self, column: str, value: float, minimum: float, maximum: float) -> float:
         if not (minimum <= value <= maximum and math.isfinite(value)):
             raise self.build_error(column, f"a number from {minimum:g} to {maximum:g}")
         return value

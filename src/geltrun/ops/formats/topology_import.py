@@ -13,7 +13,7 @@ import numpy as np
 from geltrun.model import limits
 from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.columns import normalize_header
+from geltrun.ops.formats.columns import log_count, normalize_header
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, read_graph_file
 from geltrun.ops.formats.table import Row, fold_spelling
 from geltrun.ops.formats.topology_csv import (
@@ -182,19 +182,12 @@ def _convert_edges(
                 edge.parse_quantity(reverse_capacity, default=capacity_gbps),
             )
         )
-    if saturated_count := sum(abs(link.capacity_gbps - MAX_IF_SPEED_GBPS) < 1e-3 for link in links):
-        logger.warning(
-            "%s: %d links have 4.295 Gbps, the maximum of SNMP's ifSpeed; export ifHighSpeed",
-            path,
-            saturated_count,
-        )
-    if module_count:
-        logger.warning(
-            "%s: %d links have no installed capacity; using that of their first module, "
-            "unless you pass --default-capacity-gbps",
-            path,
-            module_count,
-        )
+    count = sum(abs(link.capacity_gbps - MAX_IF_SPEED_GBPS) < 1e-3 for link in links)
+    log_count(
+        path, count, "links have 4.295 Gbps, the maximum of SNMP's ifSpeed; export ifHighSpeed"
+    )
+    advice = "using that of their first module, unless you pass --default-capacity-gbps"
+    log_count(path, module_count, f"links have no installed capacity; {advice}")
     return links
 
 
@@ -223,8 +216,7 @@ def _merge_directions(path: Path, arcs: list[Link]) -> list[Link]:
                 waiting[arc.source, arc.target, get_key(arc)].append(index)
     for index, arc in unmatched.items():
         links[index] = arc._replace(reverse_capacity_gbps=0.0)
-    if unmatched:
-        logger.warning("%s: %d edges have no opposite edge and are one-way", path, len(unmatched))
+    log_count(path, len(unmatched), "edges have no opposite edge and are one-way")
     return list(links.values())
 
 
@@ -240,19 +232,12 @@ def _join_arcs(forward: Link, reverse: Link) -> Link:
 
 def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> Topology:
     source, target = topology.link_source, topology.link_target
-    estimate_ms = estimate_latency_ms(
-        topology.latitude[source],
-        topology.longitude[source],
-        topology.latitude[target],
-        topology.longitude[target],
-    ).round(3)
+    latitude, longitude = topology.latitude, topology.longitude
+    ends = latitude[source], longitude[source], latitude[target], longitude[target]
+    estimate_ms = estimate_latency_ms(*ends).round(3)
     is_missing = np.isnan(topology.link_latency_ms)
     latency_ms = np.where(is_missing, estimate_ms, topology.link_latency_ms)
-    if default_count := np.isnan(latency_ms).sum():
-        logger.warning(
-            "%s: %d links have neither a latency nor coordinates; using --default-latency-ms %g",
-            path,
-            default_count,
-            default_latency_ms,
-        )
+    advice = f"using --default-latency-ms {default_latency_ms:g}"
+    default_count = np.isnan(latency_ms).sum()
+    log_count(path, default_count, f"links have neither a latency nor coordinates; {advice}")
     return replace(topology, link_latency_ms=np.nan_to_num(latency_ms, nan=default_latency_ms))

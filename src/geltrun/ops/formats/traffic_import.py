@@ -132,11 +132,13 @@ def _find_time_column(row: table.Row) -> str:
 
 
 def _find_matrix_rows(path: Path, text: str, samples: TrafficSamples) -> Iterator[table.Row] | None:
-    """The header of a matrix is a corner cell followed by mostly site names."""
+    """The header of a matrix is a corner cell and mostly site names."""
     for line_index, delimiter, cells in table.find_header_candidates(text):
         targets = list(filter(None, cells[1:]))
         if 2 * sum(samples.find_site(name) >= 0 for name in targets) > len(targets):
-            columns = ["source", *(name and f"rate to {name}" for name in cells[1:])]
+            columns = [name and f"rate to {name}" for name in cells]
+            is_corner_first = samples.find_site(cells[0]) < 0 or "" not in cells
+            columns[0 if is_corner_first else cells.index("")] = "source"
             return table.parse_rows(path, text, line_index, delimiter, columns)
     return None
 
@@ -146,9 +148,10 @@ def _add_matrix_form(samples: TrafficSamples, rows: Iterable[table.Row], rate: Q
         source = row.get_site_name("source")
         for column in row.cells:
             target = column.removeprefix("rate to ")
-            is_remark = row.cells[column][:1].isalpha() and samples.find_site(target) < 0
-            if target != column and not is_remark:
-                samples.add_rate(source, target, row.parse_quantity(rate, column, default=0.0))
+            is_text = row.cells[column][:1].isalpha()  # a remark, or a missing value such as n/a
+            if target != column and not (is_text and samples.find_site(target) < 0):
+                rate_gbps = row.parse_quantity(rate, column, default=math.nan if is_text else 0.0)
+                samples.add_rate(source, target, rate_gbps)
 
 
 def _parse_flattened_form(path: Path, text: str, site_count: int) -> FloatArray:

@@ -14,7 +14,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_traffic_size
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
 from geltrun.ops.formats import polls
-from geltrun.ops.formats.columns import format_names
+from geltrun.ops.formats.columns import format_names, log_count
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
 
@@ -101,16 +101,12 @@ class TrafficSamples:
         blank_pairs = np.union1d(cells[~has_rate] % len(keys), missed_cells % len(keys))
         polls.interpolate_gaps(self._path, rate_gbps, polled_rows, blank_pairs)
         idle_count = len(polled_rows) * len(keys) - len(cells) - len(missed_cells)
-        for count, message in [
-            (len(pair) - len(cells), "rows repeat a pair and are added to its rate"),
-            (
-                np.isnan(sample_gbps[has_rate[sample_cell]]).sum(),
-                "of those rates are blank and add 0",
-            ),
-            (idle_count, "rates are absent at their time and are 0"),
-        ]:
-            if count:
-                logger.warning("%s: %d %s", self._path, count, message)
+        blank_count = np.isnan(sample_gbps[has_rate[sample_cell]]).sum()
+        log_count(
+            self._path, len(pair) - len(cells), "rows repeat a pair and are added to its rate"
+        )
+        log_count(self._path, blank_count, "of those rates are blank and add 0")
+        log_count(self._path, idle_count, "rates are absent at their time and are 0")
         source, target, pair_class = split_pair_keys(keys)
         classes = pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES
         return TrafficSeries(source, target, rate_gbps, float(time_s.min()), interval_s, classes)

@@ -63,10 +63,10 @@ class Quantity:
             raise InputError(f"{path} is in {file_unit}, but {option} is {self.option_unit}")
         return self.factors[unit]
 
-    def split_cell(self, column: str, text: str) -> tuple[str, float]:
-        """Return the number in ``text``, and the factor of its unit."""
+    def split_cell(self, text: str) -> tuple[str, float | None]:
+        """Return the number in ``text``, and the factor of its unit if it has one."""
         if not text[-1].isdecimal() and (match := _NUMBER_WITH_UNIT.fullmatch(text)):
             unit = normalize_units(match[2])
             if factor := self.factors.get(_UNIT_ABBREVIATIONS.get(unit, unit)):
                 return match[1], factor
-        return text, self.get_factor(self.column_units.get(column))
+        return text, None
