@@ -65,7 +65,7 @@ class Prometheus:
         query = CounterQuery(self.url, METRIC_NAME)
         while self._process.poll() is None:
             with suppress(RunError):
-                series = asyncio.run(query.fetch_series(window_s=300))
+                series, _ = asyncio.run(query.fetch_series(window_s=300))
                 if series and len(series[0].values) >= sample_count:
                     return
             time.sleep(0.2)

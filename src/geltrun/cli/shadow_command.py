@@ -167,9 +167,11 @@ def _check_resumable(
 
 def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> None:
     """A source that has worked need not work now, so that a restart survives an outage."""
+    if source == (stored := read_json(directory.traffic_source_path, TrafficSource)):
+        source.series_count = stored.series_count
     try:
         _check_measurement(asyncio.run(source.measure_traffic()))
     except (InputError, RunError) as error:
-        if source != read_json(directory.traffic_source_path, TrafficSource):
+        if source != stored:
             raise
         logger.warning("%s", error)

@@ -47,35 +47,35 @@ def serve_response(values=VALUES, status=200, tls_context=None, **fields):
 
 
 @pytest.fixture
-def measure_rates(tmp_path):
+def measure_traffic(tmp_path):
     def measure_with_options(url, *options):
         parser = argparse.ArgumentParser()
         shadow_command.add_arguments(parser)
         arguments = parser.parse_args(["links.csv", "--prometheus", url, "--query", "m", *options])
         source = build_traffic_source(arguments, write_triangle(tmp_path), None, 300)
-        return asyncio.run(source.measure_traffic()).rate_gbps
+        return asyncio.run(source.measure_traffic())
 
     return measure_with_options
 
 
-def test_headers_are_sent_and_follow_no_redirect(measure_rates, tmp_path):
+def test_headers_are_sent_and_follow_no_redirect(measure_traffic, tmp_path):
     (tmp_path / "token").write_text("Bearer abc\n")
     options = "--authorization-file", str(tmp_path / "token"), "--header", "X-Scope-OrgID: a|b"
     with serve_response(status=307) as (url, requests), pytest.raises(RunError, match="status 307"):
-        measure_rates(url, *options)
+        measure_traffic(url, *options)
     [headers] = requests
     assert (headers["Authorization"], headers["X-Scope-OrgID"]) == ("Bearer abc", "a|b")
 
 
 @pytest.mark.parametrize("header", ["secret", "A: secret\r\nB: c", "authorization: Bearer secret"])
-def test_a_bad_header_is_refused_and_not_printed(measure_rates, header, capsys):
+def test_a_bad_header_is_refused_and_not_printed(measure_traffic, header, capsys):
     with serve_response() as (url, _), pytest.raises(SystemExit):
-        measure_rates(url, "--header", header)
+        measure_traffic(url, "--header", header)
     error = capsys.readouterr().err
     assert "NAME: VALUE" in error and "secret" not in error
 
 
-def test_a_private_authority_is_trusted_only_if_it_is_named(measure_rates, tmp_path):
+def test_a_private_authority_is_trusted_only_if_it_is_named(measure_traffic, tmp_path):
     certificate, key = str(tmp_path / "certificate.pem"), str(tmp_path / "key.pem")
     options = "req -x509 -newkey ed25519 -nodes -subj /CN=test -addext subjectAltName=IP:127.0.0.1"
     command = [require_program("openssl"), *options.split(), "-out", certificate, "-keyout", key]
@@ -83,27 +83,27 @@ def test_a_private_authority_is_trusted_only_if_it_is_named(measure_rates, tmp_p
     tls_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     tls_context.load_cert_chain(certificate, key)
     with serve_response(tls_context=tls_context) as (url, _):
-        assert measure_rates(url, "--ca-file", certificate)[0, 1] == pytest.approx(40)
+        assert measure_traffic(url, "--ca-file", certificate).rate_gbps[0, 1] == pytest.approx(40)
         with pytest.raises(RunError, match="CERTIFICATE_VERIFY_FAILED"):
-            measure_rates(url)
+            measure_traffic(url)
         with pytest.raises(InputError, match="cannot load --ca-file"):
-            measure_rates(url, "--ca-file", key)
+            measure_traffic(url, "--ca-file", key)
 
 
 @pytest.mark.parametrize("fields", [{"warnings": ["remote_read: refused"]}, {"isPartial": True}])
-def test_a_partial_result_is_no_sample(measure_rates, fields):
-    with serve_response(**fields) as (url, _), pytest.raises(RunError, match="a partial result"):
-        measure_rates(url)
+def test_a_partial_result_is_reported(measure_traffic, fields):
+    with serve_response(**fields) as (url, _):
+        assert "the result is partial" in measure_traffic(url).warnings[0]
 
 
 @pytest.mark.parametrize("text", ["+Inf", "-Inf", "NaN"])
-def test_a_sample_that_is_not_finite_is_skipped(measure_rates, text):
+def test_a_sample_that_is_not_finite_is_skipped(measure_traffic, text):
     with serve_response([*VALUES[:2], [3, text], *VALUES[3:]]) as (url, _):
-        assert measure_rates(url)[0, 1] == pytest.approx(40)
+        assert measure_traffic(url).rate_gbps[0, 1] == pytest.approx(40)
 
 
-def test_a_default_color_is_a_class_label(measure_rates):
+def test_a_default_color_is_a_class_label(measure_traffic):
     with serve_response() as (url, _):
-        rate_gbps = measure_rates(url, "--class-label", "color")
+        rate_gbps = measure_traffic(url, "--class-label", "color").rate_gbps
     assert rate_gbps[0, TrafficClass.BULK, 1] == pytest.approx(40)
     assert math.isnan(rate_gbps[0, TrafficClass.DEFAULT, 1])

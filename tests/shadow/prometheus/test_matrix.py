@@ -41,19 +41,22 @@ def build_faulty_series(get_faulty_value, duration_s, **labels):
     return build_series(get_value, **labels)
 
 
-def build_source(fetch_series, poll_s=1):
+def build_source(list_series, poll_s=1, warnings=()):
+    async def fetch_series(window_s, time_s):
+        return list_series(window_s, time_s), warnings
+
     return TrafficSource(SimpleNamespace(fetch_series=fetch_series, selector="m"), MAPPING, poll_s)
 
 
 def measure_traffic(all_series, time_s):
-    async def fetch_series(window_s, end_s):
+    def list_series(window_s, end_s):
         return [
             Series(series.metric, samples)
             for series in all_series
             if (samples := [each for each in series.values if 0 <= end_s - each[0] < window_s])
         ]
 
-    return asyncio.run(build_source(fetch_series).measure_traffic(time_s))
+    return asyncio.run(build_source(list_series).measure_traffic(time_s))
 
 
 def list_polled_rates(*all_series):
@@ -157,21 +160,33 @@ def test_a_bad_series_leaves_the_other_pairs_measured():
 
 
 def test_a_start_waits_for_the_samples_of_a_new_server():
-    async def fetch_series(window_s, time_s):
+    def list_series(window_s, time_s):
         return [build_series(times_s=range(next(sample_counts)))]
 
-    sample_counts, source = iter([1, 1, 2, 2, 3, 3, 4]), build_source(fetch_series, poll_s=0.001)
+    sample_counts, source = iter([1, 1, 2, 2, 3, 3, 4]), build_source(list_series, poll_s=0.001)
     with pytest.raises(TooFewSamplesError):
         asyncio.run(source.measure_traffic())
     assert asyncio.run(source.wait_for_traffic()).rate_gbps[0, 1] == pytest.approx(40)
 
 
 def test_the_history_omits_outages_and_fills_missing_pairs():
-    async def fetch_series(window_s, time_s):
+    def list_series(window_s, time_s):
         return responses.pop(0) if responses else []
 
     reverse = build_series(lambda time_s: count_bytes(time_s, 7), **{"from": "B", "to": "A"})
     responses = [[build_series(lambda time_s: count_bytes(time_s, 2)), reverse]]
     latest = measure_matrix([build_series()], MAPPING, 1)
-    history = asyncio.run(build_source(fetch_series).fetch_history(latest, 3600))
+    history = asyncio.run(build_source(list_series).fetch_history(latest, 3600))
     np.testing.assert_allclose(history.rate_gbps, [[2, 7], [40, 7]])
+
+
+def test_a_partial_result_is_no_sample_while_series_are_missing():
+    both, warnings = [build_series(count_half, router=name) for name in ("a1", "a2")], []
+    responses = iter([both, both[:1], both[:1], both])
+    source = build_source(lambda *_: next(responses), warnings=warnings)
+    assert asyncio.run(source.measure_traffic()).rate_gbps[0, 1] == pytest.approx(40)
+    warnings.append("remote_read: refused")
+    for _ in range(2):
+        with pytest.raises(InputError, match=r"1 series are missing.*remote_read"):
+            asyncio.run(source.measure_traffic())
+    assert asyncio.run(source.measure_traffic()).rate_gbps[0, 1] == pytest.approx(40)

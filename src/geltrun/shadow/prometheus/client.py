@@ -62,8 +62,10 @@ class CounterQuery:
         except OSError as error:
             raise InputError(f"cannot load --ca-file {self.ca_path}: {error}") from error
 
-    async def fetch_series(self, window_s: float, time_s: float | None = None) -> list[Series]:
-        """Return the samples of ``window_s`` up to ``time_s``, by default the server's time.
+    async def fetch_series(
+        self, window_s: float, time_s: float | None = None
+    ) -> tuple[list[Series], list[str]]:
+        """Return the samples of ``window_s`` up to ``time_s`` (default: now), and any warnings.
 
         Raise ``InputError`` if the server refuses the selector, and ``RunError`` if it fails.
         """
@@ -83,7 +85,10 @@ class CounterQuery:
                 raise_error=False,
             )
             if response.code == HTTPStatus.OK:
-                return self._decode_series(response.body)
+                # A value is a string. The lax mode converts it, unless it has a plus sign.
+                body = response.body.replace(b'"+Inf"]', b'"Inf"]')
+                reply = msgspec.json.decode(body, type=_Response, strict=False)
+                return reply.data.result, ["isPartial"] if reply.is_partial else reply.warnings
         except (OSError, HTTPClientError, msgspec.DecodeError) as error:
             raise RunError(f"cannot query Prometheus at {self.url}: {error}") from error
         detail = ascii(shorten_message(response.body.decode(errors="replace").strip()))
@@ -93,15 +98,6 @@ class CounterQuery:
                 ' expected --query to be a series selector, such as name{job="routers"}'
             )
         raise RunError(f"Prometheus at {self.url} returned status {response.code}: {detail}")
-
-    def _decode_series(self, body: bytes) -> list[Series]:
-        # A value is a string. The lax mode converts it, unless it has a plus sign.
-        body = body.replace(b'"+Inf"]', b'"Inf"]')
-        response = msgspec.json.decode(body, type=_Response, strict=False)
-        if response.warnings or response.is_partial:
-            detail = shorten_message(ascii(response.warnings))
-            raise RunError(f"Prometheus at {self.url} returned a partial result: {detail}")
-        return response.data.result
 
     def _read_authorization(self) -> dict[str, str]:
         """The file is read for each query, so that a token can be rotated."""

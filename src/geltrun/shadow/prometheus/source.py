@@ -4,13 +4,13 @@ import asyncio
 import logging
 import time
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field, replace
 from typing import Literal
 
 import numpy as np
 from tqdm import tqdm
 
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, shorten_message
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.columns import format_names
 from geltrun.shadow.prometheus.client import CounterQuery
@@ -33,25 +33,35 @@ class TooFewSamplesError(InputError):
     """The series may be valid, but have not changed often enough to give a rate."""
 
 
-@dataclass(frozen=True)
+@dataclass
 class TrafficSource:
     query: CounterQuery
     mapping: LabelMapping
     poll_s: float
     format_version: Literal[1] = 1
+    series_count: int = field(default=0, compare=False)  # of the last usable poll
 
     async def measure_traffic(self, time_s: float | None = None) -> Measurement:
         """Raise ``InputError`` or ``RunError`` unless some pair has traffic."""
         prefix = f"query {self.query.selector!r} gives no rate between two sites"
         for poll_count in WINDOW_POLL_COUNTS:
             window_s = poll_count * self.poll_s
-            if not (series := await self.query.fetch_series(window_s, time_s)):
+            series, warnings = await self.query.fetch_series(window_s, time_s)
+            warnings = [shorten_message(f"the result is partial: {each!a}") for each in warnings]
+            # A store that is down may hold none of these series, as one for old data does.
+            if warnings and len(series) < self.series_count:
+                raise InputError(
+                    f"{self.series_count - len(series)} series are missing; {warnings[0]}"
+                )
+            if not series:
                 raise InputError(f"{prefix}: it matches no sample of the last {window_s:g} s")
+            if time_s is None and poll_count == WINDOW_POLL_COUNTS[0]:
+                self.series_count = len(series)
             result = await asyncio.to_thread(measure_matrix, series, self.mapping, self.poll_s)
             if not (result.is_empty or result.has_slow_counters):
                 break
         if not result.is_empty:
-            return result
+            return replace(result, warnings=warnings + result.warnings)
         if result.series_counts["no_rate"] + result.series_counts["used"] and not result.errors:
             raise TooFewSamplesError(
                 f"{prefix}: no counter is increasing, with 3 valid updates"
