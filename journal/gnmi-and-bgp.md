@@ -70,3 +70,18 @@ once, which would move a whole slice to its fallback at each controller restart.
 The first end-to-end test compared GoBGP's weights with those in force on the routers, and never matched: a headend
 refits a plan to its traffic. The test now compares with the plan that each router stored. The difference is real,
 and is one of the reasons why BGP alone does not keep the promises.
+
+## Which policies are a controller's own
+
+A restarted controller recognized its policies by the classes' present colors. After a change from color 100 to 300, the six old
+policies of a triangle stayed announced, and two policies held one binding SID.
+
+| Option | Finding |
+| --- | --- |
+| Claim every policy whose distinguisher is one of the slice's routers | Not built. It would withdraw an operator's own policies of other colors. |
+| Store the earlier colors | Not built. A new cluster directory would lose them. |
+| Name each candidate path `geltrun` | GoBGP 3.10 reads three bytes past the name at each hop: its length went from 7 to 10 and 13. |
+| Give each path an identifier in GoBGP's API | Chosen. The daemon lists it and does not send it to peers. Paths of 0.3.0 have identifier 0, and are still recognized by color. |
+
+Two instances of a controller announce the same NLRI, so BGP selects one route before a headend compares RFC 9256 preferences.
+The election round therefore goes into LOCAL_PREF.

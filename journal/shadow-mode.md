@@ -12,4 +12,5 @@ The options below were compared by reasoning, not by measurement. The cost of th
 | An outage | The controller's read stays open, plans expire, and no sample counts. | Repeating the last matrix, which reports results for traffic that nobody measured. |
 | The report | Totals of random samples, in SQLite. | Replaying the event logs, which retention deletes. |
 | The baseline | ECMP, hop by hop. | One path per pair, which handicaps the baseline where latencies are equal or unknown. |
+| The package | A layer of its own above `lab`, which hands the supervisor its role loader. | Inside `lab`, which presents an operator's feature as test equipment. Inside `ops`, which lies below the emulated routers that it runs. |
 | Identifiers | A file beside the deployment. | Fields of the topology: renumbering a SID would change the deployment's ID and need a migration. |
