@@ -55,6 +55,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [gNMI and BGP](gnmi-and-bgp.md)
 - [Wrong rates from gNMI](gnmi-reader.md)
 - [Shadow mode](shadow-mode.md)
+- [Rates from faulty counters](counter-faults.md)
 
 ## Importing and offline planning
 
