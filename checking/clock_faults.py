@@ -28,6 +28,7 @@ class ClockFaults:
         """Half of the time the nodes also restart, and so begin on the wrong clock."""
         cluster, generator, nodes = self._cluster, self._generator, self._choose_nodes()
         step_s = generator.uniform(-1, 1) * generator.choice(STEP_SCALES_S)
+        cluster.record_note(f"the wall clock steps by {step_s} s")
         restarts = generator.random() < 0.5
         for node in nodes:
             cluster.step_wall_clock(node, step_s)
@@ -45,6 +46,7 @@ class ClockFaults:
 
         rate = self._generator.choice([-1, 1]) * self._generator.choice(DRIFT_RATES)
         nodes = self._choose_nodes()
+        self._cluster.record_note(f"the clocks drift at the rate {rate:.0e}")
         advance_clocks()
         return partial(self._correct_wall_clocks, nodes)
 
@@ -74,6 +76,7 @@ class ClockFaults:
             if 2 * sum(n.role is Role.ROUTER for n in {node, *self._faulty_nodes}) < site_count:
                 self._faulty_nodes.add(node)
                 nodes.append(node)
+        self._cluster.record_note(f"clock fault of {', '.join(map(str, nodes))}")
         return nodes
 
     def _shift_clocks(self, nodes: list[NodeId], step_s: float) -> None:
@@ -85,4 +88,5 @@ class ClockFaults:
     def _correct_wall_clocks(self, nodes: list[NodeId]) -> None:
         while nodes:
             self._faulty_nodes.remove(node := nodes.pop())
+            self._cluster.record_note(f"the wall clock of {node} is correct")
             self._cluster.step_wall_clock(node, -self._cluster.machines[node].wall_clock_error_s)

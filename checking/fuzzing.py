@@ -135,6 +135,7 @@ class FaultSchedule:
     def _schedule_fault(self, kind: str, start_fault: StartFault) -> None:
         def inject_fault() -> None:
             self.environment.fault_count[kind] += 1
+            self.cluster.record_note(kind)
             if end_fault := start_fault():
                 self.cluster.scheduler.call_later(self.environment.draw_duration(), end_fault)
 
@@ -270,6 +271,8 @@ class FaultSchedule:
 
     def _block_channels(self, index: int, channels: list[tuple[Machine, Machine]]) -> Action:
         def set_blocked(is_blocked: bool) -> None:
+            names = [f"{sender.node}>{receiver.node}" for sender, receiver in channels]
+            self.cluster.record_note(f"is_blocked={is_blocked} {' '.join(names)}")
             blocked_channels = self.environment.blocked_channels
             for channel in channels:
                 (blocked_channels.append if is_blocked else blocked_channels.remove)(channel)
@@ -278,6 +281,7 @@ class FaultSchedule:
 
     def _fill_disk(self) -> Action:
         node = self._generator.choice(list(self.cluster.machines))
+        self.cluster.record_note(f"the disk of {node} is full")
         self.environment.full_disks.append(node)
         return lambda: self.environment.full_disks.remove(node)
 

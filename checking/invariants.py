@@ -91,6 +91,7 @@ class CheckedCluster(SimulatedCluster):
         has_share_agents: bool = False,
     ) -> None:
         self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
+        self._notes: list[tuple[float, str]] = []
         self.event_count = 0
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
@@ -199,14 +200,19 @@ class CheckedCluster(SimulatedCluster):
             is_usable = is_usable & (is_known | is_used)
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
 
+    def record_note(self, text: str) -> None:
+        """Describe a fault that no node logs, for ``format_history``."""
+        self._notes.append((self.scheduler.now_s, f"{'schedule':13} {text}"))
+
     def format_history(self) -> str:
         """Return one line per logged event, with its true time and its scalar fields."""
-        lines = []
+        lines = list(self._notes)
         for time_s, writer, event in self.history:
             fields = msgspec.structs.asdict(event).items()
             scalars = (f"{k}={v}" for k, v in fields if isinstance(v, int | float | str | tuple))
-            lines.append(f"{time_s:9.3f} {writer:13} {type(event).__name__} {' '.join(scalars)}")
-        return "\n".join(lines)
+            lines.append((time_s, f"{writer:13} {type(event).__name__} {' '.join(scalars)}"))
+        lines.sort(key=lambda line: line[0])
+        return "\n".join(f"{time_s:9.3f} {text}" for time_s, text in lines)
 
     def _find_down_links(self) -> frozenset[int]:
         speakers = self.link_layer.speakers.values()
@@ -323,8 +329,9 @@ class CheckedCluster(SimulatedCluster):
             self._check_invariant(is_valid, "lease", status)
             return math.inf
         if now_s - status.safe_at_s > tolerance_s:
-            allowance = self.get_allowance(router)
-            is_confined = status.kind is ForwardingKind.BRIDGE or not allowance.fraction.any()
+            is_live = self._topology.compute_arc_capacity(self._find_down_links()) > 0
+            is_sending = self.compute_usable_allowance(router)[is_live].any()
+            is_confined = status.kind is ForwardingKind.BRIDGE or not is_sending
             is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
             is_paused = self._pauses_s.get(router.node.index, _NO_PAUSE)[1] >= now_s
             is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized

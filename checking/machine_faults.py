@@ -36,6 +36,7 @@ class MachineSchedule(OperatorSchedule):
 
         def reconnect_controllers() -> None:
             cluster.partitioned_controllers -= nodes
+            cluster.record_note(f"reconnected {sorted(map(str, nodes))}")
             for process in self._list_controllers():
                 if process.node in nodes:
                     cluster.connect_controller(process)
@@ -45,6 +46,7 @@ class MachineSchedule(OperatorSchedule):
         nodes = set(generator.choice([candidates, [generator.choice(candidates)]]))
         nodes -= cluster.partitioned_controllers
         cluster.partitioned_controllers |= nodes
+        cluster.record_note(f"cut off {sorted(map(str, nodes))}")
         return reconnect_controllers
 
     def _start_commands(self) -> None:
