@@ -2,8 +2,12 @@
 
 The routers' intent records decide the selection. Each node's file only caches it for its next
 start. A node without a file starts on the cluster's first deployment.
+
+A node holds only its own parts of a deployment. The first routers of each slice are *mirrors*: they
+hold every part, for the nodes that were down during a migration or restored from before it.
 """
 
+import hashlib
 import re
 from dataclasses import dataclass, replace
 from functools import cached_property
@@ -13,7 +17,7 @@ from typing import Literal
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Selection, check_compatible
-from geltrun.model.node import NodeId, Role
+from geltrun.model.node import NodeId, Role, Role
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
     PART_SUFFIX,
@@ -22,8 +26,10 @@ from geltrun.storage.deployment import (
     read_network,
     read_router_config,
 )
-from geltrun.storage.files import stage_files
+from geltrun.storage.files import read_file, stage_files
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
+
+MIRRORS_PER_SLICE = 2
 
 
 @dataclass(frozen=True)
@@ -69,9 +75,19 @@ class DeploymentCatalog:
         """Store the file if it is the first that ``node`` lacks. Return the next name, or ""."""
         directory = self.get_directory(deployment_id)
         if name and name == _find_missing_file(directory, node):
+            if name != MANIFEST_NAME and read_manifest(directory).file_sha256.get(name) != hashlib.sha256(content).hexdigest():
+                raise InputError(f"{name} does not match its checksum in deployment {deployment_id}")
             with stage_files(directory) as staging_directory:
                 (staging_directory / name).write_bytes(content)
+                if name == MANIFEST_NAME:
+                    _check_manifest(staging_directory, deployment_id)
         return _find_missing_file(directory, node)
+
+    def read_file(self, deployment_id: str, name: str) -> bytes:
+        directory = self.get_directory(deployment_id)
+        if name != MANIFEST_NAME and name not in read_manifest(directory).file_sha256:
+            raise InputError(f"deployment {deployment_id} has no file {name[:40]!r}")
+        return read_file(directory / name)
 
     def list_directories(self) -> list[Path]:
         """Return the first deployment's directory, then each one that a migration has added."""
@@ -90,8 +106,23 @@ class DeploymentCatalog:
         return replace(config, other=other, is_prepared=selection.is_prepared)
 
 
+def list_mirrors(network: Network, first_slice: int = 0) -> list[NodeId]:
+    """Return the mirrors of every slice, starting with those of ``first_slice``."""
+    slices = sorted(range(network.slice_count), key=lambda index: index < first_slice)
+    sites = (network.find_slice_sites(index)[:MIRRORS_PER_SLICE] for index in slices)
+    return [NodeId(Role.ROUTER, site) for slice_sites in sites for site in slice_sites]
+
+
+def _check_manifest(directory: Path, deployment_id: str) -> None:
+    manifest = read_manifest(directory)
+    if manifest.deployment_id != deployment_id or any("/" in name for name in manifest.file_sha256):
+        raise InputError(f"{MANIFEST_NAME} is not that of deployment {deployment_id}")
+
+
 def _find_missing_file(directory: Path, node: NodeId) -> str:
     names = [MANIFEST_NAME, f"network{PART_SUFFIX}"]
     if all((directory / name).exists() for name in names):
-        names = list_node_files(read_network(directory), node)
+        names = list_node_files(network := read_network(directory), node)
+        if node in list_mirrors(network):
+            names += read_manifest(directory).file_sha256
     return next((name for name in names if not (directory / name).exists()), "")
