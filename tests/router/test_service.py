@@ -9,7 +9,7 @@ import pytest
 
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.flows import CONTEXT_ENTRY
-from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
@@ -267,7 +267,7 @@ async def test_a_stream_continues_after_an_invalid_message(tmp_path):
         (
             "StreamLinkState",
             "router-1",
-            forwarding_pb2.LinkStateUpdate(advertisements=[{}] * 5),
+            forwarding_pb2.LinkStateUpdate(advertisements=[{}] * (MAX_SITE_COUNT + 1)),
             forwarding_pb2.LinkStateUpdate(),
         ),
     ]

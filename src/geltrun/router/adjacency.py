@@ -76,9 +76,7 @@ class Adjacency:
             update = self._synchronizer.build_update(self._neighbour, node_clock.read_time())
             sent_at_s = node_clock.read_boot_clock()
             try:
-                response = await client.synchronize_database(
-                    update, self._synchronizer.database.topology
-                )
+                response = await client.synchronize_database(update)
             except (grpc.aio.AioRpcError, InputError) as error:
                 logger.debug(
                     "the synchronization with router-%d failed: %s", self._neighbour, error

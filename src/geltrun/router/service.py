@@ -25,7 +25,7 @@ from geltrun.protocols.rpc.control_messages import (
     encode_state,
     encode_status,
 )
-from geltrun.protocols.rpc.deployment_files import DeploymentFileService
+from geltrun.protocols.rpc.deployment_files import DeploymentFileService, fetch_deployment
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
     encode_link_state,
@@ -77,8 +77,15 @@ async def serve_router(
     catalog = DeploymentCatalog(context.deployment_directory)
     config = catalog.read_router_config(context.node.index, catalog.read_selection(context.node))
 
+    incomplete_selections: asyncio.Queue[Selection] = asyncio.Queue(1)
+
     def load_config(selection: Selection) -> RouterConfig:
-        next_config = read_usable_config(context, selection)
+        try:
+            next_config = read_usable_config(context, selection)
+        except InputError:
+            with suppress(asyncio.QueueFull):  # The core retries, and so repeats the request.
+                incomplete_selections.put_nowait(selection)
+            raise
         with suppress(OSError):  # The store has the selection too, and reports a full disk.
             catalog.write_selection(context.node, selection)
         return next_config
@@ -125,6 +132,7 @@ async def serve_router(
         if context.has_unix_streams:
             await stack.enter_async_context(serve_unix_streams(context.listen_address, forwarding))
         tasks.create_task(runtime.run_forever())
+        tasks.create_task(_fetch_deployments(context, incomplete_selections))
         tasks.create_task(context.event_log.log_heartbeats(context.settings))
         running: dict[Adjacency, asyncio.Task[None]] = {}
         while True:
@@ -137,6 +145,13 @@ async def serve_router(
                 if adjacency not in running:
                     connection = _run_adjacency(context, runtime, neighbour, adjacency)
                     running[adjacency] = tasks.create_task(connection)
+
+
+async def _fetch_deployments(context: NodeContext, selections: asyncio.Queue[Selection]) -> None:
+    while True:
+        selection = await selections.get()
+        for deployment_id in filter(None, [selection.active_id, selection.other_id]):
+            await fetch_deployment(context, deployment_id)
 
 
 async def _run_adjacency(
@@ -215,9 +230,7 @@ class ForwardingService:
     ) -> forwarding_pb2.StreamSummary:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
             liveness.record_message(node_clock.read_time())
-            self._runtime.receive_link_state(
-                sender.index, decode_link_state(message, self._runtime.topology)
-            )
+            self._runtime.receive_link_state(sender.index, decode_link_state(message))
 
         sender = await authorize_sender(self._context, call, self._neighbours)
         liveness = self._runtime.adjacencies[sender.index].liveness
@@ -232,7 +245,7 @@ class ForwardingService:
     ) -> forwarding_pb2.LinkStateUpdate:
         sender = await authorize_sender(self._context, call, self._neighbours)
         try:
-            update = decode_link_state(message, self._runtime.topology)
+            update = decode_link_state(message)
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         await self._runtime.adjacencies[sender.index].has_signal.wait()

@@ -17,7 +17,7 @@ from typing import Literal
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import Selection, check_compatible
-from geltrun.model.node import NodeId, Role, Role
+from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
     PART_SUFFIX,
@@ -75,8 +75,14 @@ class DeploymentCatalog:
         """Store the file if it is the first that ``node`` lacks. Return the next name, or ""."""
         directory = self.get_directory(deployment_id)
         if name and name == _find_missing_file(directory, node):
-            if name != MANIFEST_NAME and read_manifest(directory).file_sha256.get(name) != hashlib.sha256(content).hexdigest():
-                raise InputError(f"{name} does not match its checksum in deployment {deployment_id}")
+            if (
+                name != MANIFEST_NAME
+                and read_manifest(directory).file_sha256.get(name)
+                != hashlib.sha256(content).hexdigest()
+            ):
+                raise InputError(
+                    f"{name} does not match its checksum in deployment {deployment_id}"
+                )
             with stage_files(directory) as staging_directory:
                 (staging_directory / name).write_bytes(content)
                 if name == MANIFEST_NAME:

@@ -288,9 +288,10 @@ def test_circuit_keeps_unequal_directions_and_risk_groups(cluster, run_operation
     wait_for_capacities([0, 0])
 
 
-def test_restored_machine_admits_nothing_until_it_is_sent_the_deployment(cluster, run_operation):
-    output = run_operation("circuit resize CLUSTER 1 --capacity-gbps 300")
-    cluster.stop_node(REMOTE_ROUTER)
+def test_restored_machine_fetches_the_deployment_from_a_mirror(cluster, run_operation):
+    run_operation("circuit resize CLUSTER 1 --capacity-gbps 300")
+    for node in REMOTE_ROUTER, "router-0", "router-1":
+        cluster.stop_node(node)
     for name in "migration", "nodes", "logs":
         shutil.rmtree(cluster.root / "remote" / name)
     cluster.start_node(REMOTE_ROUTER)
@@ -298,13 +299,12 @@ def test_restored_machine_admits_nothing_until_it_is_sent_the_deployment(cluster
     changes = cluster.list_events(2, ForwardingChanged)
     assert not any(change.policies.rate_limit_gbps.any() for change in changes)
     status = run_operation("migrate status CLUSTER", expected_status=3)
-    target_directory = output.split()[-1].rstrip(".")
     assert "router-2 cannot load deployment" in status
-    assert target_directory in status
-    run_operation(f"migrate prepare CLUSTER --to {target_directory}")
+    cluster.start_node("router-1")
+    wait_until(lambda: cluster.get_reading(2).capacity_gbps[0] == 300, 25)
+    cluster.start_node("router-0")
     cluster.wait_for_plans()
     run_operation("migrate status CLUSTER")
-    wait_until(lambda: cluster.get_reading(2).capacity_gbps[0] == 300, 25)
 
 
 def test_prediction_without_a_controller_equals_the_loss(cluster, run_operation):

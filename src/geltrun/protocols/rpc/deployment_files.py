@@ -9,13 +9,13 @@ import msgspec
 
 from geltrun.model.errors import InputError
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.inventory import Inventory, get_node_slice
 from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
-from geltrun.storage.files import read_file
-from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 from geltrun.storage.deployment import read_network
+from geltrun.storage.files import read_file
 from geltrun.storage.run_directory import write_json
-from geltrun.node.inventory import Inventory, get_node_slice
+from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -70,7 +70,8 @@ async def fetch_deployment(context: NodeContext, deployment_id: str) -> None:
         try:
             if mirror != node:
                 async with context.open_channel(mirror) as channel:
-                    return await _fetch_files(context, channel, deployment_id)
+                    await _fetch_files(context, channel, deployment_id)
+                return
         except (grpc.aio.AioRpcError, msgspec.DecodeError, InputError, OSError) as error:
             logger.debug("cannot fetch deployment %s from %s: %s", deployment_id, mirror, error)
 

@@ -17,6 +17,7 @@ from geltrun.model.flows import (
     SiteConditions,
     TrafficReading,
 )
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT, check_count
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.topology import Topology
@@ -79,15 +80,12 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
     )
 
 
-def decode_link_state(
-    message: forwarding_pb2.LinkStateUpdate, topology: Topology
-) -> LinkStateUpdate:
+def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
     """Check only the sizes. The link-state database validates each advertisement."""
-    if len(message.advertisements) > topology.site_count:
-        raise InputError(f"{len(message.advertisements)} advertisements exceed the site count")
-    for entry in message.advertisements:
-        if len(entry.down_links) > topology.link_count:
-            raise InputError(f"origin {entry.origin} lists more than {topology.link_count} links")
+    # The sender's topology is larger if this router has missed a migration.
+    check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
+    link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
+    check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")

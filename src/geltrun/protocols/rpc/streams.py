@@ -13,7 +13,6 @@ from geltrun.model.errors import InputError
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId
-from geltrun.model.topology import Topology
 from geltrun.node.context import Call, NodeContext
 from geltrun.protocols.rpc.forwarding_messages import (
     decode_link_state,
@@ -51,9 +50,7 @@ class ForwardingClient:
     async def stream_conditions(self, source: ValueSource[SiteConditions]) -> None:
         await self._maintain_stream("StreamConditions", source, encode_conditions)
 
-    async def synchronize_database(
-        self, update: LinkStateUpdate, topology: Topology
-    ) -> LinkStateUpdate:
+    async def synchronize_database(self, update: LinkStateUpdate) -> LinkStateUpdate:
         """Raise ``grpc.aio.AioRpcError`` or ``InputError`` if there is no valid response."""
         response = await self._stub.ExchangeLinkState(
             encode_link_state(update),
@@ -61,7 +58,7 @@ class ForwardingClient:
             timeout=SYNCHRONIZATION_TIMEOUT_S,
             wait_for_ready=True,
         )
-        return decode_link_state(response, topology)
+        return decode_link_state(response)
 
     async def _maintain_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]

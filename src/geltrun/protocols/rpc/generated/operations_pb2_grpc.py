@@ -229,6 +229,11 @@ class DeploymentFilesStub(object):
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.FromString,
                 _registered_method=True)
+        self.ReadFile = channel.unary_unary(
+                '/geltrun.v1.DeploymentFiles/ReadFile',
+                request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
+                response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.FromString,
+                _registered_method=True)
 
 
 class DeploymentFilesServicer(object):
@@ -241,6 +246,14 @@ class DeploymentFilesServicer(object):
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
 
+    def ReadFile(self, request, context):
+        """From a node that has missed a migration. The request has no content.
+        The name can also be inventory.json, which has the addresses of added sites.
+        """
+        context.set_code(grpc.StatusCode.UNIMPLEMENTED)
+        context.set_details('Method not implemented!')
+        raise NotImplementedError('Method not implemented!')
+
 
 def add_DeploymentFilesServicer_to_server(servicer, server):
     rpc_method_handlers = {
@@ -248,6 +261,11 @@ def add_DeploymentFilesServicer_to_server(servicer, server):
                     servicer.StoreFile,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.SerializeToString,
+            ),
+            'ReadFile': grpc.unary_unary_rpc_method_handler(
+                    servicer.ReadFile,
+                    request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.FromString,
+                    response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
             ),
     }
     generic_handler = grpc.method_handlers_generic_handler(
@@ -278,6 +296,33 @@ class DeploymentFiles(object):
             '/geltrun.v1.DeploymentFiles/StoreFile',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.MissingFile.FromString,
+            options,
+            channel_credentials,
+            insecure,
+            call_credentials,
+            compression,
+            wait_for_ready,
+            timeout,
+            metadata,
+            _registered_method=True)
+
+    @staticmethod
+    def ReadFile(request,
+            target,
+            options=(),
+            channel_credentials=None,
+            call_credentials=None,
+            insecure=False,
+            compression=None,
+            wait_for_ready=None,
+            timeout=None,
+            metadata=None):
+        return grpc.experimental.unary_unary(
+            request,
+            target,
+            '/geltrun.v1.DeploymentFiles/ReadFile',
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.SerializeToString,
+            geltrun_dot_protocols_dot_rpc_dot_generated_dot_operations__pb2.DeploymentFile.FromString,
             options,
             channel_credentials,
             insecure,
