@@ -44,15 +44,14 @@ from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
-from geltrun.router.liveness import HOLD_TIME_S
-from geltrun.router.pauses import MAX_READING_INTERVAL_S
+from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S
 
 # Enables the checks and faults that the system does not pass yet.
 IS_STRICT = "GELTRUN_STRICT" in os.environ
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
-PAUSE_DETECTION_S = HOLD_TIME_S + MAX_READING_INTERVAL_S
+PAUSE_DETECTION_S = PAUSE_DETECTION_DELAY_S
 MAX_PLANS_PER_CYCLE = 60
 _NO_PAUSE = (-math.inf, -math.inf)
 

@@ -1,9 +1,19 @@
-from geltrun.router.liveness import HOLD_TIME_S, INITIAL_HOLD_TIME_S, MAX_HOLD_TIME_S, Liveness
+import math
+
+from geltrun.router.liveness import (
+    HELLO_INTERVAL_S,
+    HOLD_TIME_S,
+    INITIAL_HOLD_TIME_S,
+    LOCAL_HELLO_INTERVAL_S,
+    MAX_HOLD_TIME_S,
+    PAUSE_DETECTION_DELAY_S,
+    Liveness,
+)
 
 
-def connect_neighbour(has_hellos=True):
+def connect_neighbour(hello_interval_s=LOCAL_HELLO_INTERVAL_S):
     liveness = Liveness()
-    liveness.has_hellos = has_hellos
+    liveness.hello_interval_s = hello_interval_s
     liveness.count_streams(inbound_change=1)
     liveness.count_streams(outbound_change=1)
     liveness.record_message(0.0)
@@ -23,7 +33,7 @@ def test_a_neighbour_that_never_connects_has_the_initial_hold_time():
 
 
 def test_without_hellos_only_a_closed_stream_expires():
-    liveness = connect_neighbour(has_hellos=False)
+    liveness = connect_neighbour(math.inf)
     assert measure_hold_time(liveness) is None
     liveness.count_streams(outbound_change=-1)
     assert measure_hold_time(liveness) == HOLD_TIME_S
@@ -47,3 +57,25 @@ def test_a_neighbour_returns_only_with_streams_in_both_directions():
     assert not liveness.is_alive
     liveness.count_streams(outbound_change=1)
     assert liveness.is_alive
+
+
+def send_hellos(liveness, gaps_s):
+    for gap_s in gaps_s:
+        liveness.advance(gap_s, now_s=0.0)
+        assert liveness.is_alive
+        liveness.record_message(0.0)
+
+
+def test_a_punctual_neighbour_expires_in_under_a_second():
+    liveness = connect_neighbour(HELLO_INTERVAL_S)
+    send_hellos(liveness, [HELLO_INTERVAL_S] * 200)
+    liveness.advance(PAUSE_DETECTION_DELAY_S, now_s=0.0)
+    assert not liveness.is_alive and PAUSE_DETECTION_DELAY_S < 1
+
+
+def test_a_slow_neighbour_or_a_restarting_process_does_not_expire():
+    liveness = connect_neighbour(HELLO_INTERVAL_S)
+    send_hellos(liveness, [1.0] * 500 + ([HELLO_INTERVAL_S] * 50 + [1.1]) * 20)
+    send_hellos(liveness, [HELLO_INTERVAL_S] * 200)
+    liveness.count_streams(outbound_change=-1)
+    assert measure_hold_time(liveness) == HOLD_TIME_S

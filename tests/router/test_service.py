@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.dataplane.forwarder import Forwarder
+from geltrun.model.events import NeighbourLost
 from geltrun.model.flows import CONTEXT_ENTRY
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, Refusal
@@ -19,9 +20,10 @@ from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
-from geltrun.router import adjacency, liveness, service
+from geltrun.router import liveness, service
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
+from geltrun.storage.event_log import read_events
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
     NODES,
@@ -154,10 +156,11 @@ async def test_hellos_keep_a_link_up_and_their_absence_takes_it_down(tmp_path, m
     # Router 2 keeps its streams open but sends no hellos, as if its packets were dropped.
     monkeypatch.setattr(service, "MAX_LOCAL_HELLO_ARCS", 0)
     monkeypatch.setattr(NodeContext, "is_remote", lambda context, _: context.node.index != 2)
-    monkeypatch.setattr(adjacency, "HELLO_INTERVAL_S", 0.05)
     monkeypatch.setattr(liveness, "HOLD_TIME_S", 1.5)
     async with LoopbackCluster(tmp_path, ALL_SERVERS[:4]) as cluster:
-        await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [2, 3])
+        path = cluster.directory.get_event_log_path("router-0")
+        await cluster.wait_for_state("router-0", lambda _: list(read_events(path, [NeighbourLost])))
+        assert {event.neighbour for event in read_events(path, [NeighbourLost])} == {2}
 
 
 @run_in_event_loop

@@ -11,7 +11,7 @@ from geltrun.clock import node_clock
 from geltrun.model.errors import InputError
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.protocols.rpc.streams import ForwardingClient
-from geltrun.router.liveness import HELLO_INTERVAL_S, Liveness
+from geltrun.router.liveness import Liveness
 from geltrun.router.synchronization import Synchronizer
 
 SYNCHRONIZATION_INTERVAL_S = 0.1
@@ -93,7 +93,6 @@ class Adjacency:
         self.liveness.count_streams(outbound_change=1)
         try:
             await self._advertisements_changed.wait()
-            hello_interval_s = HELLO_INTERVAL_S if self.liveness.has_hellos else None
             while True:
                 self._advertisements_changed.clear()
                 advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
@@ -101,7 +100,7 @@ class Adjacency:
                     self._neighbour, node_clock.read_time(), advertisements.values()
                 )
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(hello_interval_s):
+                    async with asyncio.timeout(self.liveness.hello_interval_s):
                         await self._advertisements_changed.wait()
         finally:
             self.liveness.count_streams(outbound_change=-1)

@@ -1,19 +1,27 @@
 """Whether one neighbour is alive, as in BFD (RFC 5880). No I/O. See journal/failure-detection.md.
 
-The hold timer counts polls and reads no clock. The caller caps each poll's duration, so
-neither a clock step nor this router's own stall can expire a neighbour.
+The hold timer counts polls and reads no clock. The caller caps each poll's duration, so this
+router's own stall expires no neighbour.
+
+A paused router still forwards traffic, but floods no failure. Its neighbours must therefore take
+its links down within the one second for which a failure may overload a bundle.
 """
 
 import math
 
-HELLO_INTERVAL_S = 1.0
-# In a larger network, routers on one host exchange no hellos, which cost 0.6 ms of CPU time each.
+HELLO_INTERVAL_S = 0.2
+# Routers on one host share its CPUs, and a hello costs 0.6 ms. In a larger network they send none.
+LOCAL_HELLO_INTERVAL_S = 1.0
 MAX_LOCAL_HELLO_ARCS = 500
-# The links to a neighbour are down after this long without a message. A process restart is
-# faster, and so causes no rerouting.
+# The links to a neighbour are down after this many hello intervals without a message.
+DETECTION_MULTIPLIER = 3
+POLLS_PER_HELLO = 2
+PAUSE_DETECTION_DELAY_S = HELLO_INTERVAL_S * (DETECTION_MULTIPLIER + 1 / POLLS_PER_HELLO)
+# The hold time after a stream closes. A process restart is faster, and so causes no rerouting.
 HOLD_TIME_S = 3.0
-# The hold time doubles, up to this, whenever a stream outlives it: that neighbour was only slow.
+# A slow neighbour's hold time grows to twice its silence, up to this. Each message then reduces it.
 MAX_HOLD_TIME_S = 12.0
+HOLD_TIME_DECAY = 0.99
 # The hold time after this router's own start, when all of its neighbours connect at once.
 INITIAL_HOLD_TIME_S = 30.0
 
@@ -22,45 +30,41 @@ class Liveness:
     """A neighbour is heard only while link-state streams are open in both directions."""
 
     def __init__(self) -> None:
-        self.has_hellos = False  # if not, open streams are enough
+        self.hello_interval_s = math.inf  # without hellos, open streams are enough
         self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = False
-        self._has_timed_out = False  # on the streams that are open now
-        self._hold_time_s = HOLD_TIME_S
-        self._remaining_s = INITIAL_HOLD_TIME_S
+        self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
 
     @property
     def is_alive(self) -> bool:
-        return self._remaining_s > 0
+        return self._silence_s < self._hold_time_s
 
     def count_streams(self, inbound_change: int = 0, outbound_change: int = 0) -> None:
+        if self._is_connected() and self.is_alive:
+            self._hold_time_s = HOLD_TIME_S
         self._inbound_count += inbound_change
         self._outbound_count += outbound_change
-        self._has_timed_out = False
         if inbound_change > 0:
             # Hellos follow the database, which a bundle without a signal does not carry.
-            self._expects_hellos, self._hold_time_s = False, HOLD_TIME_S
-        if inbound_change + outbound_change > 0:
-            self._restart_hold_timer()
+            self._expects_hellos = False
+        if inbound_change + outbound_change > 0 and self._is_connected():
+            self._silence_s, self._hold_time_s = 0.0, HOLD_TIME_S
 
     def record_message(self, now_s: float) -> None:
-        self.heard_at_s, self._expects_hellos = now_s, self.has_hellos
-        if self._has_timed_out:
-            self._hold_time_s = min(2 * self._hold_time_s, MAX_HOLD_TIME_S)
-            self._has_timed_out = False
-        self._restart_hold_timer()
+        self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s < math.inf
+        if self._is_connected() and self._expects_hellos:
+            min_hold_time_s = DETECTION_MULTIPLIER * self.hello_interval_s
+            hold_time_s = max(
+                min_hold_time_s, HOLD_TIME_DECAY * self._hold_time_s, 2 * self._silence_s
+            )
+            self._silence_s, self._hold_time_s = 0.0, min(hold_time_s, MAX_HOLD_TIME_S)
 
     def advance(self, elapsed_s: float, now_s: float) -> None:
         if self._expects_hellos or not self._is_connected():
-            self._remaining_s -= elapsed_s
-            self._has_timed_out = self._is_connected() and not self.is_alive
+            self._silence_s += elapsed_s
         else:
             self.heard_at_s = now_s
 
     def _is_connected(self) -> bool:
         return self._inbound_count > 0 and self._outbound_count > 0
-
-    def _restart_hold_timer(self) -> None:
-        if self._is_connected():
-            self._remaining_s = self._hold_time_s

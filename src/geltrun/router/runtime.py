@@ -30,6 +30,7 @@ from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
+from geltrun.router.liveness import POLLS_PER_HELLO
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
@@ -209,11 +210,11 @@ class RouterRuntime:
             now_s = self._read_clock()
             while self._share_messages:
                 self._sequencer.receive_share_message(self._share_messages.popleft(), now_s)
-            self._poll_neighbours(now_s)
+            poll_interval_s = self._poll_neighbours(now_s)
             self._update_own_links(now_s)
             self._merge_due_advertisements(now_s)
             self._publish_changes(now_s)
-            self._wake_at_s = min(self._get_next_deadline(), now_s + MAX_READING_INTERVAL_S)
+            self._wake_at_s = min(self._get_next_deadline(), now_s + poll_interval_s)
             self._deadline_moved.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(
@@ -247,15 +248,19 @@ class RouterRuntime:
         if self._get_next_deadline() < self._wake_at_s:
             self._deadline_moved.set()
 
-    def _poll_neighbours(self, now_s: float) -> None:
+    def _poll_neighbours(self, now_s: float) -> float:
+        """Return the time until the next poll."""
+        intervals_s = (
+            each.liveness.hello_interval_s / POLLS_PER_HELLO for each in self.adjacencies.values()
+        )
+        interval_s = min([MAX_READING_INTERVAL_S, *intervals_s])
         previous_s, self._polled_at_s = self._polled_at_s, time.monotonic()
-        if now_s < self._epoch_s:
-            return
         for neighbour, adjacency in self.adjacencies.items():
-            if (liveness := adjacency.liveness).is_alive:
-                liveness.advance(min(self._polled_at_s - previous_s, MAX_READING_INTERVAL_S), now_s)
+            if (liveness := adjacency.liveness).is_alive and now_s >= self._epoch_s:
+                liveness.advance(min(self._polled_at_s - previous_s, interval_s), now_s)
                 if not liveness.is_alive:
                     self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
+        return interval_s
 
     def _update_own_links(self, now_s: float) -> None:
         expired = (each.links for each in self.adjacencies.values() if not each.liveness.is_alive)

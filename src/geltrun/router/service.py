@@ -46,7 +46,7 @@ from geltrun.protocols.rpc.streams import (
 from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_streams
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
-from geltrun.router.liveness import MAX_LOCAL_HELLO_ARCS
+from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.operations_service import OperationsService, read_usable_config
 from geltrun.router.runtime import RouterRuntime
@@ -158,8 +158,10 @@ async def _run_adjacency(
     context: NodeContext, runtime: RouterRuntime, neighbour: int, adjacency: Adjacency
 ) -> None:
     node = NodeId(Role.ROUTER, neighbour)
-    is_small = runtime.topology.arc_count <= MAX_LOCAL_HELLO_ARCS
-    adjacency.liveness.has_hellos = is_small or context.is_remote(node)
+    if context.is_remote(node):
+        adjacency.liveness.hello_interval_s = HELLO_INTERVAL_S
+    elif runtime.topology.arc_count <= MAX_LOCAL_HELLO_ARCS:
+        adjacency.liveness.hello_interval_s = LOCAL_HELLO_INTERVAL_S
     async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
         client = ForwardingClient(channel, context.node)
         if context.has_unix_streams:

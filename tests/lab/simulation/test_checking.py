@@ -19,8 +19,8 @@ from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.lab.simulation import planted_bugs
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
-# In the first, `omit_bridge` overloads a link, which few schedules do.
-COMPLETE_SEEDS = [1670, *range(0, 1000, 10)]
+# In the first few, `omit_bridge` overloads a link, which few schedules do.
+COMPLETE_SEEDS = [2250, 6720, 8990, *range(0, 1000, 10)]
 
 
 pytestmark = pytest.mark.usefixtures("silence_logging")

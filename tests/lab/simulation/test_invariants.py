@@ -62,7 +62,7 @@ def test_a_failure_between_paused_routers_is_repaired_after_the_hold_time():
 def test_pauses_extend_the_repair_deadline_only_by_the_hold_time():
     cluster = fail_hub_link(HUBS)
     cluster.link_layer.set_unresponsive = lambda *_: None
-    with pytest.raises(InvariantError, match=r"limits violated at 14\.500"):
+    with pytest.raises(InvariantError, match=r"limits violated at 11\.700"):
         cluster.run_until(15)
 
 

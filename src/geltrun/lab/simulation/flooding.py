@@ -12,12 +12,10 @@ from typing import Protocol
 from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
-from geltrun.router.liveness import HOLD_TIME_S
-from geltrun.router.pauses import MAX_READING_INTERVAL_S
+from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S as PAUSE_DETECTION_DELAY_S
 from geltrun.router.synchronization import Synchronizer
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
-PAUSE_DETECTION_DELAY_S = HOLD_TIME_S + MAX_READING_INTERVAL_S
 HOP_PROCESSING_S = 0.001
 
 # One input of a core. Its argument is the node's clock.
