@@ -9,6 +9,7 @@ from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.router.headend import fit_policies
 from geltrun.storage.deployment import read_deployment
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.provision import pipeline
@@ -55,6 +56,21 @@ def test_safe_plans_serve_every_reachable_pair_inside_the_shares(name):
     topology = TOPOLOGIES[name]
     settings = ProvisionSettings(2, training_sample_count=18)
     assert_valid_deployment(provision_deployment(topology, build_history(topology), settings))
+
+
+def test_safe_plans_starve_no_pair_that_the_history_lacks():
+    scenario = generate_scenario("demo", cycle_count=1)
+    topology, history = scenario.topology, scenario.history
+    history = history.select_pairs(np.arange(len(history.source)) % 10 > 0)
+    settings = ProvisionSettings(3, training_sample_count=18)
+    matrix_gbps = scenario.traffic.get_demands(0).to_dense(topology.site_count)
+    routings = provision_deployment(topology, history, settings).safe_routings
+    for routing, offered_gbps in zip(routings, matrix_gbps, strict=True):
+        budget_gbps = (
+            routing.allowance.to_dense(topology.arc_count) * topology.compute_arc_capacity()
+        )
+        policies = fit_policies(routing.policies, budget_gbps, offered_gbps)
+        assert np.all(policies.rate_limit_gbps >= 0.02 * policies.select_rates(offered_gbps))
 
 
 @pytest.mark.parametrize(

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.model.classes import TrafficClass
+from geltrun.model.classes import NO_CLASSES, TrafficClass
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.traffic import Demands, TrafficSeries
 
@@ -42,17 +42,18 @@ def compute_class_fraction(history: TrafficSeries, forecast: Demands) -> FloatAr
 
 
 def add_unseen_pairs(forecast: Demands, site_count: int) -> Demands:
-    """Give every pair without traffic an interactive rate, from a gravity model."""
-    rate_gbps = forecast.to_dense(site_count).swapaxes(1, 2)
+    """Give every pair without traffic a rate from a gravity model, in the highest class."""
+    rate_gbps = forecast.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(1, 2)
     pair_gbps = rate_gbps.sum(axis=2)
     total_gbps = pair_gbps.sum() + EPSILON_GBPS
     added_gbps = np.outer(pair_gbps.sum(axis=1), pair_gbps.sum(axis=0)) * (pair_gbps == 0)
     np.fill_diagonal(added_gbps, 0.0)
     max_scale = MAX_UNSEEN_TOTAL * total_gbps / (added_gbps.sum() + EPSILON_GBPS)
     added_gbps *= min(UNSEEN_PAIR_FRACTION / total_gbps, max_scale)
-    rate_gbps[:, :, TrafficClass.INTERACTIVE] += added_gbps
+    rate_gbps[:, :, 0] += added_gbps
     source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
-    return Demands(source, target, rate_gbps[rate_gbps > 0], pair_class.astype(np.int8))
+    traffic_class = pair_class.astype(np.int8) if forecast.has_classes else NO_CLASSES
+    return Demands(source, target, rate_gbps[rate_gbps > 0], traffic_class)
 
 
 def compute_log_deviation(history: TrafficSeries) -> FloatArray:

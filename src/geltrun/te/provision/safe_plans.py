@@ -57,10 +57,8 @@ def _route_forecast(
     share: FloatArray,
     expected_share: FloatArray,
 ) -> dict[int, Routing]:
-    forecast = model.build_estimate().demands
-    if forecast.has_classes:
-        # No controller will add paths or allowance for a new pair's interactive traffic.
-        forecast = add_unseen_pairs(forecast, network.topology.site_count)
+    # No controller will add paths or allowance for a pair that the history lacks.
+    forecast = add_unseen_pairs(model.build_estimate().demands, network.topology.site_count)
     demands = replace(forecast, rate_gbps=FORECAST_MARGIN * forecast.rate_gbps)
     estimate = DemandEstimate(0, demands, np.full(len(demands.source), LOG_DEVIATION))
     capacity_gbps = network.topology.compute_arc_capacity()
