@@ -128,3 +128,24 @@ def test_the_forecast_reverts_only_where_earlier_changes_reverted():
     persistent_gbps, _ = estimate_series(np.cumsum([5] * 8 + [7] * 8 + [10] * 7 + [15]))
     assert 10 < reverting_gbps[-1] < 14
     assert persistent_gbps[-1] == pytest.approx(15, rel=0.02)
+
+
+def test_constant_rates_are_averaged_and_a_change_of_the_whole_source_is_followed():
+    pair_count, rng = 100, np.random.default_rng(1)
+    topology = build_topology([(0, site + 1, 100, 1) for site in range(pair_count)])
+    network = Network(topology, 1, np.zeros(pair_count + 1, np.int32), 8, 100)
+    model = PlanningModel(build_demands(1.0), np.ones(1), PathSet.from_lists([]), np.ones(0, bool))
+    estimator = Estimator(ControllerConfig("test", network, 0, np.ones(0), model, {}), 300.0)
+    pairs = np.zeros(pair_count, np.int32), np.arange(1, pair_count + 1, dtype=np.int32)
+    rate_gbps = np.repeat([1.0, 1.12], [30, 2])
+    counts = np.cumsum(rate_gbps[:, None] * rng.lognormal(0, 0.042, (32, pair_count)), axis=0)
+    errors = []
+    for cycle, count in enumerate(counts):
+        byte_count, time_s = (
+            (count * GBPS_CYCLE).astype(np.uint64),
+            np.full(pair_count, cycle * 300.0),
+        )
+        estimator.update(CounterReads(cycle, *pairs, byte_count, time_s))
+        errors.append(estimator.compute_estimate(cycle).demands.rate_gbps / rate_gbps[cycle] - 1)
+    assert np.abs(errors[29]).mean() < 0.015
+    assert abs(errors[31].mean()) < 0.03

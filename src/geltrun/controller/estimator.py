@@ -5,9 +5,11 @@ that gave no plausible rate. A reset and a stray zero look alike, as do an idle 
 value. The next read tells them apart: it is differenced against both, and the plausible rate that
 is nearer to the current level is the measurement.
 
-Filtering. The log rate is a random walk observed with noise of variance R. The steady-state Kalman
-gain of that model is ``1 - R / S``, where S is the variance of the innovations, learned per pair.
-So a steady pair is averaged, and a volatile pair follows its last measurement.
+Filtering. The log rate is observed with noise of variance R. The Kalman gain is ``1 - R / V``,
+where V is the variance of the innovation. At a constant rate V is ``R * (1 + last gain)``, so the
+level becomes the mean of ever more reads. V is larger in a read in which the pairs of one source
+change by more than noise explains, and for an innovation far outside the noise. The reported
+uncertainty is the root of S, the pair's long-run mean of squared innovations.
 
 Forecasting. A level tends to return to its long-run mean. The fraction of that excursion which
 reverts in one cycle is fitted by least squares over all pairs, so it is 0 where steps persist.
@@ -38,7 +40,8 @@ WARM_UP_CYCLES = 12
 _NOISE_VARIANCE = 0.042**2  # R
 _INITIAL_VARIANCE = 0.15**2  # S of a pair with one measurement
 _MIN_VARIANCE_WEIGHT = 0.08  # of the newest squared innovation in S
-_MIN_GAIN = 0.4
+_MIN_GAIN = 0.1
+_MAX_SCORE = 10.0  # a squared innovation above this multiple of its expected variance is an outlier
 _STEP_INNOVATION = 0.7  # a larger log change is a step: it has gain 1, and is clipped in S
 _MAX_LOG_DEVIATION = 1.0
 _UNMEASURED_LOG_DEVIATION = 0.5
@@ -60,13 +63,14 @@ _FILTER = np.dtype(
     [
         ("level_gbps", np.float64),
         ("variance", np.float64),  # S
+        ("gain", np.float64),  # of the last measurement
         ("log_mean", np.float64),  # the long-run mean of the log rate
         ("excursion", np.float64),  # log(level / long-run mean), clipped
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
     ]
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 0.0, 0.0, 0, 0), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0.0, 0.0, 0, 0), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 _Record = Any  # one element of a _RecordArray
 
@@ -133,12 +137,16 @@ class Estimator:
         read_index[pairs] = np.flatnonzero(is_valid)
         has_reported = np.zeros(site_count, bool)
         has_reported[key >> 32] = True
-        self._reversion_sums *= _REVERSION_MEMORY
-        self._reversion_sums += _apply_reads(
+        measured_gbps, innovation, score = np.full((3, len(self._key)), np.nan)
+        _measure_rates(
             self._key, self._filter, self._trusted_read, self._suspect_read,
             read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
             has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
+            measured_gbps, innovation, score,
         )  # fmt: skip
+        inflation = _compute_inflation(self._key >> 32, score)
+        self._reversion_sums *= _REVERSION_MEMORY
+        self._reversion_sums += _update_filters(self._filter, measured_gbps, innovation, inflation)
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""
@@ -208,31 +216,53 @@ def _select_rate(trusted_gbps: float, suspect_gbps: float, level_gbps: float) ->
     return suspect_gbps if suspect_error < trusted_error else trusted_gbps
 
 
-@compile_inline
-def _update_filter(state: _Record, measured_gbps: float) -> float:
-    """Return the clipped innovation."""
-    level_gbps, is_first = state["level_gbps"], state["measurement_count"] == 0
-    state["measurement_count"] += 1
-    innovation = _compute_log_ratio(measured_gbps, level_gbps)
-    change = min(max(innovation, -_STEP_INNOVATION), _STEP_INNOVATION)
-    gain = mean_weight = 1.0
-    if not is_first:
-        weight = max(1 / state["measurement_count"], _MIN_VARIANCE_WEIGHT)
-        state["variance"] += weight * (change * change - state["variance"])
-        if change == innovation:
-            # An innovation far outside S is a change of rate, not noise, so it raises its own gain.
-            gain = _compute_gain(max(state["variance"], innovation * innovation / 2))
-        # A step enters the mean only once the next measurement confirms it.
-        mean_weight = _MEAN_WEIGHT * (change == innovation)
-    state["level_gbps"] = (1 - gain) * level_gbps + gain * measured_gbps
-    state["log_mean"] += mean_weight * (math.log(measured_gbps + _IDLE_GBPS) - state["log_mean"])
-    excursion = math.log(state["level_gbps"] + _IDLE_GBPS) - state["log_mean"]
-    state["excursion"] = min(max(excursion, -_MAX_EXCURSION), _MAX_EXCURSION)
-    return change
+def _compute_inflation(source: IntArray, score: FloatArray) -> FloatArray:
+    """Return each pair's V over its value at a constant rate.
+
+    ``score[pair]`` is the squared innovation over that value, or NaN without a measurement. At
+    constant rates, the mean of n scores is 1 with a standard error of ``sqrt(2 / n)``.
+    """
+    count = np.maximum(np.bincount(source, score >= 0), 1)
+    outlier_ratio = np.fmax(score, 0.0) / _MAX_SCORE
+    mean_score = _MAX_SCORE * np.bincount(source, np.minimum(outlier_ratio, 1.0)) / count
+    inflation: FloatArray = np.maximum(mean_score - np.sqrt(2 / count), 1.0).take(source)
+    return inflation + outlier_ratio * outlier_ratio * outlier_ratio
 
 
 @compile_in_place
-def _apply_reads(
+def _update_filters(
+    filters: _RecordArray, measured_gbps: FloatArray, innovation: FloatArray, inflation: FloatArray
+) -> tuple[float, float]:
+    """Apply each measurement that is not NaN. Return the terms of the reversion's sums."""
+    product_sum = square_sum = 0.0
+    for pair in range(len(filters)):
+        state, rate_gbps = filters[pair], measured_gbps[pair]
+        if math.isnan(rate_gbps):
+            continue
+        level_gbps, excursion = state["level_gbps"], state["excursion"]
+        change = min(max(innovation[pair], -_STEP_INNOVATION), _STEP_INNOVATION)
+        product_sum -= level_gbps * excursion * change
+        square_sum += level_gbps * excursion * excursion
+        state["measurement_count"] += 1
+        gain = mean_weight = 1.0
+        if state["measurement_count"] > 1:
+            weight = max(1 / state["measurement_count"], _MIN_VARIANCE_WEIGHT)
+            weight *= min(level_gbps, rate_gbps) > 0  # a pause says nothing about an active rate
+            state["variance"] += weight * (change * change - state["variance"])
+            # A step enters the mean only once the next measurement confirms it.
+            mean_weight = 0.0
+            if change == innovation[pair]:
+                gain = _compute_gain(inflation[pair] * _NOISE_VARIANCE * (1 + state["gain"]))
+                mean_weight = _MEAN_WEIGHT
+        state["gain"], state["level_gbps"] = gain, (1 - gain) * level_gbps + gain * rate_gbps
+        state["log_mean"] += mean_weight * (math.log(rate_gbps + _IDLE_GBPS) - state["log_mean"])
+        excursion = math.log(state["level_gbps"] + _IDLE_GBPS) - state["log_mean"]
+        state["excursion"] = min(max(excursion, -_MAX_EXCURSION), _MAX_EXCURSION)
+    return product_sum, square_sum
+
+
+@compile_in_place
+def _measure_rates(
     key: IntArray,
     filters: _RecordArray,
     trusted_reads: _RecordArray,
@@ -243,9 +273,11 @@ def _apply_reads(
     has_reported: BoolArray,
     site_capacity_gbps: FloatArray,
     min_elapsed_s: float,
-) -> tuple[float, float]:
-    """Give each pair its read ``read_index[pair]``, or none if -1. Return the reversion's sums."""
-    product_sum = square_sum = 0.0
+    measured_gbps: FloatArray,
+    innovation: FloatArray,
+    score: FloatArray,
+) -> None:
+    """Give each pair its read ``read_index[pair]``, or none if -1. Fill the last three arrays."""
     for pair in range(len(key)):
         state, trusted, suspect = filters[pair], trusted_reads[pair], suspect_reads[pair]
         source, index = key[pair] >> 32, read_index[pair]
@@ -257,20 +289,18 @@ def _apply_reads(
         if time_s < trusted["time_s"] + min_elapsed_s or time_s < suspect["time_s"] + min_elapsed_s:
             continue
         level_gbps, capacity_gbps = state["level_gbps"], site_capacity_gbps[source]
-        measured_gbps = _select_rate(
+        rate_gbps = _select_rate(
             _compute_plausible_rate(trusted, count, time_s, level_gbps, capacity_gbps),
             _compute_plausible_rate(suspect, count, time_s, level_gbps, capacity_gbps),
             level_gbps,
         )
-        if math.isnan(measured_gbps):
+        if math.isnan(rate_gbps):
             suspect["byte_count"], suspect["time_s"] = count, time_s
             continue
         trusted["byte_count"], trusted["time_s"] = count, time_s
         suspect["byte_count"], suspect["time_s"] = 0, math.nan
-        excursion = state["excursion"]
-        product_sum -= level_gbps * excursion * _update_filter(state, measured_gbps)
-        square_sum += level_gbps * excursion * excursion
-    return product_sum, square_sum
+        measured_gbps[pair], innovation[pair] = rate_gbps, _compute_log_ratio(rate_gbps, level_gbps)
+        score[pair] = innovation[pair] ** 2 / (_NOISE_VARIANCE * (1 + state["gain"]))
 
 
 @compile_in_place
