@@ -23,6 +23,8 @@ from geltrun.model.topology import Topology
 
 # The weights of a computed policy sum to at most this value.
 WEIGHT_TOTAL = 2**16
+# Computed rate limits keep the 24 significant bits of a float32, so that event logs compress.
+_FLOAT32_PRECISION_MASK = -(1 << 29)
 
 _Rates = TypeVar("_Rates", FloatArray, IntArray)  # rates, or their counters
 
@@ -52,6 +54,7 @@ class PolicyTable:
         unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
         weight = np.floor(flow_gbps / np.where(unit_gbps > 0, unit_gbps, 1.0)[paths.path_demand])
         limit_gbps = unit_gbps * paths.sum_by_demand(weight)
+        limit_gbps = (limit_gbps.view(np.int64) & _FLOAT32_PRECISION_MASK).view(np.float64)
         return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32), traffic_class)
 
     @property
