@@ -67,6 +67,13 @@ def test_idle_policy_keeps_a_limit():
     assert fit_policies(policies, np.full(2, 10.0), np.array([8.0, 0.0])).rate_limit_gbps[1] > 1
 
 
+def test_idle_policy_keeps_its_split_on_a_full_arc():
+    policies = build_policies([[[0]], [[0], [1]]], [1, 3, 1], [5, 4])
+    fitted = fit_policies(policies, np.full(2, 10.0), np.array([20.0, 0.0]))
+    assert fitted.rate_limit_gbps[0] == pytest.approx(10)
+    assert fitted.compute_splits() == pytest.approx([1, 0.75, 0.25], abs=1e-4)
+
+
 @pytest.mark.filterwarnings("error")
 def test_random_policies_always_fit_random_budgets():
     rng = np.random.default_rng(1)

@@ -240,3 +240,25 @@ def test_a_replan_has_the_shortest_paths_of_its_own_failures_and_drains():
         policies = result.routings[0].policies
         paths = policies.paths.select_demands(np.flatnonzero(policies.endpoint == 3))
         assert list(LADDER.arc_head[paths.arc[: paths.path_offset[1]]]) == expected_sites
+
+
+def test_an_idle_pair_keeps_its_split_and_the_allowance_to_resume():
+    active, idle = (build_estimate({(0, 3): rate_gbps, (1, 3): 2}) for rate_gbps in (24, 0))
+    planner = Planner(build_config(LADDER, active), Mode.BUDGETED)
+    budget = LADDER.compute_arc_capacity(), np.ones(LADDER.arc_count)
+    before, *_, after = (
+        planner.compute_routings(estimate, *budget, [0, 1]).routings[0]
+        for estimate in (active, idle, idle, idle)
+    )
+    offered_gbps = 24 * np.eye(6)[3]
+    load_before_gbps, load_after_gbps = (
+        table.paths.compute_arc_load(
+            table.compute_splits() * offered_gbps[table.endpoint][table.paths.path_demand],
+            LADDER.arc_count,
+        )
+        for table in (before.policies, after.policies)
+    )
+    assert load_after_gbps == pytest.approx(load_before_gbps, abs=1.0)
+    budget_gbps = after.allowance.to_dense(LADDER.arc_count) * budget[0]
+    policies = fit_policies(after.policies, budget_gbps, offered_gbps)
+    assert policies.compute_path_flow(offered_gbps).sum() == pytest.approx(24)

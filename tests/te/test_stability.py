@@ -50,7 +50,7 @@ def solve_two_views(mode, load, seed):
     view_error_gbps = paths.compute_arc_load((rate_gbps[1] - rate_gbps[0]) * split[1], arc_count)
     curvature = solutions[0].problem.curvature
     problem = solutions[0].problem
-    split_weight = problem.split_penalty * rate_gbps[0] / problem.demand_gbps[paths.path_demand]
+    split_weight = rate_gbps[0] * (problem.split_penalty / problem.demand_gbps)[paths.path_demand]
     return {
         "splits": split_weight * rate_gbps[0] @ (split[1] - split[0]) ** 2,
         "loads": curvature @ (load_gbps[1] - load_gbps[0]) ** 2,

@@ -94,18 +94,22 @@ def serve_floors(
     return reserved_gbps + shrink_flows(paths, flow_gbps - kept_gbps, spare_gbps)
 
 
+def compute_growth(paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray) -> FloatArray:
+    """Return, by demand, a multiple of its flows. Together these multiples fit ``spare_gbps``."""
+    arc_growth = spare_gbps / (paths.compute_arc_load(flow_gbps, len(spare_gbps)) + EPSILON_GBPS)
+    path_growth = np.where(flow_gbps > 0, paths.compute_path_minimum(arc_growth), np.inf)
+    growth = np.full(paths.demand_count, np.inf)
+    np.minimum.at(growth, paths.path_demand, path_growth)
+    return np.where(np.isinf(growth), 0.0, growth)
+
+
 def grow_flows(
     paths: PathSet, flow_gbps: FloatArray, budget_gbps: FloatArray, round_count: int
 ) -> FloatArray:
     """Scale each demand's flows up into the spare budget, without changing its split."""
     growing_gbps = flow_gbps
     for _ in range(round_count):
-        load_gbps = paths.compute_arc_load(growing_gbps, len(budget_gbps))
-        arc_growth = compute_spare(paths, flow_gbps, budget_gbps) / (load_gbps + EPSILON_GBPS)
-        path_growth = np.where(growing_gbps > 0, paths.compute_path_minimum(arc_growth), np.inf)
-        growth = np.full(paths.demand_count, np.inf)
-        np.minimum.at(growth, paths.path_demand, path_growth)
-        growth[np.isinf(growth)] = 0.0
+        growth = compute_growth(paths, growing_gbps, compute_spare(paths, flow_gbps, budget_gbps))
         flow_gbps = flow_gbps + growing_gbps * growth.take(paths.path_demand)
         growing_gbps = growing_gbps * (growth > 1e-6).take(paths.path_demand)
     return flow_gbps

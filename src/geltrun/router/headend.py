@@ -17,6 +17,7 @@ from geltrun.model.packing import (
     MAX_FLOOR_WIDTH,
     USABLE_FRACTION,
     compute_floor,
+    compute_growth,
     compute_protected_rate,
     compute_spare,
     compute_width,
@@ -46,6 +47,7 @@ BACKUP_PREFERENCE = 0.03
 DROP_PREFERENCE = 0.001
 LATENCY_EXPONENT = 4.0  # a backup's preference falls with this power of its latency
 MIN_LATENCY_MS = 1.0
+IDLE_FRACTION = (1 - USABLE_FRACTION) / 10  # of a full budget; it gives idle policies their weights
 LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a change
 
 
@@ -64,7 +66,7 @@ def fit_policies(
     if policies.paths.path_count == 0:
         return policies
     if np.isinf(budget_gbps).any():
-        return _avoid_dead_arcs(policies, budget_gbps > 0)
+        return _avoid_dead_arcs(policies, budget_gbps)
 
     # Renumber the arcs, so that a round's work is independent of the size of the network.
     used_arcs, local_arc = compact_indexes(policies.paths.arc)
@@ -106,9 +108,7 @@ def fit_policies(
     # Idle policies keep a limit too, because their traffic can return before the next fit.
     if not demand_gbps.all():
         idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
-        flow_gbps += traffic.reserve_flows(idle_gbps, compute_spare(paths, flow_gbps, budget_gbps))
-        idle_gbps[paths.sum_by_demand(flow_gbps) > 0] = 0.0
-        flow_gbps = fill_flows(paths, flow_gbps, idle_gbps, budget_gbps, 1)
+        flow_gbps += traffic.reserve_idle_flows(idle_gbps, flow_gbps, budget_gbps)
     flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
     return PolicyTable.from_flows(
         policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
@@ -149,6 +149,20 @@ class _Traffic:
         """Return the part of ``rate_gbps[policy]`` that fits the budget on the planned paths."""
         return shrink_flows(self.paths, rate_gbps[self.paths.path_demand] * self.split, budget_gbps)
 
+    def reserve_idle_flows(
+        self, idle_gbps: FloatArray, flow_gbps: FloatArray, budget_gbps: FloatArray
+    ) -> FloatArray:
+        """Return the part of ``idle_gbps[policy]`` that fits beside ``flow_gbps``.
+
+        Each policy keeps its split over the live paths, even where the budget is full.
+        """
+        paths = self.paths
+        weight = _select_live_weights(paths, self.split, budget_gbps)
+        request_gbps = idle_gbps[paths.path_demand] * _normalize_weights(paths, weight)
+        spare_gbps = compute_spare(paths, flow_gbps, budget_gbps) + IDLE_FRACTION * budget_gbps
+        growth = np.minimum(compute_growth(paths, request_gbps, spare_gbps), 1.0)
+        return request_gbps * growth.take(paths.path_demand)
+
     def serve_floors(self, flow_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
         floor_gbps = compute_floor(self.demand_gbps, compute_width(self.paths, budget_gbps))
         return serve_floors(self.paths, flow_gbps, floor_gbps, budget_gbps)
@@ -170,7 +184,7 @@ class _Traffic:
         split = self.split * (width_gbps > 0)
         backup = width_gbps * (self.latency_ms + MIN_LATENCY_MS) ** -LATENCY_EXPONENT
         preference = _normalize_weights(
-            paths, split + BACKUP_PREFERENCE * _normalize_weights(paths, backup)
+            paths, np.maximum(split, BACKUP_PREFERENCE * _normalize_weights(paths, backup))
         )
         added_gbps = _scale_flows(paths, split, preference, unserved_gbps, spare_gbps)
         flow_gbps = flow_gbps + shrink_flows(paths, added_gbps, spare_gbps)
@@ -278,13 +292,17 @@ def _scale_flows(
     return divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
 
 
-def _avoid_dead_arcs(policies: PolicyTable, is_arc_live: BoolArray) -> PolicyTable:
-    """Move traffic to each policy's live paths, or to its live backups if it has no others."""
+def _select_live_weights(paths: PathSet, weight: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+    """Return ``weight`` on each policy's live paths, or 1 on its live backups if that is all 0."""
+    is_live = paths.compute_path_minimum(budget_gbps) > 0
+    weight = weight * is_live
+    return np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
+
+
+def _avoid_dead_arcs(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:
     paths = policies.paths
-    is_live = paths.compute_path_minimum(is_arc_live.astype(np.float64)) > 0
-    if np.all(is_live | (policies.weight == 0)):
+    weight = _select_live_weights(paths, policies.weight.astype(np.float64), budget_gbps)
+    if np.array_equal(weight, policies.weight):
         return policies
-    weight = np.where(is_live, policies.weight, 0.0)
-    weight = np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
     limit_gbps = np.where(paths.sum_by_demand(weight) > 0, policies.rate_limit_gbps, 0.0)
     return replace(policies, rate_limit_gbps=limit_gbps, weight=weight.astype(np.uint32))

@@ -28,7 +28,7 @@ class DemandArrays(NamedTuple):
     tier_gbps: FloatArray  # [demand, tier]
     tier_value: FloatArray  # [demand, tier]
     inverse_size: FloatArray  # [demand], 1 / demand_gbps
-    split_penalty: float
+    split_curvature: FloatArray  # [demand], split_penalty / demand_gbps
 
 
 class BlockArrays(NamedTuple):
@@ -43,6 +43,7 @@ def build_blocks(problem: FlowProblem) -> tuple[DemandArrays, BlockArrays, BoolA
     """The last result is ``has_path[block, lane]``, which selects the paths in their order."""
     paths, arc_count = problem.paths, len(problem.limit_gbps)
     block_offset = build_offsets((np.diff(paths.demand_offset) + LANE_COUNT - 1) // LANE_COUNT)
+    inverse_size = 1 / np.maximum(problem.demand_gbps, MIN_DIVISOR)
     demands = DemandArrays(
         block_offset[:-1].view(np.uint32),
         # An empty demand gets no block, because a step would leave it a rounding error as flow.
@@ -51,8 +52,8 @@ def build_blocks(problem: FlowProblem) -> tuple[DemandArrays, BlockArrays, BoolA
         ),
         np.require(problem.tier_gbps, float, ["C", "W"]),
         np.full(problem.tier_gbps.shape, problem.tier_value, float),
-        1 / np.maximum(problem.demand_gbps, MIN_DIVISOR),
-        float(problem.split_penalty),
+        inverse_size,
+        problem.split_penalty * inverse_size,
     )
     block_count = int(block_offset[-1])
     hop_offset = np.zeros(block_count + 1, np.uint32)
@@ -65,7 +66,7 @@ def build_blocks(problem: FlowProblem) -> tuple[DemandArrays, BlockArrays, BoolA
     cost, flow = allocate_vectors(block_count, PROHIBITIVE_COST), allocate_vectors(block_count)
     path_cost = problem.path_cost
     if problem.anchor_gbps is not None:
-        curvature = (problem.split_penalty * demands.inverse_size).take(paths.path_demand)
+        curvature = demands.split_curvature.take(paths.path_demand)
         path_cost = path_cost - curvature * problem.anchor_gbps
     cost[has_path] = path_cost
     return demands, BlockArrays(hop_offset, hop_offset[1:], arc, cost, flow), has_path

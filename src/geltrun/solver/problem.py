@@ -33,7 +33,7 @@ class FlowProblem:
     limit_gbps: FloatArray  # [arc]; bounds y alone, without the background
     curvature: FloatArray  # [arc], per Gbps
     background_gbps: FloatArray  # [arc]
-    split_penalty: float = 0.0
+    split_penalty: FloatArray | float = 0.0  # [demand], or one value for all
     anchor_gbps: FloatArray | None = None  # [path]; None is all zeros
 
     @cached_property

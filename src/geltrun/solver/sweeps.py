@@ -161,7 +161,7 @@ def _step_demand(
 ) -> bool:
     """Take a proximal step, unless the flows are within ``min_gain`` per Gbps of the best."""
     first, inverse_size = demands.block_start[demand], demands.inverse_size[demand]
-    split_curvature = demands.split_penalty * inverse_size
+    split_curvature = demands.split_curvature[demand]
     total, total_cost, least_cost = fill_vector(0.0), fill_vector(0.0), fill_vector(np.inf)
     for index in range(block_count):
         block = first + index
@@ -237,6 +237,7 @@ def sweep_demands(
         prefetch_row(demands.tier_gbps, distant)
         prefetch_row(demands.tier_value, distant)
         prefetch_row(demands.inverse_size, distant)
+        prefetch_row(demands.split_curvature, distant)
         prefetch_row(blocks.hop_start, distant)  # exact if every demand has one block
         block = demands.block_start[order[min(index + PREFETCH_DISTANCE, len(order) - 1)]]
         prefetch_row(blocks.cost, block)
@@ -287,7 +288,7 @@ def compute_demand_bounds(
     for demand in range(np.uint64(len(demands.inverse_size))):
         first, inverse_size = demands.block_start[demand], demands.inverse_size[demand]
         block_count = demands.block_end[demand] - first
-        curvature = demands.split_penalty * inverse_size
+        curvature = demands.split_curvature[demand]
         slope, least_cost = 1 / max(curvature, MIN_DIVISOR), fill_vector(np.inf)
         feasible_total = total = 0.0
         for index in range(block_count):

@@ -37,6 +37,8 @@ _BOUND_COST = 1.2
 _MAX_CONGESTION_COST = 0.7  # of a path, so that lower classes never move it above its bound
 # A second search multiplies latency by this, to find an alternative inside the bound.
 _BOUNDED_SEARCH_FACTOR = 30.0
+_MAX_PENALTY_FACTOR = 1000.0
+_MAX_SMALL_CHANGE = 0.06  # of the budget, summed over the arcs
 
 
 @dataclass(frozen=True, eq=False)
@@ -45,6 +47,7 @@ class Allocation:
     class_flow_gbps: FloatArray  # [class, path], within the budget; one row without classes
     solutions: tuple[FlowSolution, ...]  # by descending priority
     finder: PathFinder
+    traffic: SliceTraffic
 
     @property
     def budget_gbps(self) -> FloatArray:
@@ -76,12 +79,16 @@ def allocate_flows(
     deviation = settings.deviation_factor * traffic.log_deviation
     is_warm = previous is not None and len(previous.class_flow_gbps) == len(traffic.class_gbps)
     old = previous.solutions if previous and is_warm else (None, None)
-    common = finder, settings, curvature, deviation
+    is_steady = previous is not None and is_warm and _is_small_change(previous, budget_gbps)
+    # Moving an idle pair costs as much as moving the traffic with which it may resume.
+    penalty = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
+    penalty *= settings.churn_penalty * (settings.steady_churn_factor if is_steady else 1.0)
+    common = finder, settings, curvature, deviation, penalty
     if not traffic.has_classes:
         solution, flow_gbps = _Classless(
             *common, old[0], budget_gbps, traffic.class_gbps[0]
         ).solve()
-        return Allocation(solution.problem.paths, flow_gbps[None], (solution,), finder)
+        return Allocation(solution.problem.paths, flow_gbps[None], (solution,), finder, traffic)
 
     interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
@@ -100,7 +107,13 @@ def allocate_flows(
     first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
     second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
     class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
-    return Allocation(paths, class_flow_gbps, (first, second), finder)
+    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic)
+
+
+def _is_small_change(previous: Allocation, budget_gbps: FloatArray) -> bool:
+    change_gbps = np.abs(budget_gbps - previous.budget_gbps).sum()
+    has_same_arcs = np.array_equal(budget_gbps > 0, previous.budget_gbps > 0)
+    return has_same_arcs and bool(change_gbps <= _MAX_SMALL_CHANGE * budget_gbps.sum())
 
 
 def _divide_classes(
@@ -128,6 +141,7 @@ class _Stage(ABC):
     settings: PlannerSettings
     curvature: FloatArray  # [arc]
     log_deviation: FloatArray  # [pair]
+    split_penalty: FloatArray  # [pair]
     previous: FlowSolution | None
     budget_gbps: FloatArray  # [arc]
     rate_gbps: FloatArray  # [pair]
@@ -181,7 +195,7 @@ class _Stage(ABC):
             self.budget_gbps,
             self.curvature,
             np.zeros(len(self.budget_gbps)),
-            self.settings.churn_penalty,
+            self.split_penalty,
         )
         if latest is None:
             return problem

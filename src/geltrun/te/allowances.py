@@ -28,6 +28,7 @@ from geltrun.te.sampled_program import Division
 
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 2
+_RESUME_DEVIATION = 0.6  # of an idle pair, as a fraction of its last active rate
 
 
 def build_routings(
@@ -139,5 +140,6 @@ def _compute_variance(
     rate_gbps = traffic.demands.rate_gbps[demand]
     width_gbps = entry_paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps
     burst_gbps = rate_gbps * width_gbps / entry_paths.sum_by_demand(width_gbps)[demand]
-    variance = ((flow_gbps + burst_gbps) * traffic.log_deviation[demand]) ** 2
+    deviation = traffic.log_deviation + _RESUME_DEVIATION * (traffic.resume_factor - 1)
+    variance = ((flow_gbps + burst_gbps) * deviation[demand]) ** 2
     return entry_paths.compute_arc_load(variance, len(spare_gbps))

@@ -8,6 +8,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import Network
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.traffic import DemandEstimate, Demands
 
 # An idle or unobserved pair is planned at this fraction of the mean rate of a pair.
@@ -15,6 +16,8 @@ _MIN_RATE_FRACTION = 1e-3
 _MIN_RATE_GBPS = 1e-9
 _MIN_LOG_DEVIATION = 0.01
 _UNOBSERVED_LOG_DEVIATION = 0.5
+_IDLE_FRACTION = 0.05  # a pair is idle below this fraction of its last active rate
+_ACTIVE_RATE_DECAY = 0.98  # per plan, while the pair is idle
 
 
 @dataclass(frozen=True, eq=False)
@@ -22,16 +25,29 @@ class SliceTraffic:
     demands: Demands  # the sum of the classes
     class_gbps: FloatArray  # [class, pair]; one row without classes
     log_deviation: FloatArray  # [pair]
+    active_gbps: FloatArray  # [pair], its rate; for an idle pair, the rate at which it may resume
 
     @property
     def has_classes(self) -> bool:
         return len(self.class_gbps) > 1
 
+    @property
+    def resume_factor(self) -> FloatArray:
+        """[pair], ``active_gbps`` over the rate; exactly 1 unless the pair is idle."""
+        rate_gbps = self.demands.rate_gbps
+        return 1 + (self.active_gbps - rate_gbps) / (rate_gbps + EPSILON_GBPS)
+
 
 def complete_estimate(
-    estimate: DemandEstimate, sites: Sequence[int], network: Network
+    estimate: DemandEstimate,
+    sites: Sequence[int],
+    network: Network,
+    previous: SliceTraffic | None = None,
 ) -> SliceTraffic:
-    """Return a positive rate for every class of every pair from ``sites`` to another site."""
+    """Return a positive rate for every class of every pair from ``sites`` to another site.
+
+    ``previous`` gives the rates at which idle pairs may resume.
+    """
     site_count, sources = network.topology.site_count, np.sort(np.array(sites, np.int32))
     site_row = np.full(site_count, -1)
     site_row[sources] = np.arange(len(sources))
@@ -54,4 +70,8 @@ def complete_estimate(
     # A pair's deviation rests on few samples, so it is shrunk toward the traffic-weighted mean.
     deviation = np.sqrt(deviation * np.sum(deviation * rate_gbps / rate_gbps.sum()))
     demands = Demands(sources[row], target.astype(np.int32), rate_gbps)
-    return SliceTraffic(demands, class_gbps, deviation)
+    active_gbps = rate_gbps
+    if previous is not None and np.array_equal(previous.demands.source, demands.source):
+        is_idle = rate_gbps < _IDLE_FRACTION * previous.active_gbps
+        active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * previous.active_gbps, rate_gbps)
+    return SliceTraffic(demands, class_gbps, deviation, active_gbps)

@@ -16,6 +16,7 @@ class PlannerSettings:
     budget_penalty: float = 0.015  # the same on every arc; it spreads the headroom for bursts
     churn_penalty: float = 0.1  # on the squared distance from the last plan's splits
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
+    steady_churn_factor: float = 4.0  # scales churn_penalty while the budget changes little
     protected_value: float = 3.0  # of the protected part of each demand
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom

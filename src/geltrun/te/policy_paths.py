@@ -34,7 +34,7 @@ def select_policy_paths(
     arc_cost = settings.latency_cost * compute_relative_latency(finder.network.topology)
     arc_weight = allocation.price + arc_cost + settings.narrowness_cost * narrowness
     # Large pairs lose the most to failures and bursts, and get the most paths.
-    rate_gbps = finder.demands.rate_gbps
+    rate_gbps = allocation.traffic.active_gbps
     size = np.sqrt(rate_gbps * len(rate_gbps) / rate_gbps.sum())
     backup_count = np.ceil(settings.backup_path_count * size).clip(
         max=settings.max_backup_path_count
@@ -75,9 +75,8 @@ def _compute_expected_flows(
     )
     shortest = paths.demand_offset.take(paths.path_demand)
     latency_ms = paths.sum_along_paths(finder.network.topology.arc_latency_ms)
-    detours = np.flatnonzero(
-        (flow_gbps > 0) & (latency_ms > max_stretch * latency_ms.take(shortest))
-    )
+    is_active = (flow_gbps > 0) & (allocation.traffic.resume_factor == 1).take(paths.path_demand)
+    detours = np.flatnonzero(is_active & (latency_ms > max_stretch * latency_ms.take(shortest)))
     targets = compile_paths(paths).gather_paths(
         np.array([0, len(detours)], np.int32), shortest[detours]
     )

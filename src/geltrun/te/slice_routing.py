@@ -45,7 +45,11 @@ def route_slice(
     ``estimate`` may cover any pairs. The allowances divide ``share`` in the proportions that are
     best at ``expected_share``, which by default is ``share``.
     """
-    traffic = complete_estimate(estimate, sites, network)
+    if previous is None:
+        earlier = complete_estimate(model.build_estimate(), sites, network)
+    else:
+        earlier = previous.traffic
+    traffic = complete_estimate(estimate, sites, network, earlier)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)

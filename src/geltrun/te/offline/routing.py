@@ -83,4 +83,4 @@ def _build_traffic(demands: Demands) -> SliceTraffic:
     class_gbps = np.zeros((CLASS_COUNT if demands.has_classes else 1, len(merged.source)))
     pair = match_pairs(demands.source, demands.target, merged)
     class_gbps[demands.pair_class * demands.has_classes, pair] = demands.rate_gbps
-    return SliceTraffic(merged, class_gbps, np.zeros(len(merged.source)))
+    return SliceTraffic(merged, class_gbps, np.zeros(len(merged.source)), merged.rate_gbps)
