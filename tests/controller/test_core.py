@@ -2,16 +2,13 @@
 
 from collections import Counter
 from dataclasses import replace
-from functools import partial
 from itertools import product
 
 import numpy as np
 import pytest
 
 from checking import contended_network
-from checking.invariants import CheckedCluster
 from geltrun.controller.reservations import ReservationTable
-from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import PlanSent
@@ -19,79 +16,21 @@ from geltrun.model.intent import IntentKind
 from geltrun.model.messages import RouterReply
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Plan
-from geltrun.model.scenario import FaultKind
-from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.te.planner import PlanningError
-from tests.intent_writes import build_write
-
-SETTINGS = ClusterSettings()
-CONTROLLER = NodeId(Role.CONTROLLER, 0)
-LAST_ROUTER = NodeId(Role.ROUTER, 4)
-
-
-class ScriptedEnvironment(Environment):
-    def __init__(self):
-        self.delays_s = {}  # by node; None loses its messages
-        self.blocked_pairs = []  # sets of two machines
-        self.full_disks = set()
-        self.clock_offsets_s = {}
-
-    def draw_message_delays(self, sender, receiver):
-        delay_s = self.delays_s.get(sender.node, self.delays_s.get(receiver.node, 0.0))
-        return () if delay_s is None or {sender, receiver} in self.blocked_pairs else (delay_s,)
-
-    def draw_write_outcome(self, node):
-        has_space = node not in self.full_disks
-        return replace(WriteOutcome(), is_stored=has_space, is_reported=has_space)
-
-    def draw_clock_offset(self, node):
-        return self.clock_offsets_s.get(node, 0.0)
-
-
-def build_cluster(router_count):
-    return CheckedCluster(
-        *contended_network.build_contended_network(router_count, True),
-        SETTINGS,
-        [0],
-        ScriptedEnvironment(),
-        contended_network.build_adversarial_controller,
-    )
-
-
-def start_cluster():
-    """Return three routers in the middle of cycle 0."""
-    cluster = build_cluster(3)
-    cluster.start_nodes()
-    run_cycles(cluster, 0.5)
-    return cluster
-
-
-def run_cycles(cluster, cycle_count):
-    cluster.run_until(cluster.scheduler.now_s + cycle_count * SETTINGS.cycle_s)
-
-
-def list_bridge_cycles(cluster):
-    """Return the cycle at whose start each router stops using its whole plan."""
-    return [
-        round(cluster.routers[site].status.bridge_at_s / SETTINGS.cycle_s) for site in (2, 3, 4)
-    ]
-
-
-def restart_router_without_store(cluster, site):
-    cluster.stop_router(site)
-    cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
-    cluster.machines[NodeId(Role.ROUTER, site)].record = None
-    cluster.start_router(site)
-
-
-def write_intent(cluster, kind, target):
-    router = cluster.routers[2]
-    router.run_step(partial(router.core.receive_intent, build_write(kind, target)))
-
-
-def restart_controller(cluster):
-    cluster.stop_controller(cluster.controllers[0][0])
-    cluster.start_controller(cluster.machines[CONTROLLER])
+from tests.controller.scripted_cluster import (
+    CONTROLLER,
+    LAST_ROUTER,
+    SETTINGS,
+    build_cluster,
+    list_bridge_cycles,
+    restart_controller,
+    restart_router_without_store,
+    run_cycles,
+    run_seconds,
+    start_cluster,
+    write_intent,
+)
 
 
 def test_each_cycle_from_the_first_takes_two_plans_per_router():
@@ -228,6 +167,17 @@ def test_restarted_controller_sends_no_plan_that_predates_a_drain(monkeypatch):
     restart_controller(cluster)
     run_cycles(cluster, 0.2)
     assert {each.drained_links for each in requests if isinstance(each, Plan)} == {(2,)}
+
+
+@pytest.mark.parametrize("offset_s", [-1e6, -20.0, 20.0, 1e6])
+def test_controller_that_starts_with_a_wrong_clock_renews_the_leases_within_5_s(offset_s):
+    cluster = start_cluster()
+    cluster.stop_controller(cluster.controllers[0][0])
+    run_cycles(cluster, 1)
+    cluster.environment.clock_offsets_s[CONTROLLER] = offset_s
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 5)
+    assert list_bridge_cycles(cluster) == [5, 5, 5]
 
 
 def test_solver_failure_renews_no_lease(monkeypatch):

@@ -98,7 +98,8 @@ def test_a_controller_restores_service_at_once_after_a_power_loss_of_all_routers
 
 def test_unverified_routers_form_no_majority(cluster):
     restart_routers(cluster, [SITE, 3, *HUBS], is_restored=True)
-    cluster.stop_router(4)
+    unreachable = cluster.routers[4].machine
+    cluster.environment.draw_message_delays = lambda *ends: () if unreachable in ends else (0.0,)
     cluster.start_controller(cluster.controller.machine)
     run_for(cluster, SETTINGS.cycle_s)
     assert not is_admitting(cluster)
@@ -165,7 +166,7 @@ def test_a_slice_keeps_its_quorum_when_its_first_router_loses_all_links():
         cluster.log_external_fault(FaultKind.LINK_DOWN, link, is_active=True)
         cluster.link_layer.set_link_failure(link, True)
     run_for(cluster, 8 * SETTINGS.cycle_s)
-    assert [cluster.routers[site].status.kind for site in (2, 3)] == ["safe", "plan"]
+    assert [cluster.routers[site].status.kind for site in (2, 3)] == ["empty", "plan"]
     assert cluster.routers[3].status.safe_at_s == SETTINGS.get_cycle_start(8 + LEASE_CYCLES)
     cluster.link_layer.set_link_failure(2, False)
     run_for(cluster, 5)

@@ -1,6 +1,6 @@
 """Which instance of a slice's controller may send plans, and when it must rebuild its reservations.
 
-Invariants:
+Invariants, among the instances of one generation (docs/design/rollout.md has the argument):
 
 1. An instance sends a router plans only after a quorum has acknowledged requests that were sent
    after that router was fenced. Any two quorums intersect in a router that has kept its store.
@@ -9,13 +9,15 @@ Invariants:
 3. A bridge time is at most one lease after the cycle of a quorum's last acknowledgment (see
    ``controller.rollout``). One lease after an instance gains a quorum, the routers that it cannot
    reach are therefore within their safe allowances, even if a deposed instance still runs.
+4. A campaign *revokes* disconnected routers by starting a generation that all the others join. No
+   link to a revoked router comes up without telling it, so it counts as fenced and empty.
 
 The states::
 
-    CAMPAIGNING --a quorum is fenced, and the other routers are unresponsive--> LEADING
+    CAMPAIGNING --a quorum is fenced, and the others are revoked or unresponsive--> LEADING
     CAMPAIGNING, LEADING --a known router reports a higher ID--> STANDBY
-    CAMPAIGNING, LEADING --another report contradicts the reservation table--> CAMPAIGNING
-    STANDBY --the successor makes no progress--> CAMPAIGNING
+    CAMPAIGNING, LEADING --a report contradicts the table, or a revocation is due--> CAMPAIGNING
+    STANDBY --``controller.monitor`` decides to take over--> CAMPAIGNING
 """
 
 import itertools
@@ -24,25 +26,25 @@ import math
 import operator
 from enum import Enum, auto
 
+from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.session import RouterSession, Stamp
+from geltrun.model import events
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.messages import Fence, RouterStatus
+from geltrun.model.messages import Fence, Generation, RouterStatus
 from geltrun.model.settings import ClusterSettings
 
 # An election ID is a round number followed by this many bits of the instance's nonce.
 NONCE_BITS = 24
-# A deposed instance campaigns again after this long without progress by its successor. The time
-# doubles, so that two instances cannot keep interrupting each other's wait for a lease.
-INITIAL_STANDBY_CYCLES = 1.5
-MAX_STANDBY_CYCLES = 6.0
+# With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
+CAMPAIGN_TIMEOUT_S = 2.0
 
 _get_progress = operator.attrgetter("election_id", "version")
 logger = logging.getLogger(__name__)
 
 
 class ElectionState(Enum):
-    STANDBY = auto()  # polls the routers with election ID 0, which fences nothing
+    STANDBY = auto()  # only polls the routers
     CAMPAIGNING = auto()  # fences the routers and rebuilds the reservation table
     LEADING = auto()  # may send plans
 
@@ -53,31 +55,33 @@ class Election:
         config: ControllerConfig,
         settings: ClusterSettings,
         reservation_table: ReservationTable,
+        link_state: ReportedLinkState,
+        log: events.EventSink,
         instance_nonce: int,
     ) -> None:
         self._config = config
         self._settings = settings
         self._reservation_table = reservation_table
+        self._link_state = link_state
+        self._log = log
         self._nonce = instance_nonce % 2**NONCE_BITS
         self._sequences = itertools.count(1)
         self.sessions = {site: RouterSession(settings) for site in sorted(config.safe_allowances)}
         self.state = ElectionState.STANDBY
-        self.election_id = 0
-        self._highest_seen = (0, 0)  # (ID, version)
-        self._standby_s = INITIAL_STANDBY_CYCLES * settings.cycle_s
-        self._campaign_at_s = math.inf
-        self._fenced_sites: set[int] = set()  # have acknowledged election_id
+        self.election_id = self._highest_id = self._campaign_cycle = 0
+        self.campaign_timeout_at_s = -math.inf
+        self.term = 0  # the ID of the last campaign that rebuilt the table
+        self._is_table_built = False
+        self._fenced_sites: set[int] = set()  # in this term
+        self._generation: Generation | None = None  # the highest known
+        self._announced = Stamp()  # when this instance last announced one
+        self._revoking_sites: set[int] = set()
+        self._revoked_sites: set[int] = set()  # in this election, and disconnected since
 
-    def start_campaign(self, now_s: float) -> None:
-        # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
-        next_round = max(self._highest_seen[0] >> NONCE_BITS, self._settings.get_cycle(now_s)) + 1
-        self.state = ElectionState.CAMPAIGNING
-        self.election_id = next_round << NONCE_BITS | self._nonce
-        self._highest_seen = (self.election_id, 0)
-        self._campaign_at_s = math.inf
-        for session in self.sessions.values():
-            session.reset_election()
-        self._fenced_sites.clear()
+    def start_term(self, now_s: float) -> None:
+        """Campaign and rebuild the table, because another instance may have sent plans."""
+        self._start_campaign(now_s)
+        self.term, self._is_table_built, self._fenced_sites = self.election_id, False, set()
         self._reservation_table.start_rebuild()
 
     def record_fenced(self, site: int, now_s: float) -> None:
@@ -85,27 +89,32 @@ class Election:
         if self.sessions[site].fenced_sequence is None:
             self.sessions[site].fenced_sequence = self.take_stamp(now_s).sequence
 
+    def find_revocable_sites(self) -> set[int]:
+        """Return the disconnected sites, if all the others can join a generation."""
+        members = [each for each in self.sessions.values() if not each.is_isolated]
+        if not members or any(each.is_unresponsive for each in members):
+            return set()
+        return {site for site, each in self.sessions.items() if each.is_isolated}
+
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
-        """Check an accepted reply for another instance. Return whether the election continues."""
+        """Check a reply for another instance. Return whether the election continues."""
         session = self.sessions[status.site]
         if session.status and session.status.boot_nonce != status.boot_nonce:
             session.fenced_sequence = None
         previous, session.status = session.status, status
-        has_progress = _get_progress(status) > self._highest_seen
-        self._highest_seen = max(self._highest_seen, _get_progress(status))
+        self._highest_id = max(self._highest_id, status.election_id)
         if self.state is ElectionState.STANDBY:
-            session.close_probe(now_s)
-            if has_progress:
-                self._campaign_at_s = now_s + self._standby_s
             return False
         if not self._contradicts_reservations(status, previous):
             return True
         logger.info("router-%d reports election %d", status.site, status.election_id)
-        self._reservation_table.start_rebuild()
         if status.election_id > self.election_id and previous:
-            self._enter_standby(now_s)
+            self.state, self.election_id = ElectionState.STANDBY, 0
+            self.sessions |= {site: RouterSession(self._settings) for site in self.sessions}
+            self._reservation_table.start_rebuild()
+            self._log(events.LeadershipChanged(now_s, is_standby=True))
         else:
-            self.start_campaign(now_s)
+            self.start_term(now_s)
         return False
 
     def take_stamp(self, now_s: float) -> Stamp:
@@ -119,26 +128,27 @@ class Election:
         sessions = list(self.sessions.values())
         votes = [session.confirmed if session.is_voter else Stamp() for session in sessions]
         if len(votes) % 2 == 0:
-            votes.append(votes[0] if votes else Stamp())
-        unanimous = min((session.confirmed for session in sessions), default=Stamp())
-        return max(sorted(votes)[len(votes) // 2], unanimous)
+            votes.append(votes[0])
+        return max(sorted(votes)[len(votes) // 2], min(each.confirmed for each in sessions))
 
     def advance(self, now_s: float) -> None:
-        if now_s >= self._campaign_at_s:
-            self._standby_s = min(2 * self._standby_s, MAX_STANDBY_CYCLES * self._settings.cycle_s)
-            self.start_campaign(now_s)
-        barrier = self._find_barrier()
-        if self.state is ElectionState.CAMPAIGNING and self.find_quorum_stamp().sequence > barrier:
-            sessions = self.sessions.items()
-            missing_sites = {site for site, each in sessions if each.confirmed.sequence <= barrier}
-            if all(self.sessions[site].is_unresponsive(now_s) for site in missing_sites):
-                self.state = ElectionState.LEADING
-                self._reservation_table.finish_rebuild(missing_sites, now_s)
-                for site in missing_sites:
-                    self.sessions[site].fenced_sequence = None
+        if self.state is ElectionState.STANDBY:
+            return
+        disconnected_sites = {site for site, each in self.sessions.items() if each.is_isolated}
+        self._revoked_sites &= disconnected_sites
+        if not self._revoking_sites <= disconnected_sites:
+            self._revoking_sites = set()  # One of them may now be sent a plan of this election.
+        if self._adopt_generation():
+            self.start_term(now_s)
+        elif self._is_revocation_due(now_s):
+            self._start_campaign(now_s)
+        if self._revoking_sites:
+            self._advance_revocation(now_s)
+        if self.state is ElectionState.CAMPAIGNING:
+            self._finish_campaign(now_s)
 
     def open_fences(self, confirm_since_s: float, now_s: float) -> None:
-        """Fence routers that are unfenced or due a refresh, and others while a quorum is needed."""
+        """Fence the routers that are unfenced, and others while a quorum is needed."""
         barrier = self._find_barrier()
 
         def is_outdated(stamp: Stamp) -> bool:
@@ -146,26 +156,27 @@ class Election:
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
-        cycle_start_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s))
         for site, session in self.sessions.items():
-            needs_vote = needs_votes and is_outdated(session.confirmed)
-            # Without a plan to acknowledge, it could report its links only by a push.
-            needs_vote |= session.is_isolated and session.confirmed.time_s < min(
-                cycle_start_s, now_s
-            )
-            needs_fence = session.fenced_sequence is None or now_s >= session.refresh_at_s
-            if session.is_idle(now_s) and (needs_fence or needs_vote):
+            is_fenced = session.fenced_sequence and session.generation == self._generation
+            needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
+            if needs_fence and session.is_idle(now_s) and site not in self._revoked_sites:
                 stamp = self.take_stamp(now_s)
                 session.open_request(self._build_fence(site, stamp.sequence), stamp)
 
-    def get_next_deadline(self, now_s: float) -> float:
-        return min(
-            self._campaign_at_s,
-            *(session.get_next_deadline(now_s) for session in self.sessions.values()),
-        )
+    def _start_campaign(self, now_s: float) -> None:
+        # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
+        self._campaign_cycle = self._settings.get_cycle(now_s)
+        next_round = max(self._highest_id >> NONCE_BITS, self._campaign_cycle) + 1
+        self.state = ElectionState.CAMPAIGNING
+        self.election_id = self._highest_id = next_round << NONCE_BITS | self._nonce
+        self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
+        self._revoking_sites, self._revoked_sites = self.find_revocable_sites(), set()
+        for session in self.sessions.values():
+            session.reset_election()
 
     def _build_fence(self, site: int, request_id: int) -> Fence:
         status = self.sessions[site].status
+        is_member = self._revoking_sites and site not in self._revoking_sites
         return Fence(
             deployment_id=self._config.deployment_id,
             slice_index=self._config.slice_index,
@@ -173,26 +184,79 @@ class Election:
             election_id=self.election_id,
             previous_election_id=status.election_id if status else 0,
             request_id=request_id,
+            generation=self._generation,
+            next_generation_id=self.election_id if is_member else 0,
         )
+
+    def _adopt_generation(self) -> bool:
+        """Return whether another instance's generation has revoked this one's plans."""
+        generation = self._link_state.database.generations.get(self._config.slice_index)
+        if generation is None or (self._generation and generation <= self._generation):
+            return False
+        self._generation = generation
+        self._highest_id = max(self._highest_id, generation.generation_id)
+        return True
+
+    def _is_revocation_due(self, now_s: float) -> bool:
+        """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
+        sites = self.find_revocable_sites()
+        return bool(sites) and (
+            sites != self._revoking_sites | self._revoked_sites
+            or self._campaign_cycle < self._settings.get_cycle(now_s)
+            or (not self._has_quorum() and self._find_missing_sites() <= self._revoked_sites)
+        )
+
+    def _advance_revocation(self, now_s: float) -> None:
+        """Announce the generation once the members have joined; revoke once it surrounds them."""
+        sites, generation = self._revoking_sites, self._generation
+        members = {site: each for site, each in self.sessions.items() if site not in sites}
+        if generation is None or generation.generation_id != self.election_id:
+            if all(each.fenced_sequence for each in members.values()):
+                until_s = self._settings.compute_lease_bound(now_s)
+                self._generation = Generation(self._config.slice_index, self.election_id, until_s)
+                self._announced = self.take_stamp(now_s)
+            return
+        is_stored = all(each.generation == generation for each in members.values())
+        if is_stored and not self._link_state.may_reach(members, sites, self.election_id):
+            for site in sites:
+                self.sessions[site].reset_election(confirmed=self._announced)
+                self._reservation_table.record_revoked(site, generation.until_s, now_s)
+            self._revoking_sites, self._revoked_sites = set(), sites
+            self._log(events.RoutersRevoked(now_s, tuple(sorted(sites)), generation.until_s))
+
+    def _finish_campaign(self, now_s: float) -> None:
+        missing_sites = self._find_missing_sites()
+        if self._has_quorum() and (not missing_sites or now_s >= self.campaign_timeout_at_s):
+            self.state = ElectionState.LEADING
+            for site in missing_sites:
+                self.sessions[site].fenced_sequence = None
+                self.sessions[site].is_unresponsive = True
+            if not self._is_table_built:
+                self._is_table_built = True
+                self._reservation_table.finish_rebuild(missing_sites, now_s)
+
+    def _has_quorum(self) -> bool:
+        return self.find_quorum_stamp().sequence > self._find_barrier()
+
+    def _find_missing_sites(self) -> set[int]:
+        barrier = self._find_barrier()
+        return {site for site, each in self.sessions.items() if each.confirmed.sequence <= barrier}
 
     def _find_barrier(self) -> int:
         """Return the sequence at which the latest router was fenced."""
-        return max((session.fenced_sequence or 0 for session in self.sessions.values()), default=0)
+        return max(session.fenced_sequence or 0 for session in self.sessions.values())
 
     def _contradicts_reservations(
         self, status: RouterStatus, previous: RouterStatus | None
     ) -> bool:
-        if status.election_id in (0, self.election_id):
+        is_own = status.election_id % 2**NONCE_BITS == self._nonce
+        if not status.election_id or (
+            is_own and self.term <= status.election_id <= self.election_id
+        ):
             return False
         if status.election_id > self.election_id or status.site in self._fenced_sites:
             return True
         # After the rebuild, so does any new report of a lower ID: a deposed instance regains its
         # quorum when a router that this one fenced loses its store.
         is_new = previous is None or _get_progress(previous) != _get_progress(status)
-        return self.state is ElectionState.LEADING and is_new
-
-    def _enter_standby(self, now_s: float) -> None:
-        self.state, self.election_id = ElectionState.STANDBY, 0
-        self._campaign_at_s = now_s + self._standby_s
-        for session in self.sessions.values():
-            session.reset_election()
+        return self._is_table_built and is_new

@@ -13,25 +13,22 @@ from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 
 
 class OperationsService:
-    """The server listens before the core exists; ``attach_core`` must follow with no await."""
-
-    def __init__(self, context: NodeContext, deployment_id: str) -> None:
+    def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._deployment_id = deployment_id
+        self.core: Controller | None = None  # replaced at each migration
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_ControllerOperationsServicer_to_server(self, server)
         DeploymentFileService(self._context).add_to_server(server)
 
-    def attach_core(self, core: Controller) -> None:
-        self._core = core
-
     async def GetFreeze(
         self, _: operations_pb2.GetFreezeRequest, call: Call
     ) -> operations_pb2.Freeze:
         await self._context.authorize(call, [OBSERVER, OPERATOR])
+        assert self.core, "the core is built before the first await"
         return operations_pb2.Freeze(
-            is_frozen=self._core.is_frozen,
+            is_frozen=self.core.is_frozen,
             software_version=SOFTWARE_VERSION,
-            deployment_id=self._deployment_id,
+            deployment_id=self.core.config.deployment_id,
+            is_standby=self.core.is_standby,
         )

@@ -131,17 +131,16 @@ class ReservationTable:
         status, allowance = reply.status, NO_ALLOWANCE
         if reply.routing and status.kind is not ForwardingKind.EMPTY:
             allowance = reply.routing.allowance
-        reservation = Reservation(allowance, status.bridge_at_s, status.safe_at_s)
+        reservation = Reservation(allowance, status.bridge_at_s, status.safe_at_s or -math.inf)
         if has_plan_in_flight:
             reservation = reservation.merge(self._get_reservation(status.site))
-        self._reservations[status.site] = reservation
-        self._reported_safe_allowances[status.site] = reply.safe_allowance
-        if self._missing and status.site in self._missing.sites:
-            self._add_report(self._missing, status.site, now_s)
-            self._missing.sites.remove(status.site)
-            self._missing = self._missing if self._missing.sites else None
+        self._record_report(status.site, reservation, reply.safe_allowance, now_s)
         self.version = max(self.version, status.version)
         self.extend_bridge(status.bridge_at_s)
+
+    def record_revoked(self, site: int, until_s: float, now_s: float) -> None:
+        """The router holds nothing until ``until_s``, and then its safe allowance."""
+        self._record_report(site, Reservation(earliest_safe_at_s=until_s), NO_ALLOWANCE, now_s)
 
     def record_clock_fault(self, reply: RouterReply) -> None:
         """Reserve both the plan and the safe plan of the router until it acknowledges again."""
@@ -174,6 +173,16 @@ class ReservationTable:
 
     def _get_reservation(self, site: int) -> Reservation:
         return self._reservations.get(site) or Reservation()
+
+    def _record_report(
+        self, site: int, reservation: Reservation, safe_allowance: Allowance | None, now_s: float
+    ) -> None:
+        self._reservations[site] = reservation
+        self._reported_safe_allowances[site] = safe_allowance
+        if self._missing and site in self._missing.sites:
+            self._add_report(self._missing, site, now_s)
+            self._missing.sites.remove(site)
+            self._missing = self._missing if self._missing.sites else None
 
     def _add_report(self, missing: _MissingReports, site: int, now_s: float) -> None:
         for time_s, share in zip(missing.times_s, missing.reported_share, strict=True):

@@ -3,12 +3,13 @@
 import asyncio
 import logging
 import secrets
-import time
 from contextlib import AsyncExitStack, suppress
 
 import grpc
 
+from geltrun.clock import node_clock
 from geltrun.controller.core import BuildController, Controller
+from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.planning_job import PlanningJob
 from geltrun.controller.read_schedule import Read, ReadSchedule
@@ -36,8 +37,7 @@ from geltrun.te.planner import Planner, PlanningError
 REQUEST_TIMEOUT_S = 10.0
 TELEMETRY_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
-LOG_SYNC_INTERVAL_S = 1.0
-# Deadlines are on the node clock, which can step while the event loop sleeps.
+# Deadlines are on the node clock, which unlike the event loop's counts a suspend.
 MAX_SLEEP_S = 0.5
 # The feed holds an early request until the cycle starts, which saves half a round trip.
 READ_LEAD_S = 1.0
@@ -45,7 +45,7 @@ READ_LEAD_S = 1.0
 logger = logging.getLogger(__name__)
 
 
-class _DeploymentChangedError(Exception):
+class _RestartError(Exception):
     """Ends the tasks of a runtime."""
 
 
@@ -59,22 +59,40 @@ async def serve_controller(
         return read_controller_config(catalog.get_directory(deployment_id), node.index)
 
     config = read_config(catalog.read_selection(node).active_id)
-    while True:
-        deployment_id = await _serve_deployment(
-            context.reload_inventory(), config, build_controller
-        )
-        try:
-            config = read_config(deployment_id)
-            catalog.write_selection(node, Selection(deployment_id))
-        except (InputError, OSError) as error:
-            logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
-            await asyncio.sleep(REQUEST_TIMEOUT_S)
+    operations = OperationsService(context)
+    async with context.serve(operations.add_to_server):
+        while True:
+            deployment_id = await _serve_deployment(
+                context.reload_inventory(), config, build_controller, operations
+            )
+            try:
+                config = read_config(deployment_id)
+                catalog.write_selection(node, Selection(deployment_id))
+            except (InputError, OSError) as error:
+                logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
+                await asyncio.sleep(REQUEST_TIMEOUT_S)
 
 
 async def _serve_deployment(
-    context: NodeContext, config: ControllerConfig, build_controller: BuildController
+    context: NodeContext,
+    config: ControllerConfig,
+    build_controller: BuildController,
+    operations: OperationsService,
 ) -> str:
-    """Serve until the routers have migrated, and return the ID of their deployment."""
+    """Serve until the core must be replaced, and return the ID of the routers' deployment."""
+    instance = Instance(
+        nonce=secrets.randbits(63),
+        index=context.node.instance,
+        count=len(context.connector.inventory.list_controllers(config.slice_index)),
+        was_leader=operations.core is not None and not operations.core.is_standby,
+    )
+    log = context.event_log.append
+    core = operations.core = build_controller(
+        config, context.settings, log, node_clock.read_time(), instance
+    )
+    core.receive_stored_intent(
+        read_stored_freeze(context.store_path, config), node_clock.read_time()
+    )
     async with AsyncExitStack() as stack:
 
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
@@ -93,25 +111,13 @@ async def _serve_deployment(
         else:
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
-        operations = OperationsService(context, config.deployment_id)
-        await stack.enter_async_context(context.serve(operations.add_to_server))
-        instance_count = len(context.connector.inventory.list_controllers(config.slice_index))
-        instance = Instance(secrets.randbits(63), context.node.instance, instance_count)
-        log = context.event_log.append
-        core = build_controller(config, context.settings, log, time.time(), instance)
-        core.receive_stored_intent(read_stored_freeze(context.store_path, config), time.time())
         identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
-        operations.attach_core(core)
-        stack.callback(asyncio.create_task(_sync_event_log(context)).cancel)
-        return await runtime.run()
-
-
-async def _sync_event_log(context: NodeContext) -> None:
-    """Bound what a power loss drops: evaluation takes cycles without records for an outage."""
-    while True:
-        await asyncio.sleep(LOG_SYNC_INTERVAL_S)
-        await asyncio.to_thread(context.event_log.sync)
+        stack.callback(
+            asyncio.create_task(context.event_log.log_heartbeats(context.settings)).cancel
+        )
+        await runtime.run()
+    return core.find_next_deployment() or config.deployment_id
 
 
 class ControllerRuntime:
@@ -131,21 +137,21 @@ class ControllerRuntime:
         self._settings = settings
         self._routers = routers
         self._feed = feed
-        self._announcer = Announcer(routers, settings.compute_lease_bound(time.time()), identifiers)
+        self._announcer = Announcer(
+            routers, settings.compute_lease_bound(node_clock.read_time()), identifiers
+        )
         self._has_input = asyncio.Event()
         self._has_advanced = asyncio.Event()
         self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
-        self._next_deployment_id = ""
         self._last_read_cycle = self._last_plan_cycle = -1
 
-    async def run(self) -> str:
-        """Run until the routers have migrated, and return the ID of their deployment."""
+    async def run(self) -> None:
+        """Run until the routers have migrated, or the clock was corrected."""
         try:
             await self._run_tasks()
-        except* _DeploymentChangedError:
-            logger.info("the routers have moved to deployment %s", self._next_deployment_id)
-        return self._next_deployment_id
+        except* _RestartError:
+            logger.info("restarting the core")
 
     async def _run_tasks(self) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -157,15 +163,16 @@ class ControllerRuntime:
                 tasks.create_task(self._watch_router(site))
             while True:
                 self._has_input.clear()
-                for request in self._core.advance(time.time()):
+                for request in self._core.advance(node_clock.read_time()):
                     # TCP already retries an open call; a copy would only load a slow router.
                     if request not in self._requests_in_flight:
                         self._requests_in_flight.add(request)
                         tasks.create_task(self._send_request(request))
-                if deployment_id := self._core.find_next_deployment():
-                    self._next_deployment_id = deployment_id
-                    raise _DeploymentChangedError
-                if job := self._core.start_planning(time.time()):
+                if self._core.is_standby:
+                    self._announcer.withdraw_all()
+                if self._core.find_next_deployment() or self._core.correct_clock(node_clock):
+                    raise _RestartError
+                if job := self._core.start_planning(node_clock.read_time()):
                     tasks.create_task(self._run_planning_job(job))
                 self._has_advanced.set()
                 await _wait_for_event(self._has_input, self._core.get_next_deadline())
@@ -185,10 +192,10 @@ class ControllerRuntime:
             self._read_schedule.record_read(read)
             self._last_read_cycle = read.last_cycle
             # After a pause the reply is outdated. Planning from it would waste a rollout.
-            is_outdated = self._settings.get_cycle(time.time()) > read.last_cycle
+            is_outdated = self._settings.get_cycle(node_clock.read_time()) > read.last_cycle
             is_catching_up = is_outdated and not is_catching_up
             if not is_catching_up:
-                self._core.receive_telemetry(samples, time.time())
+                self._core.receive_telemetry(samples, node_clock.read_time())
                 self._has_input.set()
                 samples = []
 
@@ -196,26 +203,33 @@ class ControllerRuntime:
         """Without this record, a controller with nothing to send would look paused or killed."""
         settings = self._settings
         while True:
-            cycle = max(settings.get_cycle(time.time() + settings.cycle_s * 0.6), 0)
-            await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - time.time())
+            cycle = max(settings.get_cycle(node_clock.read_time() + settings.cycle_s * 0.6), 0)
+            await asyncio.sleep(
+                settings.get_time(cycle, settings.interval_s / 2) - node_clock.read_time()
+            )
             active_cycle = min(self._last_read_cycle, self._last_plan_cycle)
-            if active_cycle < cycle == settings.get_cycle(time.time()):
+            if (
+                active_cycle < cycle == settings.get_cycle(node_clock.read_time())
+                and not self._core.is_standby
+            ):
                 # A connection outlives a partition for a while, so only a reply is evidence.
                 timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
                 calls = (router.get_state(timeout_s) for router in self._routers.values())
                 replies = await asyncio.gather(*calls, return_exceptions=True)
                 has_routers = not all(isinstance(reply, Exception) for reply in replies)
                 has_reads = self._last_read_cycle >= cycle
-                self._log(ControllerIdle(time.time(), cycle, has_reads, has_routers))
+                self._log(ControllerIdle(node_clock.read_time(), cycle, has_reads, has_routers))
 
     async def _wait_for_read(self) -> Read:
         while True:
             self._has_advanced.clear()
-            read = self._read_schedule.get_next_read(self._core.get_next_read_time(), time.time())
+            read = self._read_schedule.get_next_read(
+                self._core.get_next_read_time(), node_clock.read_time()
+            )
             send_at_s = self._settings.get_time(read.last_cycle, read.offset_s)
             if not read.offset_s:
                 send_at_s = max(send_at_s - READ_LEAD_S, self._read_schedule.get_request_deadline())
-            if send_at_s <= time.time():
+            if send_at_s <= node_clock.read_time():
                 return read
             await _wait_for_event(self._has_advanced, send_at_s)
 
@@ -224,7 +238,7 @@ class ControllerRuntime:
             try:
                 async for status in self._routers[site].watch_status():
                     _check_sender(site, status.site)
-                    self._core.receive_status(status, time.time())
+                    self._core.receive_status(status, node_clock.read_time())
                     self._has_input.set()
                 await asyncio.sleep(RETRY_DELAY_S)
             except (grpc.aio.AioRpcError, InputError) as error:
@@ -232,14 +246,14 @@ class ControllerRuntime:
 
     async def _send_request(self, request: RouterRequest) -> None:
         if isinstance(request, Plan):
-            self._last_plan_cycle = self._settings.get_cycle(time.time())
+            self._last_plan_cycle = self._settings.get_cycle(node_clock.read_time())
         try:
             reply = await self._routers[request.headend].send_request(request, REQUEST_TIMEOUT_S)
             _check_sender(request.headend, reply.status.site)
-            self._core.receive_reply(reply, time.time())
+            self._core.receive_reply(reply, node_clock.read_time())
             self._has_input.set()
             if isinstance(request, Plan) and not reply.refusal:
-                self._announcer.record_acknowledged(request)
+                self._announcer.record_acknowledged(request, request.election_id >> NONCE_BITS)
         except (grpc.aio.AioRpcError, InputError) as error:
             _log_failure(f"request to router-{request.headend}", error)
         finally:
@@ -247,7 +261,7 @@ class ControllerRuntime:
 
     async def _run_planning_job(self, job: PlanningJob) -> None:
         result = await asyncio.to_thread(job.run)
-        self._core.finish_planning(result, time.time())
+        self._core.finish_planning(result, node_clock.read_time())
         self._has_input.set()
 
 
@@ -265,7 +279,7 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
 
 async def _wait_for_event(event: asyncio.Event, deadline_s: float) -> None:
     with suppress(TimeoutError):
-        async with asyncio.timeout(min(deadline_s - time.time(), MAX_SLEEP_S)):
+        async with asyncio.timeout(min(deadline_s - node_clock.read_time(), MAX_SLEEP_S)):
             await event.wait()
 
 

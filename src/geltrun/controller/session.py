@@ -7,7 +7,7 @@ accepted, so a session's state never moves backwards, however replies are delaye
 import math
 from typing import NamedTuple
 
-from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.messages import Fence, Generation, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 
@@ -15,8 +15,6 @@ from geltrun.model.settings import ClusterSettings
 INITIAL_RETRY_DELAY_S = 2.0
 MAX_RETRY_DELAY_S = 15.0
 RESPONSE_TIMEOUT_S = 40.0
-# For a router that this instance has never heard. The instance's first plan waits that long for it.
-FIRST_RESPONSE_TIMEOUT_S = 3.0
 REFUSAL_LIMIT = 3  # consecutive refusals after which a router counts as unresponsive
 
 
@@ -31,59 +29,59 @@ class RouterSession:
     def __init__(self, settings: ClusterSettings) -> None:
         self._settings = settings
         self.status: RouterStatus | None = None  # of the last accepted reply
-        self._unresponsive_at_s = math.inf
-        self._exempt_until_s = -math.inf
-        self.is_isolated = False  # all of its links are down, so no witness could confirm a plan
+        self.installed: Plan | None = None  # acknowledged, with no plan sent since
+        self.is_isolated = False  # disconnected, in the sense of ``controller.monitor``
+        self.is_unresponsive = False
+        self._timeout_at_s, self._exempt_until_s = math.inf, -math.inf
+        self._retry_count = self._refusal_count = 0
         self.reset_election()
 
-    def reset_election(self) -> None:
+    def reset_election(self, confirmed: Stamp = Stamp()) -> None:  # noqa: B008 (immutable)
         self.request: RouterRequest | None = None
-        self.installed: Plan | None = None  # acknowledged, with no plan sent since
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
-        self.confirmed = Stamp()  # of the last acknowledged request
+        self.generation: Generation | None = None  # of the last acknowledged fence
+        self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
         self.is_voter = False  # the router trusted its store at that acknowledgment
         self.sent = Stamp()  # of the last opened request
         self._send_at_s = -math.inf
-        self._retry_count = 0
-        self._refusal_count = 0
 
-    @property
-    def refresh_at_s(self) -> float:
-        """When to request the status even with no plan to send, since a pushed one can be lost."""
-        return self.sent.time_s + self._settings.cycle_s
+    def record_missing(self) -> None:
+        self.fenced_sequence, self.is_unresponsive = None, True
 
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
 
-    def is_unresponsive(self, now_s: float) -> bool:
-        return now_s >= self._unresponsive_at_s
-
-    def get_next_deadline(self, now_s: float) -> float:
-        deadlines_s = (self._send_at_s, self._unresponsive_at_s, self.refresh_at_s, math.inf)
-        return min(deadline_s for deadline_s in deadlines_s if deadline_s > now_s)
+    def list_deadlines(self) -> tuple[float, float]:
+        return self._send_at_s, self._timeout_at_s
 
     def open_request(self, request: RouterRequest, stamp: Stamp) -> None:
         self.request, self.sent, self._retry_count = request, stamp, 0
         if isinstance(request, Plan):
             self.installed, self.has_plan_in_flight = None, True
-        timeout_s = RESPONSE_TIMEOUT_S if self.status else FIRST_RESPONSE_TIMEOUT_S
-        timeout_at_s = stamp.time_s + min(timeout_s, self._settings.cycle_s / 2)
-        self._unresponsive_at_s = min(
-            self._unresponsive_at_s, max(timeout_at_s, self._exempt_until_s)
-        )
+        timeout_at_s = stamp.time_s + min(RESPONSE_TIMEOUT_S, self._settings.cycle_s / 2)
+        self._timeout_at_s = min(self._timeout_at_s, max(timeout_at_s, self._exempt_until_s))
 
     def poll_request(self, now_s: float) -> RouterRequest | None:
         """Return the open request if its first transmission or a retry is due."""
+        self.is_unresponsive |= now_s >= self._timeout_at_s
         if self.request is None or now_s < self._send_at_s:
             return None
         self._send_at_s = now_s + self._compute_backoff(self._retry_count, MAX_RETRY_DELAY_S)
         self._retry_count += 1
         return self.request
 
-    def expedite_retry(self) -> None:
-        if self.request is not None:
+    def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
+        """Take a status that may be out of date. Return whether it prompts a request."""
+        has_restarted = self.status is None or self.status.boot_nonce != status.boot_nonce
+        needs_fence = has_restarted or (
+            status.clock_s > now_s and self.has_clock_fault(status, now_s)
+        )
+        if needs_fence:
+            self.fenced_sequence = None
+        if self.request and (has_restarted or self.is_unresponsive):
             self._send_at_s, self._retry_count = -math.inf, 0
+        return needs_fence or self.is_unresponsive
 
     def is_awaited_reply(self, reply: RouterReply) -> bool:
         request = self.request
@@ -103,26 +101,24 @@ class RouterSession:
         self.is_voter = status.kind is not ForwardingKind.EMPTY and not status.abstains
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
-        elif self.installed and (self.installed.version != status.version or not self.is_voter):
-            self.installed = None
-        if self.is_unresponsive(now_s):
+        elif self.request:
+            self.generation = self.request.generation
+            if self.installed and (self.installed.version != status.version or not self.is_voter):
+                self.installed = None
+        if self.is_unresponsive:
             # Otherwise a slow router would leave and rejoin the plan with each request.
             cycle = self._settings.get_cycle(now_s)
             self._exempt_until_s = self._settings.get_cycle_start(cycle + 1)
-        self.request, self._send_at_s, self._unresponsive_at_s = None, -math.inf, math.inf
+        self.request, self._send_at_s, self._timeout_at_s = None, -math.inf, math.inf
+        self.is_unresponsive = False
 
-    def close_refused(self, now_s: float, is_persistent: bool = False) -> None:
+    def close_refused(self, now_s: float, refusal_count: int) -> None:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
-        self._refusal_count = max(self._refusal_count + 1, REFUSAL_LIMIT * is_persistent)
+        self._refusal_count += refusal_count
         self.request, self.fenced_sequence, self._send_at_s = None, None, -math.inf
         if self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
-        if self._refusal_count >= REFUSAL_LIMIT:
-            self._unresponsive_at_s = min(self._unresponsive_at_s, now_s)
-
-    def close_probe(self, now_s: float) -> None:
-        self.request, self._unresponsive_at_s = None, math.inf
-        self._send_at_s = now_s + self._settings.cycle_s / 3
+        self.is_unresponsive |= self._refusal_count >= REFUSAL_LIMIT
 
     def _compute_backoff(self, attempt_count: int, max_delay_s: float) -> float:
         delay_s = math.ldexp(INITIAL_RETRY_DELAY_S, min(attempt_count, 16))

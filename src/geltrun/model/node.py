@@ -42,6 +42,7 @@ class Instance:
     nonce: int  # differs between the runs of all of them
     index: int = 0  # of several that could take over, the lowest one does
     count: int = 1  # the slice's controllers in the inventory
+    was_leader: bool = False  # before this process restarted its core, as for a migration
 
 
 def strip_instance(name: str) -> str:

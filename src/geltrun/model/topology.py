@@ -5,14 +5,14 @@ has arcs ``2b`` and ``2b + 1``. So ``arc ^ 1`` is the reverse arc, and appending
 renumbers nothing.
 """
 
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
 from msgspec import UNSET, UnsetType
 
-from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 
@@ -177,6 +177,16 @@ class Topology:
     def find_outgoing_arcs(self, site: int) -> IntArray:
         """Return the arcs from ``site`` to its neighbours, ascending."""
         return np.flatnonzero((self.arc_tail == site) & (self.arc_head != site))
+
+    def find_reachable_sites(self, sources: Iterable[int], is_usable: BoolArray) -> BoolArray:
+        """Return whether arcs with ``is_usable[arc]`` lead from ``sources`` to each site."""
+        is_reachable = np.zeros(self.site_count, bool)
+        frontier: IntArray = np.fromiter(sources, np.int32)
+        while len(frontier):
+            is_reachable[frontier] = True
+            is_leaving = is_usable & is_reachable[self.arc_tail] & ~is_reachable[self.arc_head]
+            frontier = self.arc_head[is_leaving]
+        return is_reachable
 
     def _sum_by_arc(self, value: FloatArray) -> FloatArray:
         """``value`` is [link, direction]."""

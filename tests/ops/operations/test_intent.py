@@ -318,7 +318,7 @@ def write_and_lose_record(cluster, key, is_set):
     router.run_step(partial(router.core.receive_intent, write))
     stop_router(cluster, 2)
     for process in cluster.controllers[0]:
-        assert write.records[0] in process.core._database.intent_records
+        assert write.records[0] in process.core._link_state.database.intent_records
     cluster.machines[NodeId(Role.ROUTER, 2)].record = backup[2]
     cluster.start_router(2)
 
@@ -334,7 +334,7 @@ def test_controllers_discard_a_record_that_every_router_has_lost(cluster, key, w
     run_cycles(cluster, 2)
     database = cluster.routers[2].synchronizer.database
     for process in cluster.controllers[0]:
-        assert process.core._database.intent_records == database.intent_records
+        assert process.core._link_state.database.intent_records == database.intent_records
         assert process.core.is_frozen == (was_set and key == FREEZE)
     expected_links = frozenset([2] if was_set and key == LINK_DRAIN else [])
     assert {state.avoided_links for state in list_states(cluster)} == {expected_links}

@@ -264,9 +264,10 @@ class ControllerProcess(Process):
     def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
         super().__init__(cluster, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
-        self._read_schedule = ReadSchedule(cluster.settings)
 
     def start_core(self, build_controller: BuildController, now_s: float) -> None:
+        self._build_controller = build_controller
+        self._read_schedule = ReadSchedule(self.cluster.settings)
         config = self.cluster.deployment.build_controller_config(self.node.index)
         nonce = self.cluster.create_nonce(self.node)
         self.instance = Instance(
@@ -306,6 +307,9 @@ class ControllerProcess(Process):
     def _execute_step(self, step: Step, now_s: float) -> float:
         started_s = time.perf_counter()
         step(now_s)
+        if self.core.correct_clock(self.clock):
+            self.start_core(self._build_controller, now_s := self.read_clock())
+            self.read_telemetry(now_s)
         if self._get_read_deadline() < now_s + _TIMER_RESOLUTION_S:
             self.read_telemetry(now_s)
         for request in self.core.advance(now_s):

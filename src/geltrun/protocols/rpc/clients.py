@@ -102,7 +102,9 @@ async def fetch_controller_state(
     stub = operations_pb2_grpc.ControllerOperationsStub(channel)
     request = operations_pb2.GetFreezeRequest()
     response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
-    return ControllerState(response.is_frozen, response.software_version, response.deployment_id)
+    return ControllerState(
+        response.is_frozen, response.software_version, response.deployment_id, response.is_standby
+    )
 
 
 def get_causal_context(metadata: Iterable[Any] | None) -> bytes:

@@ -69,11 +69,13 @@ class GetFreezeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Freeze(_message.Message):
-    __slots__ = ("is_frozen", "software_version", "deployment_id")
+    __slots__ = ("is_frozen", "software_version", "deployment_id", "is_standby")
     IS_FROZEN_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
+    IS_STANDBY_FIELD_NUMBER: _ClassVar[int]
     is_frozen: bool
     software_version: str
     deployment_id: str
-    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ...) -> None: ...
+    is_standby: bool
+    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ..., is_standby: bool = ...) -> None: ...

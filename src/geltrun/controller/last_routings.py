@@ -1,0 +1,72 @@
+"""The routings that need no solve, for a frozen slice and until an instance's first result.
+
+A router without a known routing gets an *interim* one: its safe allowance with the forecast's
+candidate paths, which the headend fits to its traffic. See journal/late-first-start.md.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+from msgspec import UNSET
+
+from geltrun.model.arrays import BoolArray
+from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.messages import RouterReply
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import ForwardingKind, PolicyTable, Routing
+
+
+class LastRoutings:
+    def __init__(self, config: ControllerConfig) -> None:
+        self._config = config
+        self._term = 0
+        self._leaseless_sites: set[int] = set()  # empty or safe when fenced, and sent no plan since
+        self.by_site: Mapping[int, Routing] = {}  # replaced, never mutated
+
+    def record_sent(self, routings: Mapping[int, Routing], sites: set[int]) -> None:
+        self.by_site = {**self.by_site, **routings}
+        self._leaseless_sites -= sites
+
+    def record_fenced(self, reply: RouterReply, term: int) -> None:
+        """An empty router's routing may come from a restored store, so it is ignored."""
+        site, kind = reply.status.site, reply.status.kind
+        if term != self._term:  # Another instance may have installed other routings since.
+            self.by_site, self._term = {}, term
+        if kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
+            self._leaseless_sites.add(site)
+        if site not in self.by_site:
+            is_empty = kind is ForwardingKind.EMPTY
+            if routing := self._build_interim_routing(site) if is_empty else reply.routing:
+                self.by_site = {**self.by_site, site: routing}
+
+    def avoid_drained_sites(self, drained_sites: frozenset[int]) -> None:
+        """A drain does not wait for routings that are not in force, so these must not undo it."""
+        for site in self._leaseless_sites.intersection(self.by_site):
+            if self._find_transit_paths(
+                self.by_site[site].policies.paths, drained_sites - {site}
+            ).any():
+                routing = self._build_interim_routing(site, drained_sites - {site})
+                self.by_site = {**self.by_site, site: routing}
+
+    def _find_transit_paths(self, paths: PathSet, sites: frozenset[int]) -> BoolArray:
+        is_outgoing = np.isin(self._config.network.topology.arc_tail, list(sites))
+        return paths.sum_along_paths(is_outgoing.astype(np.float64)) > 0
+
+    def _build_interim_routing(
+        self, site: int, avoided_sites: frozenset[int] = frozenset()
+    ) -> Routing:
+        model = self._config.planning_model
+        pairs = np.flatnonzero(model.forecast.source == site)
+        rate_gbps, traffic_class = model.forecast.rate_gbps[pairs], model.forecast.traffic_class
+        if model.class_fraction is not UNSET:
+            rate_gbps = (rate_gbps * model.class_fraction[:, pairs]).T.ravel()
+            traffic_class = np.tile(np.arange(CLASS_COUNT, dtype=np.int8), len(pairs))
+            pairs = pairs.repeat(CLASS_COUNT)
+        paths = model.paths.select_demands(pairs)
+        paths = paths.select_paths(~self._find_transit_paths(paths, avoided_sites))
+        weight = np.ones(paths.path_count, np.uint32)
+        policies = PolicyTable(
+            model.forecast.target[pairs], rate_gbps, paths, weight, traffic_class
+        )
+        return Routing(policies, self._config.safe_allowances[site])

@@ -1,0 +1,157 @@
+"""Which routers an instance reaches, and whether it should take the slice over. No I/O.
+
+Every instance polls its routers. A leader's poll is also a *heartbeat*, if it reaches a quorum and
+that router answered the previous poll. Each reply states the age of the last heartbeat.
+
+A standby takes over only if it reaches a quorum, and either none of these routers has heartbeats,
+or it reaches more routers than the leader can. So instances do not alternate. Safety does not
+depend on this module.
+"""
+
+import math
+from collections.abc import Set
+from dataclasses import dataclass
+
+from geltrun.model.clock import PeerClocks
+from geltrun.model.deployment import ControllerConfig
+from geltrun.model.messages import Fence, RouterReply, RouterStatus
+from geltrun.model.node import Instance
+from geltrun.model.settings import ClusterSettings
+
+HEARTBEAT_INTERVAL_S = 2.0  # a third of a cycle in a slice without standbys
+HEARTBEAT_TIMEOUT_INTERVALS = 1.75
+MIN_POLL_INTERVAL_S = 0.5
+POLL_TIMEOUT_S = 1.0
+# The reason for a takeover must last this long, which lets a leader reach a restarted router.
+# By instance: each has time to see an earlier one's fences. Further instances use the last value.
+TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
+
+
+@dataclass
+class _Contact:
+    polled_at_s: float = -math.inf
+    poll_delay_s: float = 0.0
+    request_id: int = 0
+    was_heartbeat: bool = False  # the last poll
+    timeout_at_s: float = math.inf  # of the oldest unanswered poll
+    has_heartbeats: bool = True  # these two by the last reply
+    election_id: int = 0
+
+
+class RouterMonitor:
+    def __init__(
+        self, config: ControllerConfig, settings: ClusterSettings, instance: Instance
+    ) -> None:
+        self._config = config
+        self._interval_s = HEARTBEAT_INTERVAL_S if instance.count > 1 else settings.cycle_s / 3
+        self._takeover_delay_s = TAKEOVER_DELAYS_S[: instance.index + 1][-1]
+        self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
+        self.answering_sites = set(self._contacts)
+        self.takeover_at_s = math.inf
+        self.clocks = PeerClocks(settings.clock_error_s, len(self._contacts))
+        self.set_down_links(frozenset())
+
+    def is_quorum(self, sites: Set[int]) -> bool:
+        """Return whether ``sites`` are a majority, or include all that are connected."""
+        is_majority = 2 * len(sites) + (min(self._contacts) in sites) > len(self._contacts)
+        return is_majority or (
+            bool(sites) and self._contacts.keys() - sites <= self.disconnected_sites
+        )
+
+    def set_down_links(self, down_links: frozenset[int]) -> None:
+        """If links split the slice, find out at once which part still answers."""
+        topology = self._config.network.topology
+        self._is_live_arc = topology.compute_arc_capacity(down_links) > 0
+        self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
+        self._update_connectivity()
+        sites = sorted(self._reached_sites)
+        if not topology.find_reachable_sites(sites[:1], self._is_live_arc)[sites].all():
+            for site in sites:
+                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
+
+    def record_push(self, status: RouterStatus) -> None:
+        """A router that has reconnected or restarted is polled early."""
+        if status.site not in self.answering_sites or status.heartbeat_age_s == math.inf:
+            self._contacts[status.site].poll_delay_s = MIN_POLL_INTERVAL_S
+
+    def record_reply(self, reply: RouterReply, is_standby: bool, now_s: float) -> float:
+        """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
+        contact = self._contacts[reply.status.site]
+        remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
+        contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
+        if (reply.election_id, reply.request_id) != (0, contact.request_id):
+            return -math.inf
+        self.clocks.record_response(
+            reply.status.site, reply.status.clock_s - now_s, now_s - contact.polled_at_s
+        )
+        if reply.status.election_id > contact.election_id:
+            self.takeover_at_s = math.inf
+        contact.election_id = reply.status.election_id
+        if is_standby:  # It polls again when the heartbeat would time out.
+            interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
+            contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
+        return contact.polled_at_s
+
+    def advance(self, election_id: int, can_plan: bool, now_s: float) -> list[Fence]:
+        """Return the polls that are due. ``election_id`` is 0 on a standby."""
+        contacts, config = self._contacts.items(), self._config
+        answering_sites = {site for site, contact in contacts if now_s < contact.timeout_at_s}
+        if answering_sites != self.answering_sites:
+            for site in self.answering_sites - answering_sites:
+                self.clocks.discard_peer(site)
+            self.answering_sites = answering_sites
+            self._update_connectivity()
+        can_lead = can_plan and self.is_quorum(self._reached_sites)
+        if can_lead and not election_id and self._outreaches_leader():
+            self.takeover_at_s = min(self.takeover_at_s, now_s + self._takeover_delay_s)
+        else:
+            self.takeover_at_s = math.inf
+        polls = []
+        for site, contact in contacts:
+            active_id = election_id if can_lead and site in answering_sites else 0
+            if now_s >= contact.polled_at_s + contact.poll_delay_s or (
+                active_id and not contact.was_heartbeat
+            ):
+                contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
+                contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
+                contact.request_id, contact.was_heartbeat = contact.request_id + 1, bool(active_id)
+                polls.append(
+                    Fence(
+                        config.deployment_id,
+                        config.slice_index,
+                        site,
+                        0,
+                        request_id=contact.request_id,
+                        active_election_id=active_id,
+                    )
+                )
+        return polls
+
+    def compute_clock_correction(self) -> float:
+        """Return how far most routers' clocks are ahead, if that exceeds the tolerance."""
+        if any(self._contacts[site].timeout_at_s < math.inf for site in self.answering_sites):
+            return 0.0
+        step_s = self.clocks.compute_correction()
+        return step_s if abs(step_s) > self.clocks.tolerance_s else 0.0
+
+    def get_next_deadline(self) -> float:
+        return min(
+            self.takeover_at_s,
+            *(each.polled_at_s + each.poll_delay_s for each in self._contacts.values()),
+            *(self._contacts[site].timeout_at_s for site in self.answering_sites),
+        )
+
+    def _update_connectivity(self) -> None:
+        """A router is *disconnected* if no live links lead to it from one that answers."""
+        topology = self._config.network.topology
+        self._reached_sites = self.answering_sites & self._linked_sites
+        sources = self._reached_sites or self._linked_sites
+        self.is_connected = topology.find_reachable_sites(sources, self._is_live_arc)  # [site]
+        self.disconnected_sites = frozenset(s for s in self._contacts if not self.is_connected[s])
+
+    def _outreaches_leader(self) -> bool:
+        reached_count = len(self._reached_sites)
+        missed_count = sum(not self._contacts[site].has_heartbeats for site in self._reached_sites)
+        return (
+            missed_count == reached_count or reached_count > len(self._linked_sites) - missed_count
+        )

@@ -1,0 +1,80 @@
+"""The link-state database that a controller merges from its routers' statuses. No I/O.
+
+A router reports an entry before it has saved or flooded it, so every copy can be lost after a
+controller has read it. No router would supersede that entry, so the controller must discard it.
+"""
+
+from collections.abc import Iterable
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray
+from geltrun.model.intent import IntentRecord
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterStatus
+from geltrun.model.topology import Topology
+
+
+@dataclass
+class _BootReport:
+    first_received_at_s: float
+    clock_s: float
+    advertisements: tuple[Advertisement, ...] = ()
+
+
+class ReportedLinkState:
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
+        self._stored_intent: list[IntentRecord] = []
+        self.database = LinkStateDatabase(topology)
+
+    def merge_stored_intent(self, records: list[IntentRecord]) -> None:
+        self._stored_intent = records
+        self.database.merge_advertisements(records)
+
+    def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
+        """Return whether the database changed. ``requested_at_s`` is -inf for a pushed status."""
+        reports = self._reports.setdefault(status.site, {})
+        report = reports.setdefault(status.boot_nonce, _BootReport(now_s, status.clock_s))
+        if status.clock_s >= report.clock_s:
+            report.clock_s, report.advertisements = status.clock_s, status.advertisements
+        has_changed = bool(self.database.merge_advertisements(status.advertisements))
+        earlier_nonces = [
+            nonce
+            for nonce, each in reports.items()
+            if each is not report and each.first_received_at_s <= requested_at_s
+        ]
+        if earlier_nonces:
+            self._discard_boots(status, earlier_nonces)
+        return has_changed or bool(earlier_nonces)
+
+    def may_reach(self, sources: Iterable[int], targets: Iterable[int], generation_id: int) -> bool:
+        """Return False if each path leaves a router that knows the generation by a down bundle."""
+        topology = self._topology
+        is_open = np.ones(topology.arc_count, bool)
+        for entry in self.database.advertisements.values():
+            if isinstance(entry, LinkAdvertisement) and generation_id in entry.generation_ids:
+                is_open &= self._find_live_arcs([entry]) | (topology.arc_tail != entry.origin)
+        return bool(topology.find_reachable_sites(sources, is_open)[list(targets)].any())
+
+    def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
+        """A router that reaches at most half of the sites can lack a confirmed intent record."""
+        reports, is_live = self._reports[status.site], self._find_live_arcs(status.advertisements)
+        has_majority = self._topology.find_reachable_sites([status.site], is_live).mean() > 0.5
+        for nonce in nonces:
+            entries = reports[nonce].advertisements
+            reports[nonce].advertisements = tuple(e for e in entries if isinstance(e, IntentRecord))
+            if has_majority or not reports[nonce].advertisements:
+                del reports[nonce]
+        boots = (boot for each in self._reports.values() for boot in each.values())
+        self.database = LinkStateDatabase(self._topology)
+        self.database.merge_advertisements(
+            [*self._stored_intent, *(entry for boot in boots for entry in boot.advertisements)]
+        )
+
+    def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
+        database = LinkStateDatabase(self._topology)
+        database.merge_advertisements(advertisements)
+        return self._topology.compute_arc_capacity(database.link_state.down_links) > 0

@@ -1,0 +1,117 @@
+"""Several instances of one slice's controller."""
+
+import random
+
+import pytest
+
+from geltrun.model.events import LeadershipChanged, PlanSent, RolloutFinished
+from geltrun.model.node import NodeId, Role
+from tests.controller.scripted_cluster import (
+    CONTROLLER,
+    list_bridge_cycles,
+    list_events,
+    run_cycles,
+    run_seconds,
+    start_cluster,
+)
+
+SITES = (2, 3, 4, 5, 6)
+
+
+def list_leaders(cluster):
+    running = (each for each in cluster.controllers[0] if not each.is_paused)
+    return sorted(each.node.instance for each in running if not each.core.is_standby)
+
+
+def count_takeovers(cluster):
+    return sum(not event.is_standby for event in list_events(cluster, LeadershipChanged))
+
+
+def find_last_sender(cluster, site):
+    """Return the name of the instance whose plan the router holds."""
+    status = cluster.routers[site].status
+    return next(
+        writer
+        for _, writer, event in cluster.history
+        if isinstance(event, PlanSent)
+        and (event.headend, event.election_id, event.version)
+        == (site, status.election_id, status.version)
+    )
+
+
+def block_messages(cluster, instance, sites, to_routers=True, from_routers=True):
+    controller = NodeId(Role.CONTROLLER, 0, instance)
+    for router in (NodeId(Role.ROUTER, site) for site in sites):
+        cluster.environment.blocked_channels += [(controller, router)] * to_routers
+        cluster.environment.blocked_channels += [(router, controller)] * from_routers
+
+
+FAULTS = {
+    "kill": lambda cluster: cluster.stop_controller(cluster.find_controller(CONTROLLER)),
+    "pause": lambda cluster: cluster.find_controller(CONTROLLER).set_paused(True),
+    "partition": lambda cluster: block_messages(cluster, 0, SITES),
+    "lost requests": lambda cluster: block_messages(cluster, 0, SITES, from_routers=False),
+    "lost replies": lambda cluster: block_messages(cluster, 0, SITES, to_routers=False),
+    "most routers": lambda cluster: block_messages(cluster, 0, SITES[:3]),
+    "one router": lambda cluster: block_messages(cluster, 0, SITES[-1:]),
+}
+
+
+def test_first_instance_leads_without_interruption():
+    cluster = start_cluster(len(SITES), instance_count=3)
+    run_cycles(cluster, 2)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([0], 1)
+    writers = {writer for _, writer, event in cluster.history if isinstance(event, RolloutFinished)}
+    assert writers == {"controller-0"}
+
+
+@pytest.mark.parametrize("fault", FAULTS)
+@pytest.mark.parametrize("delay_s", [0.0, 0.7, 1.4])
+def test_standby_installs_plans_within_10_s_and_keeps_the_slice(fault, delay_s):
+    cluster = start_cluster(len(SITES), instance_count=2)
+    run_seconds(cluster, delay_s)
+    FAULTS[fault](cluster)
+    run_seconds(cluster, 10)
+    assert {find_last_sender(cluster, site) for site in SITES} == {"controller-0-1"}
+
+    run_seconds(cluster, 60)
+    cluster.environment.blocked_channels.clear()
+    if process := cluster.find_controller(CONTROLLER):
+        process.set_paused(False)
+    else:
+        cluster.start_controller(cluster.machines[CONTROLLER])
+    run_cycles(cluster, 0.5)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
+    assert list_bridge_cycles(cluster) == [5, 5, 5]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_instances_do_not_alternate_in_a_partial_partition(seed):
+    cluster, generator = start_cluster(len(SITES), instance_count=3), random.Random(seed)
+    blocked_counts = [generator.randint(1, 3) for _ in range(3)]
+    for instance, site_count in enumerate(blocked_counts):
+        for site in generator.sample(SITES, site_count):
+            directions = generator.choice([(True, True), (True, False), (False, True)])
+            block_messages(cluster, instance, [site], *directions)
+    run_seconds(cluster, 20)
+    takeover_count = count_takeovers(cluster)
+    run_cycles(cluster, 0.7)
+    assert count_takeovers(cluster) == takeover_count
+    renewed_count = sum(router.status.bridge_at_s > 1400 for router in cluster.routers.values())
+    assert (renewed_count >= 3) == (min(blocked_counts) < 3)
+
+
+def test_restart_of_a_router_causes_no_takeover():
+    cluster = start_cluster(len(SITES), instance_count=2)
+    cluster.stop_router(4)
+    run_seconds(cluster, 30)
+    cluster.start_router(4)
+    run_seconds(cluster, 30)
+    assert count_takeovers(cluster) == 1
+
+
+def test_leader_without_telemetry_yields_before_the_leases_end():
+    cluster = start_cluster(len(SITES), instance_count=2)
+    cluster.find_controller(CONTROLLER).core.receive_telemetry = lambda *_: None
+    run_cycles(cluster, 2)
+    assert (list_leaders(cluster), list_bridge_cycles(cluster)) == ([1], [6, 6, 6])
