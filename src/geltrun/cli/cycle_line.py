@@ -28,7 +28,7 @@ def print_cycle_line(
     loads: dict[int, LinkLoadChanged] = {}
     latency_s: dict[int, float] = {}
     stopped_sites = _find_stopped_sites(directory, settings.compute_settled_time(cycle))
-    for node in list_nodes(network):
+    for node in list_nodes(network, scenario.controllers_per_slice):
         if node.role is Role.ROUTER and node.index in stopped_sites:
             continue
         event_types = ForwardingChanged, LinkLoadChanged, RolloutFinished

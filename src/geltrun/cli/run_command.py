@@ -40,13 +40,15 @@ def run_command(arguments: argparse.Namespace) -> int:
     directory, network = run.run_directory, run.deployment.network
     cycle_s = arguments.cycle_seconds or choose_cycle_seconds(run.scenario)
     run.write_cluster_files(cycle_s)
+    instance_count = run.scenario.controllers_per_slice
     print(
-        f"Starting {network.topology.site_count} routers, {network.slice_count} controllers and"
+        f"Starting {network.topology.site_count} routers,"
+        f" {instance_count * network.slice_count} controllers and"
         f" {network.slice_count} replayers for {run.cycle_count} cycles of {cycle_s:g} s",
         flush=True,
     )
     on_cycle_end = partial(print_cycle_line, directory, run.scenario, network)
-    asyncio.run(run_local_cluster(directory, on_cycle_end))
+    asyncio.run(run_local_cluster(directory, on_cycle_end, instance_count))
     return print_report(evaluate_run(directory, arguments.trace), show_cycles=False)
 
 

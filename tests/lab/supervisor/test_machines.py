@@ -30,7 +30,7 @@ HEADER = "node,host,port,data_directory\n"
 def configure_cluster(write_ring_scenario, tmp_path):
     with reserve_loopback_ports(NODES) as reserved:
 
-        def configure_hosts(hosts):
+        def configure_hosts(hosts, start_delay_s=6):
             rows = [
                 f"{node},{hosts[node.index % 2]},{reserved.get_entry(node).port},data/{node}\n"
                 for node in NODES
@@ -38,7 +38,7 @@ def configure_cluster(write_ring_scenario, tmp_path):
             (tmp_path / "inventory.csv").write_text(HEADER + "".join(rows))
             arguments = ["configure", write_ring_scenario(300), "--output", tmp_path / "cluster"]
             arguments += ["--inventory", tmp_path / "inventory.csv"]
-            arguments += ["--cycle-seconds", 1.5, "--start-delay", 6]
+            arguments += ["--cycle-seconds", 1.5, "--start-delay", start_delay_s]
             assert run_command(*arguments) == 0
             return tmp_path / "cluster"
 
@@ -95,6 +95,17 @@ def test_node_that_cannot_restart_stops_no_other_node(configure_cluster):
         store_path.rmdir()
         wait_until(lambda: len(list_events(cluster, "router-0", RouterStarted)) == 2)
         assert process_ids.items() <= read_process_ids(cluster).items()
+
+
+def test_node_that_cannot_load_after_a_reboot_stops_no_other_node(configure_cluster):
+    cluster = configure_cluster(["127.0.0.2", "127.0.0.2"], start_delay_s=0.001)
+    store_path = cluster / "data/router-0/store.sqlite"
+    store_path.mkdir(parents=True)
+    with start_command("start", cluster, "--host", "127.0.0.2") as machine:
+        wait_until(lambda: list_events(cluster, "router-1", PlanAccepted) or machine.poll())
+        assert machine.poll() is None
+        store_path.rmdir()
+        wait_until(lambda: list_events(cluster, "router-0", PlanAccepted))
 
 
 def test_controller_syncs_its_event_log(configure_cluster, tmp_path, monkeypatch):

@@ -15,8 +15,10 @@ from geltrun.model.events import (
     ControllerStarted,
     FaultChanged,
     ForwardingChanged,
+    LeadershipChanged,
     LinkStatusChanged,
     PlanAccepted,
+    PlanAcknowledged,
     RouterStarted,
 )
 from geltrun.model.formatting import format_number
@@ -66,6 +68,36 @@ def test_every_fault_kind_takes_effect_and_breaks_no_safety_promise(write_ring_s
     for router, expected in (("router-1", [True, True]), ("router-4", [True, False])):
         assert [event.has_store for event in list_events(output, router, RouterStarted)] == expected
     assert read_process_ids(output) == {}
+
+
+def run_scenario(scenario, output, cycle_s):
+    """Return the report of a run that breaks no safety promise."""
+    with start_command("run", scenario, "--output", output, "--cycle-seconds", cycle_s) as run:
+        text = run.communicate()[0]
+    assert run.returncode in (0, 1), text  # Throughput depends on this machine's speed.
+    report = json.loads((output / "report.json").read_text())
+    for name in ("durability", "overload", "fallback"):
+        assert report["promises"][name]["status"] != "violated", text
+    return report
+
+
+def test_standby_repairs_a_cut_while_the_first_controller_is_out(write_ring_scenario, tmp_path):
+    faults = [
+        Fault(FaultKind.CONTROLLER_KILL, 0, 1),
+        Fault(FaultKind.CONTROLLER_PARTITION, 1, 1, 4),
+        *(Fault(FaultKind.LINK_DOWN, link, 1, offset_s=30) for link in (0, 6)),
+    ]
+    output = tmp_path / "output"
+    report = run_scenario(
+        write_ring_scenario(6, faults, controllers_per_slice=2), output, cycle_s=4
+    )
+    for index in 0, 1:
+        standby = f"controller-{index}-1"
+        assert not list_events(output, standby, LeadershipChanged)[-1].is_standby
+        sites = {event.headend for event in list_events(output, standby, PlanAcknowledged)}
+        assert sites == set(read_network(output / "deployment").find_slice_sites(index))
+    assert list_events(output, "controller-1", LeadershipChanged)[-1].is_standby
+    assert report["cycles"][-1]["delivered_gbps"] == pytest.approx(300, rel=0.01)
 
 
 def test_traffic_and_faults_change_inside_a_cycle(write_ring_scenario, tmp_path):

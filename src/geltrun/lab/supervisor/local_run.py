@@ -3,7 +3,6 @@
 import asyncio
 import os
 import socket
-import time
 from collections import defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from contextlib import ExitStack, contextmanager
@@ -11,6 +10,7 @@ from dataclasses import dataclass, replace
 
 import psutil
 
+from geltrun.clock import node_clock
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.node import NodeId, Role
@@ -34,19 +34,21 @@ class ResourceUsage:
     cpu_s: float = 0.0  # of the processes alive at the end
 
 
-async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
+async def run_local_cluster(
+    directory: RunDirectory, on_cycle_end: Callable[[int], None], controllers_per_slice: int = 1
+) -> None:
     """Run the prepared ``directory``, and set the epoch in its manifest."""
     raise_descriptor_limit()
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
 
     def set_epoch(router_load_s: float) -> None:
         connect_time_s = _estimate_connect_time(network.topology.arc_count, router_load_s)
-        epoch_s = time.time() + connect_time_s + 2 * manifest.settings.clock_error_s
+        epoch_s = node_clock.read_time() + connect_time_s + 2 * manifest.settings.clock_error_s
         settings = replace(manifest.settings, epoch_s=epoch_s)
         directory.write_manifest(replace(manifest, settings=settings))
 
     usage: dict[Role, ResourceUsage] = defaultdict(ResourceUsage)
-    nodes = list_nodes(network)
+    nodes = list_nodes(network, controllers_per_slice)
     # An inventory without this log marks a configured cluster, which no later run may replace.
     directory.log_directory.mkdir(exist_ok=True)
     directory.get_event_log_path(RUN_SUPERVISOR_NAME).touch()
@@ -57,8 +59,10 @@ async def run_local_cluster(directory: RunDirectory, on_cycle_end: Callable[[int
         async with supervise_nodes(options, RUN_SUPERVISOR_NAME, set_epoch) as supervisor:
             settings = directory.read_manifest().settings
             reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
-            while (cycle := settings.get_cycle(time.time())) < manifest.cycle_count:
-                await asyncio.sleep(settings.get_cycle_start(max(cycle, 0) + 1) - time.time())
+            while (cycle := settings.get_cycle(node_clock.read_time())) < manifest.cycle_count:
+                await asyncio.sleep(
+                    settings.get_cycle_start(max(cycle, 0) + 1) - node_clock.read_time()
+                )
                 await asyncio.to_thread(_sample_usage, supervisor.get_process_ids(), usage)
     await reporter
     write_json(usage, directory.resource_usage_path)
@@ -74,7 +78,7 @@ def _estimate_connect_time(arc_count: int, router_load_s: float) -> float:
 async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], None]) -> None:
     manifest = directory.read_manifest()
     for cycle in range(manifest.cycle_count):
-        await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - time.time())
+        await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - node_clock.read_time())
         await asyncio.to_thread(on_cycle_end, cycle)
 
 

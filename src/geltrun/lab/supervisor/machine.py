@@ -8,21 +8,23 @@ from collections import defaultdict
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import ExitStack, asynccontextmanager, closing, suppress
 from dataclasses import dataclass, field, replace
-from multiprocessing.connection import Connection
+from multiprocessing import connection
 from multiprocessing.process import BaseProcess
 
 import psutil
 
+from geltrun.clock import node_clock
 from geltrun.lab.emulator.fault_schedule import get_fault_node, list_fault_changes
+from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
 from geltrun.model.events import FaultChanged, NodesStopped
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.node.context import STORE_FILE_NAME
-from geltrun.node.entry import NodeOptions
+from geltrun.node.entry import NodeOptions, is_before_first_cycle
 from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
@@ -31,11 +33,12 @@ from geltrun.storage.run_directory import RunDirectory, write_json
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
 MIN_START_INTERVAL_S = 0.5
 PAUSE_POLL_INTERVAL_S = {Role.CONTROLLER: 0.1, Role.ROUTER: 0.5}
-# This many failed starts in a row end the run if they began before cycle 0. Later the node is
-# retried without limit, because ending the run would stop the nodes of other slices too.
+# This many failed starts in a row end the run, but only before cycle 0. Later the node is retried
+# without limit, because ending the run would stop the nodes of other slices too.
 MAX_FAILED_STARTS = 3
 MIN_UPTIME_S = 30.0
-KILLING_FAULTS = {FaultKind.CONTROLLER_KILL, FaultKind.ROUTER_RESTART, FaultKind.ROUTER_DISK_LOSS}
+KILL_TIMEOUT_S = 0.2
+KILLING_FAULTS = {FaultKind.CONTROLLER_KILL, *ROUTER_CRASHES}
 EXIT_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_KILL, Role.ROUTER: FaultKind.ROUTER_RESTART}
 PAUSE_FAULTS = {Role.CONTROLLER: FaultKind.CONTROLLER_PAUSE, Role.ROUTER: FaultKind.ROUTER_PAUSE}
 
@@ -48,11 +51,15 @@ logger = logging.getLogger(__name__)
 @dataclass
 class _Child:
     options: NodeOptions
-    rogue_faults: tuple[Fault, ...]
+    faults: list[Fault]
     proxy: PartitionProxy
     process: BaseProcess | None = None
     active_faults: set[FaultKind] = field(default_factory=set)
     is_restartable: asyncio.Event = field(default_factory=asyncio.Event)
+
+    @property
+    def is_paused(self) -> bool:
+        return not self.active_faults.isdisjoint(PAUSE_FAULTS.values())
 
 
 @asynccontextmanager
@@ -104,14 +111,20 @@ class Supervisor:
             child = await self._add_child(options)
             barrier, child_barrier = multiprocessing.Pipe()
             with child_barrier:
-                child.process = self._group.start_node(
-                    child.options, child_barrier, child.rogue_faults
-                )
+                child.process = self._group.start_node(child.options, child_barrier, child.faults)
             barriers.append(barrier)
             if on_loaded is None:
                 barrier.send(None)
+        failure_count = 0
         for options, barrier in zip(nodes, barriers, strict=True):
-            await _wait_until_loaded(options, barrier)
+            if not await _wait_until_loaded(barrier):
+                failure_count += 1
+                if (
+                    on_loaded
+                    or failure_count == len(nodes)
+                    or is_before_first_cycle(self._directory)
+                ):
+                    raise _build_start_error(options)
             if options.node.role is Role.ROUTER:
                 router_load_s = time.monotonic() - started_at_s
         if on_loaded is not None:
@@ -124,7 +137,7 @@ class Supervisor:
         async with asyncio.TaskGroup() as tasks:
             for child in self._children:
                 tasks.create_task(self._restart_on_exit(child))
-                if child.options.node in self._node_faults:
+                if child.faults:
                     tasks.create_task(self._inject_faults(child))
                 if child.options.node.role in PAUSE_FAULTS:
                     tasks.create_task(self._report_external_pauses(child))
@@ -141,7 +154,7 @@ class Supervisor:
         processes = [child.process for child in self._children if child.process]
         for process in processes:
             process.kill()
-        stopped_at_s = time.time()
+        stopped_at_s = node_clock.read_time()
         for process in processes:
             process.join()
         self._event_log.append(NodesStopped(stopped_at_s))
@@ -152,8 +165,7 @@ class Supervisor:
 
     async def _add_child(self, options: NodeOptions) -> _Child:
         faults = self._node_faults.get(options.node, [])
-        rogue_faults = tuple(f for f in faults if f.kind is FaultKind.CONTROLLER_ROGUE)
-        child = _Child(options, rogue_faults, PartitionProxy())
+        child = _Child(options, faults, PartitionProxy())
         self._children.append(child)
         if any(fault.kind is FaultKind.CONTROLLER_PARTITION for fault in faults):
             sites = self._network.find_slice_sites(options.node.index)
@@ -165,7 +177,7 @@ class Supervisor:
 
     async def _restart_on_exit(self, child: _Child) -> None:
         node, failed_start_count = child.options.node, 0
-        is_first_start = time.time() < self._directory.read_manifest().settings.epoch_s
+        epoch_s = self._directory.read_manifest().settings.epoch_s
         while process := child.process:
             started_at_s = time.monotonic()
             await wait_until_readable(process.sentinel)
@@ -178,16 +190,14 @@ class Supervisor:
                 uptime_s = time.monotonic() - started_at_s
                 has_failed = exit_code > 0 and uptime_s < MIN_UPTIME_S
                 failed_start_count = failed_start_count + 1 if has_failed else 0
-                is_first_start &= has_failed
-                if is_first_start and failed_start_count == MAX_FAILED_STARTS:
+                if failed_start_count == MAX_FAILED_STARTS and node_clock.read_time() < epoch_s:
                     raise _build_start_error(child.options)
                 await self._delay_restart(node, failed_start_count, uptime_s)
-            is_first_start &= is_external
             while child.active_faults & KILLING_FAULTS:
                 child.is_restartable.clear()
                 await child.is_restartable.wait()
-            child.process = self._group.start_node(child.options, None, child.rogue_faults)
-            if FaultKind.CONTROLLER_PAUSE in child.active_faults:
+            child.process = self._group.start_node(child.options, None, child.faults)
+            if child.is_paused:
                 _set_paused(child, is_paused=True)
             self._write_process_list()
 
@@ -205,20 +215,24 @@ class Supervisor:
         # After a reboot, the faults that started earlier are not repeated.
         faults = [
             fault
-            for fault in self._node_faults[node]
-            if settings.get_time(fault.start_cycle, fault.offset_s) > time.time()
+            for fault in child.faults
+            if settings.get_time(fault.start_cycle, fault.offset_s) > node_clock.read_time()
         ]
         for change in list_fault_changes(faults, settings):
-            await asyncio.sleep(change.time_s - time.time())
+            await asyncio.sleep(change.time_s - node_clock.read_time())
             kind = change.fault.kind
+            if kind is FaultKind.CLOCK_STEP:
+                step_s = change.fault.step_s
+                HostFaults(child.options).step_wall_clock(step_s if change.is_active else -step_s)
+                continue
             self._log_fault(kind, node, change.is_active, is_external=False)
             child.active_faults ^= {kind}
             if kind is FaultKind.CONTROLLER_PARTITION:
                 child.proxy.set_cut(change.is_active)
-            elif kind is FaultKind.CONTROLLER_PAUSE:
+            elif kind in PAUSE_FAULTS.values():
                 _set_paused(child, change.is_active)
             elif kind in KILLING_FAULTS and change.is_active:
-                _kill_child(child, loses_disk=kind is FaultKind.ROUTER_DISK_LOSS)
+                _kill_child(child, kind)
             elif kind in KILLING_FAULTS:
                 child.is_restartable.set()
 
@@ -227,7 +241,7 @@ class Supervisor:
         while True:
             await asyncio.sleep(PAUSE_POLL_INTERVAL_S[node.role])
             is_paused = False
-            if child.process and FaultKind.CONTROLLER_PAUSE not in child.active_faults:
+            if child.process and not child.is_paused:
                 with suppress(psutil.NoSuchProcess):
                     is_paused = psutil.Process(child.process.pid).status() == psutil.STATUS_STOPPED
             if is_paused != was_paused:
@@ -235,7 +249,10 @@ class Supervisor:
             was_paused = is_paused
 
     def _log_fault(self, kind: FaultKind, node: NodeId, is_active: bool, is_external: bool) -> None:
-        self._event_log.append(FaultChanged(time.time(), kind, node.index, is_active, is_external))
+        event = FaultChanged(
+            node_clock.read_time(), kind, node.index, is_active, is_external, node.instance
+        )
+        self._event_log.append(event)
 
     def _write_process_list(self) -> None:
         site_names = self._network.topology.site_names
@@ -257,12 +274,14 @@ class Supervisor:
             logger.warning("cannot write %s: %s", path, error)
 
 
-async def _wait_until_loaded(options: NodeOptions, barrier: Connection) -> None:
+async def _wait_until_loaded(barrier: connection.Connection) -> bool:
+    """Return False if the node exited instead."""
     await wait_until_readable(barrier.fileno())
     try:
         barrier.recv()
     except (EOFError, ConnectionResetError):
-        raise _build_start_error(options) from None
+        return False
+    return True
 
 
 def _build_start_error(options: NodeOptions) -> RunError:
@@ -271,11 +290,14 @@ def _build_start_error(options: NodeOptions) -> RunError:
     return RunError(f"{options.node} cannot start; {log_path} ends with:\n{last_lines}")
 
 
-def _kill_child(child: _Child, loses_disk: bool) -> None:
+def _kill_child(child: _Child, kind: FaultKind) -> None:
     if child.process:
         child.process.kill()
+        connection.wait([child.process.sentinel], KILL_TIMEOUT_S)  # for its last write
         child.process = None
-    if loses_disk:
+    if kind is FaultKind.ROUTER_POWER_LOSS:
+        HostFaults(child.options).discard_unsynced_writes()
+    elif kind is FaultKind.ROUTER_DISK_LOSS:
         for path in child.options.data_directory.glob(f"{STORE_FILE_NAME}*"):
             path.unlink()
 

@@ -16,10 +16,11 @@ from collections.abc import Sequence
 from multiprocessing.connection import Connection
 from multiprocessing.process import BaseProcess
 
+from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
-from geltrun.model.scenario import Fault
+from geltrun.model.scenario import Fault, FaultKind
 from geltrun.node.entry import NodeOptions, run_node
 
 NODE_LOG_NAME = "node.log"
@@ -43,12 +44,12 @@ class ProcessGroup:
         self,
         options: NodeOptions,
         barrier: Connection | None = None,
-        rogue_faults: Sequence[Fault] = (),
+        faults: Sequence[Fault] = (),
     ) -> BaseProcess:
         """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
         process = self._context.Process(
             target=_run_child,
-            args=(options, self._load_role, self._group_id, barrier, rogue_faults),
+            args=(options, self._load_role, self._group_id, barrier, faults),
             name=str(options.node),
         )
         process.start()
@@ -90,12 +91,16 @@ def _run_child(
     load_role: RoleLoader,
     group_id: int,
     barrier: Connection | None,
-    rogue_faults: Sequence[Fault],
+    faults: Sequence[Fault],
 ) -> None:
     os.setpgid(0, group_id)
     if options.node.role is Role.ROUTER:
         os.nice(ROUTER_NICENESS)
     options.data_directory.mkdir(parents=True, exist_ok=True)
+
+    if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
+        HostFaults(options).intercept_system_calls()
+    rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
 
     def wait_for_start() -> None:
         if barrier is not None:

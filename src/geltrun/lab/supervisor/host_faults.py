@@ -1,0 +1,51 @@
+"""Emulates a step of the wall clock and a power loss for one node of a machine that has neither.
+
+The supervisor and the node's process share two files in the node's data directory.
+"""
+
+import os
+import time
+from pathlib import Path
+
+from geltrun.clock import node_clock
+from geltrun.node.context import STORE_FILE_NAME
+from geltrun.node.entry import NodeOptions
+from geltrun.storage.run_directory import read_json, write_json
+from geltrun.storage.store import forget_boot
+
+
+class HostFaults:
+    def __init__(self, options: NodeOptions) -> None:
+        self._store_path = options.data_directory / STORE_FILE_NAME
+        self._log_path = options.directory.get_event_log_path(options.node)
+        self._clock_offset_path = options.data_directory / "wall-clock-offset.json"
+        self._synced_size_path = options.data_directory / "synced-log-size.json"
+
+    def step_wall_clock(self, step_s: float) -> None:
+        write_json(_read_number(self._clock_offset_path) + step_s, self._clock_offset_path)
+
+    def discard_unsynced_writes(self) -> None:
+        """Call this once the node's process has exited."""
+        forget_boot(self._store_path)
+        if self._log_path.exists():
+            os.truncate(self._log_path, int(_read_number(self._synced_size_path)))
+
+    def intercept_system_calls(self) -> None:
+        """Call this in the node's process, before it starts."""
+        read_time, sync_file = time.time, os.fsync
+
+        def read_wall_clock() -> float:
+            return _read_number(self._clock_offset_path) + read_time()
+
+        def sync_and_record_size(descriptor: int) -> None:
+            status = os.fstat(descriptor)
+            sync_file(descriptor)
+            if self._log_path.exists() and os.path.samestat(status, self._log_path.stat()):
+                write_json(status.st_size, self._synced_size_path)
+
+        time.time = node_clock.read_wall_clock = read_wall_clock
+        os.fsync = sync_and_record_size  # type: ignore[assignment]  # callers pass descriptors
+
+
+def _read_number(path: Path) -> float:
+    return read_json(path, float) if path.exists() else 0.0
