@@ -6,7 +6,7 @@ import shutil
 import signal
 import threading
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
 from dataclasses import replace
 from functools import partial
 
@@ -30,15 +30,16 @@ from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import drain, impact
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
-from tests.commands import list_events, run_command, start_command, wait_until
+from tests.commands import list_events, read_view, run_command, start_command, wait_until
 from tests.topologies import build_topology
 
 # A ring of sites 0 to 3, with site 4 attached to 0 and 1.
 LINKS = [(site, (site + 1) % 4, 400, 1) for site in range(4)] + [(4, 0, 400, 1), (4, 1, 2, 1)]
 SITE_COUNT = 5
 PAIR_GBPS = 1.0
-# It runs from its own copy of the cluster directory, as on another machine.
+# They run from their own copy of the cluster directory, as on another machine.
 REMOTE_ROUTER = "router-2"
+REMOTE_STANDBY = "controller-0-1"
 
 
 class Cluster:
@@ -48,7 +49,7 @@ class Cluster:
         self.processes = {}
 
     def get_directory(self, node):
-        return self.root / "remote" if node == REMOTE_ROUTER else self.directory
+        return self.root / "remote" if node in (REMOTE_ROUTER, REMOTE_STANDBY) else self.directory
 
     def start_node(self, node):
         command = start_command("node", self.get_directory(node), node)
@@ -72,9 +73,8 @@ class Cluster:
         wait_until(lambda: np.all(count_plans() > counts + 2), 60)
 
 
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory):
-    root = tmp_path_factory.mktemp("routine")
+@contextmanager
+def start_cluster(root, controllers_per_slice=1):
     source, target = np.array(np.nonzero(1 - np.eye(SITE_COUNT)), np.int32)
     traffic, history = (
         TrafficSeries(source, target, np.full((row_count, len(source)), PAIR_GBPS), 0.0, 300.0)
@@ -82,7 +82,7 @@ def cluster(tmp_path_factory):
     )
     write_scenario(Scenario(build_topology(LINKS), traffic, history, 1), root / "scenario")
     assert run_command("provision", root / "scenario", root / "first") == 0
-    nodes = list_nodes(read_network(root / "first"))
+    nodes = list_nodes(read_network(root / "first"), controllers_per_slice)
     with ExitStack() as stack:
         entries = stack.enter_context(reserve_loopback_ports(nodes)).entries
         rows = [f"{node},127.0.0.1,{entry.port},nodes/{node}\n" for node, entry in entries.items()]
@@ -95,6 +95,12 @@ def cluster(tmp_path_factory):
         for node in entries:
             cluster.start_node(node)
         cluster.wait_for_plans()
+        yield cluster
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with start_cluster(tmp_path_factory.mktemp("routine")) as cluster:
         yield cluster
 
 
@@ -329,3 +335,18 @@ def test_shares_switch_both_ways(cluster, run_operation):
         assert mode in run_operation(f"shares CLUSTER {mode}")
         cluster.wait_for_plans()
         wait_until(lambda: cluster.get_reading(3).delivered_gbps > 3.99, 25)
+
+
+def test_a_standby_on_another_machine_takes_over_after_a_circuit_change(tmp_path, capsys):
+    def read_controller():
+        [row] = read_view(capsys, "status", cluster.directory)["slices"]
+        return row["controller"], row["leader"]
+
+    with start_cluster(tmp_path, controllers_per_slice=2) as cluster:
+        assert run_command("circuit", "resize", cluster.directory, 0, "--capacity-gbps", 800) == 0
+        cluster.stop_node("controller-0")
+        cluster.wait_for_plans()
+        wait_until(lambda: read_controller() == ("up", REMOTE_STANDBY), 25)
+        assert run_command("migrate", "status", cluster.directory) == 0
+        assert run_command("drain", cluster.directory, "--link", 2) == 0
+        assert "no controller" not in capsys.readouterr().out

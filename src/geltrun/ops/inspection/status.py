@@ -23,6 +23,7 @@ MemberState = Literal["up", "drained", "down", "retired"]
 class SliceRow:
     slice: int
     controller: str  # "up", "frozen" or "unreachable"
+    leader: str | None  # the controller that is no standby; only a poll has it
     routers: dict[str, int]  # by lease state, or "unreachable"
     plan_age_cycles: int | None  # of the oldest plan in force; a freeze renews only its lease
     lease_remaining_s: float | None  # until the first router falls back
@@ -254,13 +255,15 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
             age_cycles = None
         else:
             age_cycles = max(age_cycles, snapshot.cycle - settings.get_cycle(frozen_at_s))
-    has_response = any(node.index == slice_index for node in snapshot.controllers)
-    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors and not has_response:
+    controllers = [node for node in snapshot.controllers if node.index == slice_index]
+    leaders = [str(node) for node in controllers if not snapshot.controllers[node].is_standby]
+    if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors and not controllers:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
     return SliceRow(
         slice_index,
         controller_state,
+        ", ".join(leaders) or None,
         dict(state_counts),
         age_cycles,
         remaining_s,
