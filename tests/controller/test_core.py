@@ -180,6 +180,14 @@ def test_controller_that_starts_with_a_wrong_clock_renews_the_leases_within_5_s(
     assert list_bridge_cycles(cluster) == [5, 5, 5]
 
 
+def test_controller_corrects_an_error_that_only_one_router_can_detect():
+    cluster = build_cluster(3)
+    cluster.environment.clock_offsets_s = {CONTROLLER: -1.9, LAST_ROUTER: 0.5}
+    cluster.start_nodes()
+    run_seconds(cluster, 5)
+    assert list_bridge_cycles(cluster) == [4, 4, 4]
+
+
 def test_solver_failure_renews_no_lease(monkeypatch):
     def fail_planning(*_):
         raise PlanningError("planted")

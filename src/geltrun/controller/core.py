@@ -30,7 +30,7 @@ from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ROUNDING_MARGIN, ReservationTable
 from geltrun.controller.rollout import Rollout
 from geltrun.controller.scheduler import PlanningScheduler
-from geltrun.controller.session import REFUSAL_LIMIT, RouterSession
+from geltrun.controller.session import RouterSession
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
@@ -272,13 +272,14 @@ class Controller:
                 "the clock of router-%d is %+.3f s off", site, reply.status.clock_s - now_s
             )
             self._reservation_table.record_clock_fault(reply)
-            session.close_refused(now_s, REFUSAL_LIMIT)
+            self._monitor.expedite_polls()
+            session.close_clock_fault(now_s)
             return
         if reply.refusal:
             logger.info("router-%d refused a request (%s): %s", site, reply.refusal, reply.detail)
             # The next fence names the election ID that this one failed to name.
             is_outdated = reply.refusal is Refusal.FENCED and not isinstance(request, Plan)
-            session.close_refused(now_s, refusal_count=0 if is_outdated else 1)
+            session.close_refused(now_s, is_counted=not is_outdated)
             return
         if isinstance(request, Plan):
             self._reservation_table.record_acknowledged(request)

@@ -22,6 +22,7 @@ HEARTBEAT_INTERVAL_S = 2.0  # a third of a cycle in a slice without standbys
 HEARTBEAT_TIMEOUT_INTERVALS = 1.75
 MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
+MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # The reason for a takeover must last this long, which lets a leader reach a restarted router.
 # By instance: each has time to see an earlier one's fences. Further instances use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
@@ -32,7 +33,7 @@ class _Contact:
     polled_at_s: float = -math.inf
     poll_delay_s: float = 0.0
     request_id: int = 0
-    was_heartbeat: bool = False  # the last poll
+    active_id: int = 0  # of the last poll; 0 unless it was a heartbeat
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
     has_heartbeats: bool = True  # these two by the last reply
     election_id: int = 0
@@ -66,8 +67,11 @@ class RouterMonitor:
         self._update_connectivity()
         sites = sorted(self._reached_sites)
         if not topology.find_reachable_sites(sites[:1], self._is_live_arc)[sites].all():
-            for site in sites:
-                self._contacts[site].poll_delay_s = MIN_POLL_INTERVAL_S
+            self.expedite_polls()
+
+    def expedite_polls(self) -> None:
+        for contact in self._contacts.values():
+            contact.poll_delay_s = MIN_POLL_INTERVAL_S
 
     def record_push(self, status: RouterStatus) -> None:
         """A router that has reconnected or restarted is polled early."""
@@ -109,12 +113,11 @@ class RouterMonitor:
         polls = []
         for site, contact in contacts:
             active_id = election_id if can_lead and site in answering_sites else 0
-            if now_s >= contact.polled_at_s + contact.poll_delay_s or (
-                active_id and not contact.was_heartbeat
-            ):
+            is_due = now_s >= contact.polled_at_s + contact.poll_delay_s
+            if is_due or active_id != contact.active_id:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
-                contact.request_id, contact.was_heartbeat = contact.request_id + 1, bool(active_id)
+                contact.request_id, contact.active_id = contact.request_id + 1, active_id
                 polls.append(
                     Fence(
                         config.deployment_id,
@@ -128,11 +131,13 @@ class RouterMonitor:
         return polls
 
     def compute_clock_correction(self) -> float:
-        """Return how far most routers' clocks are ahead, if that exceeds the tolerance."""
-        if any(self._contacts[site].timeout_at_s < math.inf for site in self.answering_sites):
+        """If a router's clock disagrees with this one, return the step to the routers' median."""
+        sites, clocks = self.answering_sites, self.clocks
+        is_polling = any(self._contacts[site].timeout_at_s < math.inf for site in sites)
+        if is_polling or all(map(clocks.agrees_with, sites)):
             return 0.0
-        step_s = self.clocks.compute_correction()
-        return step_s if abs(step_s) > self.clocks.tolerance_s else 0.0
+        step_s = clocks.compute_correction(is_starting=True)
+        return step_s if abs(step_s) > MIN_CORRECTION_FRACTION * clocks.tolerance_s else 0.0
 
     def get_next_deadline(self) -> float:
         return min(

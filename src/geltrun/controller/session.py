@@ -79,7 +79,7 @@ class RouterSession:
         )
         if needs_fence:
             self.fenced_sequence = None
-        if self.request and (has_restarted or self.is_unresponsive):
+        if has_restarted or (self.request and self.is_unresponsive):
             self._send_at_s, self._retry_count = -math.inf, 0
         return needs_fence or self.is_unresponsive
 
@@ -112,13 +112,17 @@ class RouterSession:
         self.request, self._send_at_s, self._timeout_at_s = None, -math.inf, math.inf
         self.is_unresponsive = False
 
-    def close_refused(self, now_s: float, refusal_count: int) -> None:
+    def close_refused(self, now_s: float, is_counted: bool) -> None:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
-        self._refusal_count += refusal_count
+        self._refusal_count += is_counted
         self.request, self.fenced_sequence, self._send_at_s = None, None, -math.inf
         if self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
         self.is_unresponsive |= self._refusal_count >= REFUSAL_LIMIT
+
+    def close_clock_fault(self, now_s: float) -> None:
+        self.request, self.fenced_sequence, self.is_unresponsive = None, None, True
+        self._send_at_s = now_s + self._compute_backoff(1, MAX_RETRY_DELAY_S)
 
     def _compute_backoff(self, attempt_count: int, max_delay_s: float) -> float:
         delay_s = math.ldexp(INITIAL_RETRY_DELAY_S, min(attempt_count, 16))

@@ -265,13 +265,15 @@ class ControllerProcess(Process):
         super().__init__(cluster, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
 
-    def start_core(self, build_controller: BuildController, now_s: float) -> None:
+    def start_core(
+        self, build_controller: BuildController, now_s: float, was_leader: bool = False
+    ) -> None:
         self._build_controller = build_controller
         self._read_schedule = ReadSchedule(self.cluster.settings)
         config = self.cluster.deployment.build_controller_config(self.node.index)
         nonce = self.cluster.create_nonce(self.node)
         self.instance = Instance(
-            nonce, self.node.instance, self.cluster.scenario.controllers_per_slice
+            nonce, self.node.instance, self.cluster.scenario.controllers_per_slice, was_leader
         )
         self.core = build_controller(
             config, self.cluster.settings, self._log_event, now_s, self.instance
@@ -308,7 +310,8 @@ class ControllerProcess(Process):
         started_s = time.perf_counter()
         step(now_s)
         if self.core.correct_clock(self.clock):
-            self.start_core(self._build_controller, now_s := self.read_clock())
+            now_s = self.read_clock()
+            self.start_core(self._build_controller, now_s, was_leader=not self.core.is_standby)
             self.read_telemetry(now_s)
         if self._get_read_deadline() < now_s + _TIMER_RESOLUTION_S:
             self.read_telemetry(now_s)
