@@ -127,9 +127,11 @@ def test_routers_that_start_with_a_wrong_clock_take_the_time_of_the_others(
         assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
 
 
-def test_a_router_whose_boot_clock_has_stopped_takes_the_time_of_the_others(cluster):
+@pytest.mark.parametrize("stop_s", [1.5, 8.0])
+def test_a_router_whose_boot_clock_has_stopped_takes_the_time_of_the_others(cluster, stop_s):
     router, nonce = cluster.routers[0], cluster.routers[0].status.boot_nonce
-    router.clock.correct_offset(-8.0)
+    cluster.start_controller(cluster.controller.machine)
+    router.clock.correct_offset(-stop_s)
     run_for(cluster, SETTINGS.cycle_s)
     assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
     assert router.status.boot_nonce != nonce

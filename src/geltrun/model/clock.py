@@ -39,7 +39,7 @@ class NodeClock:
         self.read_boot_clock = read_boot_clock
         self.read_wall_clock = read_wall_clock
         self.peers = PeerClocks(0.0, 0)  # replaced by a node that has peers
-        self._has_wall_fault = False
+        self.has_wall_fault = False  # the wall clock is more than MAX_WALL_OFFSET_S off
         self.reset_offset()
 
     def reset_offset(self) -> None:
@@ -70,13 +70,13 @@ class NodeClock:
         return offset_s + min(max(change_s, -limit_s), limit_s)
 
     def _select_change(self, wall_offset_s: float) -> float:
-        had_fault, self._has_wall_fault = (
-            self._has_wall_fault,
+        had_fault, self.has_wall_fault = (
+            self.has_wall_fault,
             abs(wall_offset_s) > MAX_WALL_OFFSET_S,
         )
-        if self._has_wall_fault and not had_fault:
+        if self.has_wall_fault and not had_fault:
             logger.error("ignoring the wall clock, which is %+.3f s off", wall_offset_s)
-        change_s = 0.0 if self._has_wall_fault else wall_offset_s
+        change_s = 0.0 if self.has_wall_fault else wall_offset_s
         median_s = self.peers.compute_median_offset()
         return min(max(change_s, median_s - MAX_DRIFT_S), median_s + MAX_DRIFT_S)
 

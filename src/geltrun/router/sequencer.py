@@ -90,8 +90,8 @@ class Sequencer:
     def observe_clock(self, cpu_s: float) -> float:
         """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
         clock, synchronizer = self._clock, self._router.synchronizer
-        if synchronizer.is_starting and synchronizer.clocks.is_disputed:
-            self._follow_wall_clock()
+        if clock.has_wall_fault:
+            synchronizer.compare_wall_clock(clock.read_wall_offset())
         if step_s := synchronizer.correction_s:
             clock.correct_offset(step_s)
             logger.warning("corrected the clock by %+.3f s", step_s)
@@ -160,12 +160,6 @@ class Sequencer:
                 -math.inf if self._envelopes else self.share_agent.get_next_deadline()
             )
         return min([self._router.get_next_deadline(), *deadlines_s])
-
-    def _follow_wall_clock(self) -> None:
-        """Neighbours that agree on no time correct nothing, but an operator may set the clock."""
-        synchronizer, offset_s = self._router.synchronizer, self._clock.read_wall_offset()
-        if not synchronizer.correction_s and abs(offset_s) > synchronizer.clocks.tolerance_s:
-            synchronizer.correction_s = offset_s
 
     def _start_share_agent(self, now_s: float) -> None:
         self.share_agent = ShareAgent(

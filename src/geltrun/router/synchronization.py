@@ -104,12 +104,22 @@ class Synchronizer:
     def record_pause(self) -> None:
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
+    def compare_wall_clock(self, wall_offset_s: float) -> None:
+        """Follow a wall clock that has stepped if the neighbours support it, or agree on no time.
+
+        That happens after a hypervisor has stopped the machine together with its boot clock.
+        """
+        peer_offset_s = self.clocks.compute_correction(is_starting=True)
+        is_supported = abs(wall_offset_s - peer_offset_s) < abs(peer_offset_s)
+        if is_supported or (self.is_starting and self.clocks.is_disputed):
+            self.correction_s = self.correction_s or wall_offset_s
+
     def record_correction(self) -> None:
         """The clock has stepped by ``correction_s``."""
         step_s, self.correction_s = self.correction_s, 0.0
         self.clocks.record_correction(step_s)
         self._timeout_at_s += step_s
-        if abs(step_s) > self.clocks.tolerance_s:
+        if abs(step_s) > self.clocks.tolerance_s or not self.is_starting:
             self._damper, self._clock_checks = FlapDamper(self._damper.cycle_s), {}
             self._desynchronize(SynchronizationState.STARTING)
 
@@ -132,10 +142,8 @@ class Synchronizer:
         self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
     ) -> None:
         self.witnesses.record_update(neighbour, response)
-        if response.is_synchronized and self._is_live(neighbour):
-            self._interrupted_neighbours.discard(neighbour)
         has_agreed = self.clocks.agrees_with(neighbour)
-        if not self._record_clock(neighbour, response, round_trip_s, now_s) and self.is_starting:
+        if not self._record_clock(neighbour, response, round_trip_s, now_s):
             return
         if has_agreed and not self.clocks.agrees_with(neighbour):
             self._pending_neighbours = set(self.bundles)  # They decide which clock is wrong.
@@ -143,7 +151,10 @@ class Synchronizer:
         if abs(correction_s) > self.clocks.tolerance_s:
             self.correction_s = correction_s
         self._pending_neighbours.discard(neighbour)
-        self._has_synchronized_response |= response.is_synchronized
+        if response.is_synchronized and self.clocks.agrees_with(neighbour):
+            self._has_synchronized_response = True
+            if self._is_live(neighbour):
+                self._interrupted_neighbours.discard(neighbour)
         if not self.is_synchronized:
             is_complete = self._has_synchronized_response and not any(
                 map(self._is_live, self._pending_neighbours)
@@ -211,10 +222,10 @@ class Synchronizer:
         self._pending_neighbours = set(self.bundles if self.is_starting else ())
 
     def _finish_synchronization(self) -> None:
+        if self.clocks.is_disputed:
+            self._desynchronize(self.state)
+            return
         if self.is_starting:
-            if self.clocks.is_disputed:
-                self._desynchronize(self.state)
-                return
             # Even a tolerated error is corrected now, because no later step is permitted.
             self.correction_s = self.clocks.compute_correction(self.is_starting)
             if self.correction_s:
