@@ -27,6 +27,7 @@ from geltrun.node.context import NodeContext
 from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
+from geltrun.protocols.rpc.deployment_files import fetch_deployment
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
@@ -37,6 +38,7 @@ from geltrun.te.planner import Planner, PlanningError
 REQUEST_TIMEOUT_S = 10.0
 TELEMETRY_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
+FETCH_INTERVAL_S = 1.0  # while no mirror has the routers' deployment
 # Deadlines are on the node clock, which unlike the event loop's counts a suspend.
 MAX_SLEEP_S = 0.5
 # The feed holds an early request until the cycle starts, which saves half a round trip.
@@ -70,7 +72,8 @@ async def serve_controller(
                 catalog.write_selection(node, Selection(deployment_id))
             except (InputError, OSError) as error:
                 logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
-                await asyncio.sleep(REQUEST_TIMEOUT_S)
+                await fetch_deployment(context, deployment_id)
+                await asyncio.sleep(FETCH_INTERVAL_S)
 
 
 async def _serve_deployment(

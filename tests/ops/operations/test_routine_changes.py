@@ -53,7 +53,13 @@ class Cluster:
 
     def start_node(self, node):
         command = start_command("node", self.get_directory(node), node)
-        self.processes[node] = self._stack.enter_context(command)
+        process = self.processes[node] = self._stack.enter_context(command)
+
+        def save_output():
+            (self.root / f"{node}-{process.pid}.log").write_text(process.stdout.read())
+
+        # A node blocks once the pipe of its output is full.
+        threading.Thread(target=save_output).start()
 
     def stop_node(self, node):
         self.processes[node].kill()
@@ -311,6 +317,17 @@ def test_restored_machine_fetches_the_deployment_from_a_mirror(cluster, run_oper
     cluster.start_node("router-0")
     cluster.wait_for_plans()
     run_operation("migrate status CLUSTER")
+
+
+def test_restored_controller_fetches_the_deployment_from_a_mirror(cluster, run_operation):
+    run_operation("circuit resize CLUSTER 1 --capacity-gbps 350")
+    cluster.stop_node("controller-0")
+    ignore = shutil.ignore_patterns("migration", "nodes", "logs")
+    directory = shutil.copytree(cluster.directory, cluster.root / "restored", ignore=ignore)
+    with start_command("node", directory, "controller-0"):
+        cluster.wait_for_plans()
+    cluster.start_node("controller-0")
+    cluster.wait_for_plans()
 
 
 def test_prediction_without_a_controller_equals_the_loss(cluster, run_operation):
