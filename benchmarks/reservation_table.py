@@ -1,4 +1,4 @@
-"""Time the reservation table's part of one wave of a rollout, on synthetic allowances."""
+"""Time the reservation table's part of one phase of a rollout, on synthetic allowances."""
 
 import argparse
 import time
@@ -18,7 +18,7 @@ USED_ARC_FRACTION = 0.2
 
 
 def time_wave(router_count: int) -> float:
-    """Return the milliseconds to grant and record one wave."""
+    """Return the milliseconds to grant and record one phase."""
     generator = np.random.default_rng(101)
 
     def draw_allowances() -> dict[int, Allowance]:

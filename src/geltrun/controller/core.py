@@ -312,7 +312,7 @@ class Controller:
         routings, link_state = rollout.result.routings, self._link_state.database.link_state
         if self.is_frozen and not routings.items() <= self._last_routings.by_site.items():
             return
-        if rollout.avoids_drains(link_state) and (plans := rollout.build_wave(now_s)):
+        if rollout.avoids_drains(link_state) and (plans := rollout.build_plans(now_s)):
             self._last_routings.record_sent(routings, {plan.headend for plan in plans})
             for plan in plans:
                 self._reservation_table.record_sent(plan)

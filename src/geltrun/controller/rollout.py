@@ -1,9 +1,10 @@
 """Moves a slice's routers to one planning result: shrink, then grow.
 
-There are no phases to wait for. Each wave sends every idle router as much of its target allowance
-as can be granted. The first wave releases what the routers no longer need and renews their
-leases; the second grants the rest and extends the bridge time. A slow router withholds only its own
-reservation. Outside mode budgeted allowances are empty, so the first wave is the last.
+Each phase sends every idle router as much of its target allowance as can be granted. The first
+releases what the routers no longer need and renews their leases; the second grants the rest and
+extends the bridge time. A router that got both in the first phase gets no second plan. No phase
+waits for a slow router, which withholds only its own reservation. Outside mode budgeted allowances
+are empty, so the first phase is the last.
 
 Invariant: the last plan of a completed rollout holds the planner's routing, unchanged.
 """
@@ -56,7 +57,7 @@ class Rollout:
             and link_state.drained_sites <= planned.drained_sites
         )
 
-    def build_wave(self, now_s: float) -> list[Plan]:
+    def build_plans(self, now_s: float) -> list[Plan]:
         """Return the plans that can be sent now. The caller reserves them."""
         quorum = self._election.find_quorum_stamp()
         if (

@@ -1,13 +1,16 @@
-"""Decides when to solve: once per cycle, and whenever the last plan no longer fits.
+"""Decides when to solve.
 
-Inside a cycle, changes of demand and shares count only beyond a deadband around the last plan's
-inputs, so noise causes no plan. Changes of link state and shares are coalesced by ``backoff``.
+A plan is required once per cycle, and after a change of the link state or of the routers' state.
+A change of demand or shares causes a plan only if its estimated gain, multiplied by the mean time
+between recent plans, reaches ``REPLAN_COST_S``. So a large loss is repaired at once, and a change
+that the headends absorb causes no plan. See journal/replan-deadband.md.
 """
 
 import math
+from collections import deque
 from collections.abc import Callable, Mapping
 from dataclasses import replace
-from typing import get_args
+from typing import NamedTuple, get_args
 
 import numpy as np
 
@@ -23,9 +26,10 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Routing
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import decode_granted_share
-from geltrun.model.traffic import DemandEstimate
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate
+from geltrun.te.replan_gain import InstalledRoutings
 from geltrun.te.shares.settings import FLOOR_FRACTION
 from geltrun.te.traffic_change import has_traffic_changed
 
@@ -37,8 +41,20 @@ MAX_PAUSE_S = 2.0
 SHARE_TRANSFER_S = 1.6
 HEAL_DELAY_S = 2.0
 REPAIR_DURATION_S = 4.0  # for this long after a failure, a plan does not wait for a transfer to end
-MIN_BUDGET_CHANGE = 0.005  # of the slice's budget, summed over the arcs
-SHORTFALL_DEADBAND = 0.1  # the fraction of it that applies while the plan leaves demand unserved
+MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
+# A replan must admit the slice's traffic of this many more scenario seconds than the last plan.
+REPLAN_COST_S = 0.015
+FAILURE_REPLAN_COST_S = 0.001  # for one cycle after a failure
+RECENT_PLAN_COUNT = 3
+# If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
+# plan of its own. It waits at most this many scenario seconds, and this fraction of the cycle.
+SECOND_READ_TIMEOUT_S = 1.2 * MIN_READ_INTERVAL_S
+MAX_DEFERRED_FRACTION = 0.1
+
+
+class _Request(NamedTuple):
+    triggered_at_s: float
+    due_at_s: float
 
 
 class PlanningScheduler:
@@ -52,24 +68,28 @@ class PlanningScheduler:
         self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._inputs = PlanningInputs()
         self._estimate: DemandEstimate | None = None
-        self._rate_gbps: FloatArray = np.zeros(0)  # of the slice's own pairs
-        self._planned_rate_gbps: FloatArray | None = None
         self._granted_units, self._followed_site = b"", -1
-        self._follow_until_s = self._started_at_s = self._idle_until_s = -math.inf
+        self._follow_until_s = self._idle_until_s = self._failed_at_s = -math.inf
         self._share = self._planned_share = config.share
         self._backoff = Backoff()
-        self._triggered_at_s: dict[Trigger, float] = {}
-        self._due_at_s, self._failed_at_s = math.inf, -math.inf
-        self._is_short = self._is_running = self._has_discarded_result = False
+        self._requests: dict[Trigger, _Request] = {}  # for required plans
+        self._start_times_s = deque([-math.inf] * RECENT_PLAN_COUNT, RECENT_PLAN_COUNT)
+        self._job: PlanningJob | None = None  # the last one
+        self._result: PlanningResult | None = None  # of that job; None while it runs
+        self._installed: InstalledRoutings | None = None  # of that result, built on first use
+        self._change: Trigger | None = None  # the last of demand or shares since that job started
+        self._replan_at_s = math.inf  # from when the changes justify a plan
+        self._transfer_ends_at_s = -math.inf
+        self._has_discarded_result = False
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
-        site_count = self._config.network.topology.site_count
-        self._rate_gbps = estimate.demands.to_dense(site_count)[self._sites]
+        self._record_change("demand", now_s)
         if estimate.cycle != self._inputs.cycle:
-            self._set_inputs(replace(self._inputs, cycle=estimate.cycle), "telemetry", now_s)
-        elif has_traffic_changed(self._planned_rate_gbps, self._rate_gbps):
-            self._request_job("demand", now_s)
+            self._inputs = replace(self._inputs, cycle=estimate.cycle)
+            self._request_job("telemetry", now_s, SECOND_READ_TIMEOUT_S * self._can_defer(now_s))
+        elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
+            self._requests["telemetry"] = _Request(now_s, now_s)
 
     def set_link_state(self, link_state: LinkState, now_s: float) -> None:
         previous = self._inputs.link_state
@@ -95,13 +115,11 @@ class PlanningScheduler:
         self._share = (
             np.where(share > 0, share, self._share) if granted_units else self._config.share
         )
-        change_gbps = (self._share - self._planned_share) * self._capacity_gbps
-        deadband_gbps = MIN_BUDGET_CHANGE * (self._planned_share @ self._capacity_gbps)
-        if np.abs(change_gbps).sum() > deadband_gbps * (
-            SHORTFALL_DEADBAND if self._is_short else 1
-        ):
-            self._request_job("shares", now_s, SHARE_TRANSFER_S)
-        if self._is_repairing(now_s) and np.maximum(change_gbps, 0.0).sum() > deadband_gbps:
+        self._record_change("shares", now_s)
+        if now_s > self._transfer_ends_at_s:
+            self._transfer_ends_at_s = now_s + SHARE_TRANSFER_S * self._settings.reaction_scale
+        min_budget_gbps = MIN_REPAIR_BUDGET * (self._planned_share @ self._capacity_gbps)
+        if self._is_repairing(now_s) and self._compute_added_budget() > min_budget_gbps:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             self._request_job("shares", now_s, delay_s)
 
@@ -113,19 +131,20 @@ class PlanningScheduler:
 
     def get_start_time(self, now_s: float) -> float:
         """Return when the next job can start; ``math.inf`` if none is needed or one is running."""
-        if self._is_running or self._estimate is None or self._inputs.frozen_routings == {}:
+        is_running = self._job is not None and self._result is None
+        if is_running or self._estimate is None or self._inputs.frozen_routings == {}:
             return math.inf
         earliest_s = self._settings.get_cycle_start(self._inputs.cycle)
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
-        if now_s >= next_cycle_s and "telemetry" not in self._triggered_at_s:
+        if now_s >= next_cycle_s and "telemetry" not in self._requests:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
-        if self._triggered_at_s.keys() <= {"demand", "shares"} and not self._is_repairing(now_s):
-            earliest_s = max(earliest_s, self._idle_until_s)
-        return max(earliest_s, self._due_at_s)
+        replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
+        due_times_s = [replan_at_s, *(request.due_at_s for request in self._requests.values())]
+        return max(earliest_s, min(due_times_s))
 
     def record_progress(self, now_s: float) -> None:
         """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
-        duration_s = min(now_s - self._started_at_s, MAX_PAUSE_S)
+        duration_s = min(now_s - self._start_times_s[-1], MAX_PAUSE_S)
         self._idle_until_s = now_s + duration_s
 
     def start_job(
@@ -133,36 +152,81 @@ class PlanningScheduler:
     ) -> PlanningJob | None:
         if self._estimate is None or now_s < self.get_start_time(now_s):
             return None
-        inputs, link_state = self._inputs, self._inputs.link_state
-        trigger = next(each for each in get_args(Trigger) if each in self._triggered_at_s)
-        triggered_at_s = self._triggered_at_s[trigger]
-        self._triggered_at_s, self._due_at_s, self._is_running = {}, math.inf, True
-        self._planned_rate_gbps, self._planned_share = self._rate_gbps, self._share
-        self._started_at_s = now_s
-        unusable_links = link_state.down_links | link_state.drained_links
-        capacity_gbps = self._config.network.topology.compute_arc_capacity(unusable_links)
-        provisioned_share = self._config.share
-        return PlanningJob(
+        inputs, requests, self._requests = self._inputs, self._requests, {}
+        if "telemetry" in requests and requests["telemetry"].due_at_s > now_s:
+            self._requests["telemetry"] = requests.pop("telemetry")
+        if self._change:
+            requests.setdefault(self._change, _Request(now_s, now_s))
+        trigger = next(each for each in get_args(Trigger) if each in requests)
+        self._result = self._installed = self._change = None
+        self._replan_at_s, self._planned_share = math.inf, self._share
+        self._start_times_s.append(now_s)
+        self._job = PlanningJob(
             inputs,
             trigger,
-            triggered_at_s,
+            requests[trigger].triggered_at_s,
             self._planner,
             self._estimate,
-            capacity_gbps * (self._share / np.where(provisioned_share > 0, provisioned_share, 1.0)),
+            self._compute_capacity(),
             compute_available_share(inputs.unresponsive_sites, now_s),
             sorted(set(self._sites) - inputs.unresponsive_sites),
         )
+        return self._job
 
     def finish_job(self, result: PlanningResult) -> bool:
         """Return whether to roll ``result`` out. A failure preempts it, but not twice in a row."""
-        self._planner, self._is_running = result.planner, False
-        planned_gbps = result.diagnostics.get("planned_gbps", 0.0)
-        self._is_short = planned_gbps < 0.999 * result.diagnostics.get("estimated_gbps", 0.0)
+        self._planner, self._result = result.planner, result
+        if self._change:
+            self._record_change(self._change, self._start_times_s[-1])
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
         self._has_discarded_result = is_stale and not self._has_discarded_result
         if self._has_discarded_result:
-            self._triggered_at_s[result.trigger] = self._due_at_s = result.triggered_at_s
+            self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
         return not self._has_discarded_result
+
+    def _record_change(self, trigger: Trigger, now_s: float) -> None:
+        settings, gain = self._settings, self._estimate_gain()
+        has_failed = now_s < self._failed_at_s + settings.cycle_s
+        cost_s = FAILURE_REPLAN_COST_S if has_failed else REPLAN_COST_S
+        self._change, self._replan_at_s = trigger, math.inf
+        if gain * settings.interval_s >= cost_s:
+            duration_s = RECENT_PLAN_COUNT * cost_s / gain * settings.reaction_scale
+            self._replan_at_s = max(self._start_times_s[0] + duration_s, now_s)
+
+    def _estimate_gain(self) -> float:
+        """Return the fraction of the slice's traffic that a replan would add."""
+        job, result, estimate = self._job, self._result, self._estimate
+        if not (job and result and estimate):
+            return 0.0
+        if self._inputs.frozen_routings is not None or job.inputs.frozen_routings is not None:
+            return 0.0
+        site_count = self._config.network.topology.site_count
+        planned_gbps = job.estimate.demands.to_dense(site_count)
+        matrix_gbps = estimate.demands.to_dense(site_count)
+        if self._settings.mode is not Mode.BUDGETED or not result.routings:
+            return float(has_traffic_changed(planned_gbps[self._sites], matrix_gbps[self._sites]))
+        if self._installed is None:
+            self._installed = InstalledRoutings(result.routings, planned_gbps, job.capacity_gbps)
+        added_gbps = self._compute_added_budget()
+        return self._installed.estimate_gain(matrix_gbps, self._compute_capacity(), added_gbps)
+
+    def _can_defer(self, now_s: float) -> bool:
+        """Return whether the plan of the new cycle can wait for its second read."""
+        settings, cycle, result = self._settings, self._inputs.cycle, self._result
+        if result is None or not result.routings or result.inputs.cycle != cycle - 1:
+            return False
+        latest_s = settings.get_cycle_start(cycle) + MAX_DEFERRED_FRACTION * settings.cycle_s
+        due_at_s = now_s + SECOND_READ_TIMEOUT_S * settings.reaction_scale
+        return due_at_s <= min(latest_s, self._replan_at_s)
+
+    def _compute_added_budget(self) -> float:
+        return float(np.maximum(self._share - self._planned_share, 0.0) @ self._capacity_gbps)
+
+    def _compute_capacity(self) -> FloatArray:
+        link_state, provisioned_share = self._inputs.link_state, self._config.share
+        unusable_links = link_state.down_links | link_state.drained_links
+        share_ratio = self._share / np.where(provisioned_share > 0, provisioned_share, 1.0)
+        return self._config.network.topology.compute_arc_capacity(unusable_links) * share_ratio
 
     def _is_repairing(self, now_s: float) -> bool:
         return now_s < self._failed_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
@@ -173,7 +237,7 @@ class PlanningScheduler:
             self._request_job(trigger, now_s)
 
     def _request_job(self, trigger: Trigger, now_s: float, scenario_delay_s: float = 0.0) -> None:
-        if self._inputs.frozen_routings is None or trigger not in ("demand", "shares"):
-            self._triggered_at_s.setdefault(trigger, now_s)
+        if self._inputs.frozen_routings is None or trigger != "shares":
             due_at_s = now_s + scenario_delay_s * self._settings.reaction_scale
-            self._due_at_s = min(self._due_at_s, due_at_s)
+            first = self._requests.get(trigger, _Request(now_s, due_at_s))
+            self._requests[trigger] = _Request(first.triggered_at_s, min(first.due_at_s, due_at_s))

@@ -134,12 +134,15 @@ def _compute_variance(
     """Return the variance of each entry's need, given the ``spare_gbps[entry]`` of its arc.
 
     A path needs headroom for its own flow, and for its part of a burst of its demand. A burst
-    spreads over the demand's paths in proportion to their spare budget.
+    spreads over the demand's paths in proportion to their spare budget. An idle pair may resume,
+    but only as far as that spare budget could carry it.
     """
     demand = entry_paths.path_demand.astype(np.intp)
     rate_gbps = traffic.demands.rate_gbps[demand]
     width_gbps = entry_paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps
-    burst_gbps = rate_gbps * width_gbps / entry_paths.sum_by_demand(width_gbps)[demand]
-    deviation = traffic.log_deviation + _RESUME_DEVIATION * (traffic.resume_factor - 1)
+    pair_width_gbps = entry_paths.sum_by_demand(width_gbps)
+    burst_gbps = rate_gbps * width_gbps / pair_width_gbps[demand]
+    growth = np.minimum(traffic.resume_factor - 1, pair_width_gbps / traffic.demands.rate_gbps)
+    deviation = traffic.log_deviation + _RESUME_DEVIATION * growth
     variance = ((flow_gbps + burst_gbps) * deviation[demand]) ** 2
     return entry_paths.compute_arc_load(variance, len(spare_gbps))

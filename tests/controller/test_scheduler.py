@@ -1,0 +1,102 @@
+"""When a controller plans. Sites 0 and 1 share the 30 Gbps that lead to site 3."""
+
+import math
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.controller.scheduler import SECOND_READ_TIMEOUT_S, PlanningScheduler
+from geltrun.model.link_state import LinkState
+from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.te.planner import Planner
+from tests.te.test_planner import LADDER, build_config, build_estimate
+
+
+def start_scheduler(mode=Mode.BUDGETED):
+    """Return a scheduler that has planned 2 Gbps from site 0 and 10 Gbps from site 1."""
+    config = build_config(LADDER, build_estimate({(0, 3): 2, (1, 3): 10}))
+    scheduler = PlanningScheduler(config, ClusterSettings(mode), Planner(config, mode))
+    set_rates(scheduler, 2, 10, 0)
+    assert run_job(scheduler, 0) == "telemetry"
+    return scheduler
+
+
+def set_rates(scheduler, first_gbps, second_gbps, now_s):
+    estimate = build_estimate({(0, 3): first_gbps, (1, 3): second_gbps})
+    scheduler.set_estimate(replace(estimate, cycle=int(now_s // 300)), now_s)
+
+
+def start_job(scheduler, now_s):
+    return scheduler.start_job(lambda *_: np.ones(LADDER.arc_count), now_s)
+
+
+def run_job(scheduler, now_s):
+    """Return the trigger of the job that was due, if any."""
+    if job := start_job(scheduler, now_s):
+        scheduler.finish_job(job.run())
+    return job and job.trigger
+
+
+def test_a_change_that_the_headends_absorb_causes_no_plan():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 4, 6, 10)
+    assert scheduler.get_start_time(10) == math.inf
+
+
+def test_without_rate_limits_the_same_change_causes_a_plan():
+    scheduler = start_scheduler(Mode.REGULARIZED)
+    set_rates(scheduler, 4, 6, 10)
+    assert run_job(scheduler, 10) == "demand"
+
+
+def test_a_change_that_exceeds_an_allowance_causes_a_plan_at_once():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 27, 2, 10)
+    assert run_job(scheduler, 10) == "demand"
+
+
+def test_a_change_during_a_solve_is_compared_with_its_result():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 27, 2, 10)
+    job = start_job(scheduler, 10)
+    set_rates(scheduler, 2, 19, 20)
+    scheduler.finish_job(job.run())
+    assert run_job(scheduler, 21) == "demand"
+
+
+def test_an_overload_causes_no_further_plan_until_it_changes():
+    scheduler, triggers = start_scheduler(), []
+    for now_s, second_gbps in (10, 40), (20, 40), (30, 1):
+        set_rates(scheduler, 40, second_gbps, now_s)
+        triggers.append(run_job(scheduler, now_s))
+    assert triggers == ["demand", None, "demand"]
+
+
+def test_a_cycle_is_planned_from_its_first_read_if_that_shows_a_loss():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 27, 2, 300)
+    assert run_job(scheduler, 300) == "telemetry"
+
+
+def test_a_cycle_is_otherwise_planned_from_its_second_read_or_after_a_timeout():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 2, 10, 300)
+    assert scheduler.get_start_time(300) == 300 + SECOND_READ_TIMEOUT_S
+    set_rates(scheduler, 2, 10, 310)
+    job = start_job(scheduler, 310)
+    assert (job.trigger, job.triggered_at_s, job.cycle) == ("telemetry", 310, 1)
+
+
+def test_a_cycle_after_a_missed_one_is_planned_from_its_first_read():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 2, 10, 600)
+    assert run_job(scheduler, 600) == "telemetry"
+
+
+def test_a_failure_does_not_wait_for_the_second_read():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 2, 10, 300)
+    scheduler.set_link_state(LinkState(down_links=frozenset([0])), 302)
+    assert scheduler.get_start_time(302) == pytest.approx(302.1)
+    assert run_job(scheduler, 302.2) == "link_state"
