@@ -1,12 +1,11 @@
 """A node's append-only event log.
 
-A record is ``MAGIC``, a CRC-32 of the remainder, ``HEADER`` and a zstd frame. The frame is
-compressed with the previous event of the same type as its dictionary, because consecutive policy
-tables share most of their content. Every ``KEYFRAME_INTERVAL``-th event of a type has no
-dictionary, so a reader can skip event types and old records without decompressing them.
+A record is ``MAGIC``, a CRC-32 of the remainder, ``HEADER`` and a frame (see ``log_codec``). The
+frame is compressed against the previous event of the same type. Every ``KEYFRAME_INTERVAL``-th
+event of a type is not, so a reader can skip event types and old records without decompressing them.
 
-Most ``ForwardingChanged`` events change only weights and rate limits. Since format 2 such an event
-is stored as a ``_Refit`` of the last whole one. A reader yields it whole, sharing that one's paths.
+Most ``ForwardingChanged`` events change only weights and rate limits. Such an event is stored as a
+``_Refit`` of the last whole one. A reader yields it whole, sharing that one's paths.
 
 A writer never reads or truncates the file. A reader skips damaged bytes up to the next valid
 record and reports them as a ``LogGap``; an incomplete last record is not reported, because it may
@@ -23,20 +22,29 @@ import struct
 import threading
 import time
 import zlib
+from collections import defaultdict
 from collections.abc import Collection, Generator, Iterator, Sequence
+from operator import attrgetter
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import zstandard
 
 from geltrun.model.arrays import FloatArray, IntArray
-from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import Event, ForwardingChanged, Heartbeat, LogGap
+from geltrun.model.events import DemandEstimated, Event, ForwardingChanged, Heartbeat, LogGap
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.files import sync_path
 from geltrun.storage.log_checkpoint import Checkpoint, LoggedState
+from geltrun.storage.log_codec import (
+    Compression,
+    compress_frame,
+    decompress_frame,
+    encode_content,
+    get_decoder,
+)
 from geltrun.storage.log_segments import (
     Retention,
     delete_old_segments,
@@ -50,12 +58,14 @@ MAGIC = SIGNATURE + bytes(
     [FORMAT_VERSION]
 )  # an upgraded node's log has records of several versions
 PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
-HEADER = struct.Struct("<Id?II")  # type ID, time_s, is_keyframe, base checksum, frame length
-_SKIPPED_HEADER = struct.Struct("<3s5xId?4xI")  # PREFIX and HEADER without the checksums
+HEADER = struct.Struct("<IdBII")  # type ID, time_s, compression, base checksum, frame length
+_RECORD_START = struct.Struct("<3sxIIdBII")  # PREFIX without the version, and HEADER
 KEYFRAME_INTERVAL = 64
 HEARTBEAT_INTERVAL_S = 5.0
 MIN_HEARTBEAT_INTERVAL_S = 1.0  # in compressed cycles
-_STORING_LEVEL = -(1 << 17)  # zstd's fastest level, which in effect copies its input
+# A reader maps the file once per batch. An open mapping per log would take a descriptor each.
+_BATCH_BYTES = 1 << 16
+_MAX_LENGTH_CHANGE = 8  # between two events whose arrays have equal lengths
 MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 
 logger = logging.getLogger(__name__)
@@ -74,22 +84,21 @@ class _Refit(msgspec.Struct, frozen=True):
         return ForwardingChanged(self.time_s, self.kind, self.version, policies)
 
 
-class _Base(msgspec.Struct, frozen=True):
+class _Base(msgspec.Struct, frozen=True, gc=False):
     """The last event of one type, against which the next is compressed."""
 
     content: bytes = b""
     checksum: int = 0
 
 
-class _Record(msgspec.Struct):
+class _Record(msgspec.Struct, gc=False):
     type_id: int
     time_s: float
-    is_keyframe: bool
+    compression: int
     base_checksum: int
     checksum: int
-    frame: slice
-    follows_damage: bool
-    is_omitted: bool = False  # it is read only as the next record's dictionary
+    frame: bytes
+    is_omitted: bool = False  # it is read only as the next record's base
 
 
 def _compute_type_id(event_type: type) -> int:
@@ -97,27 +106,6 @@ def _compute_type_id(event_type: type) -> int:
 
 
 _TABLE_ID, _REFIT_ID, _GAP_ID = map(_compute_type_id, (ForwardingChanged, _Refit, LogGap))
-
-
-def _build_dictionary(base: _Base) -> zstandard.ZstdCompressionDict:
-    return zstandard.ZstdCompressionDict(base.content, zstandard.DICT_TYPE_RAWCONTENT)
-
-
-class _FrameReader:
-    """Passes a dictionary as a preceding frame: a decompressor per dictionary would cost 13 us."""
-
-    def __init__(self) -> None:
-        self._compressor = zstandard.ZstdCompressor(_STORING_LEVEL)
-        self._decompressor = zstandard.ZstdDecompressor()
-
-    def decompress_frame(self, frame: bytes, base: _Base) -> bytes:
-        if not base.content:
-            return self._decompressor.decompress(frame)
-        base_frame = self._compressor.compress(base.content)
-        try:
-            return self._decompressor.decompress_content_dict_chain([base_frame, frame])
-        except ValueError as error:
-            raise zstandard.ZstdError(error) from error
 
 
 class EventLogWriter:
@@ -207,24 +195,22 @@ class EventLogWriter:
         previous, policies = self._policies, event.policies
         self._policies = policies
         _, event_count = self._bases.get(ForwardingChanged, (None, 0))
-        if (
-            event_count % KEYFRAME_INTERVAL
-            and policies.paths is previous.paths
-            and policies.endpoint is previous.endpoint
-            and policies.traffic_class is previous.traffic_class
-        ):
+        if event_count % KEYFRAME_INTERVAL and _have_equal_paths(previous, policies):
             limit_gbps = policies.rate_limit_gbps
             return _Refit(event.time_s, event.kind, event.version, limit_gbps, policies.weight)
         return event
 
     def _buffer_event(self, event: Event | _Refit | Checkpoint) -> None:
         base, event_count = self._bases.get(type(event), (_Base(), 0))
-        is_keyframe = event_count % KEYFRAME_INTERVAL == 0
-        content = encode_value(event)
-        dictionary = _build_dictionary(_Base() if is_keyframe else base)
-        frame = zstandard.ZstdCompressor(dict_data=dictionary).compress(content)
+        content, compression = encode_content(event), Compression.DICTIONARY
+        is_dense = isinstance(event, _Refit | DemandEstimated)  # most of its numbers change
+        if event_count % KEYFRAME_INTERVAL == 0:
+            compression = Compression.KEYFRAME
+        elif is_dense and abs(len(content) - len(base.content)) <= _MAX_LENGTH_CHANGE:
+            compression = Compression.DIFFERENCE
+        frame = compress_frame(content, compression, base.content)
         type_id = _compute_type_id(type(event))
-        body = HEADER.pack(type_id, event.time_s, is_keyframe, base.checksum, len(frame)) + frame
+        body = HEADER.pack(type_id, event.time_s, compression, base.checksum, len(frame)) + frame
         checksum = zlib.crc32(body)
         self._buffer += PREFIX.pack(MAGIC, checksum) + body
         self._bases[type(event)] = _Base(content, checksum), event_count + 1
@@ -253,6 +239,14 @@ class EventLogWriter:
         self._is_failing = True
 
 
+def _have_equal_paths(first: PolicyTable, second: PolicyTable) -> bool:
+    get_arrays = attrgetter(
+        "endpoint", "traffic_class", "paths.demand_offset", "paths.path_offset", "paths.arc"
+    )
+    pairs = zip(get_arrays(first), get_arrays(second), strict=True)
+    return all(old is new or np.array_equal(old, new) for old, new in pairs)
+
+
 def read_events(
     path: Path, event_types: Collection[type[Event]] | None = None, since_s: float = -math.inf
 ) -> Iterator[Event]:
@@ -279,117 +273,158 @@ def _read_segment(
 ) -> Generator[Event, None, float | None]:
     """Return the time of the last record, or None if there is none."""
     try:
-        with path.open("rb") as file:
-            magic = file.read(len(MAGIC))
-            if len(magic) < len(MAGIC):
-                return None
-            content = mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
-    except FileNotFoundError:
-        return None
-    except (OSError, ValueError) as error:
-        raise InputError(f"cannot read {path}: {error}") from error
-    with content:
-        if magic[:-1] == MAGIC[:-1] and magic[-1] > FORMAT_VERSION:
-            raise InputError(f"{path} has format version {magic[-1]}, expected {FORMAT_VERSION}")
-        if (first_record := next(_scan_records(content, 0), None)) is None:
+        scanner = _Scanner(path, {*types, _REFIT_ID} if _TABLE_ID in types else set(types))
+        if (first := scanner.first_record) is None:
             return None
-        try:
-            if gap_since_s is not None:
-                yield LogGap(first_record.time_s, gap_since_s)
-                state = _decode_checkpoint(content, first_record)
-                yield from (event for event in state if type(event) in types.values())
-            records = _select_records(content, types, since_s)
-            return (yield from _decode_records(content, records, types, first_record.time_s))
-        except (msgspec.DecodeError, zstandard.ZstdError) as error:
-            raise InputError(f"{path} has an undecodable record: {error}") from error
+        if gap_since_s is not None:
+            yield LogGap(first.time_s, gap_since_s)
+            yield from (e for e in _decode_checkpoint(first) if type(e) in types.values())
+        yield from _decode_records(scanner.read_records(since_s), types)
+    except FileNotFoundError:  # A node that never started has none, and retention deletes them.
+        return None
+    except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
+        raise InputError(f"{path} has an undecodable record: {error}") from error
+    except OSError as error:
+        raise InputError(f"cannot read {path}: {error}") from error
+    return scanner.time_s
 
 
-def _decode_checkpoint(content: mmap.mmap, record: _Record) -> Sequence[Event]:
+def _decode_checkpoint(record: _Record) -> Sequence[Event]:
     if record.type_id != _compute_type_id(Checkpoint):
         return []
-    return decode_value(zstandard.decompress(content[record.frame]), Checkpoint).list_events()
+    checkpoint: Checkpoint = get_decoder(Checkpoint).decode(zstandard.decompress(record.frame))
+    return checkpoint.list_events()
 
 
 def _list_subclasses(parent: type[Event]) -> list[type[Event]]:
     return [parent, *(t for child in parent.__subclasses__() for t in _list_subclasses(child))]
 
 
-def _select_records(
-    content: mmap.mmap, type_ids: Collection[int], since_s: float
-) -> Iterator[_Record]:
-    """Yield the records from ``since_s`` on, after those on which the last of each type depends."""
-    chains: dict[int, list[int]] = {type_id: [] for type_id in type_ids}  # offsets
-    if _TABLE_ID in chains:
-        chains[_REFIT_ID] = []
-    offset, last_offset = 0, len(content) - _SKIPPED_HEADER.size
-    while offset <= last_offset:
-        signature, type_id, time_s, is_keyframe, size = _SKIPPED_HEADER.unpack_from(content, offset)
-        end = offset + _SKIPPED_HEADER.size + size
-        if not (time_s < since_s and signature == SIGNATURE == content[end : end + len(SIGNATURE)]):
-            break
-        if type_id in chains:
-            if is_keyframe:
-                chains[type_id].clear()
-            if type_id == _TABLE_ID:
-                chains[_REFIT_ID].clear()
-            chains[type_id].append(offset)
-        offset = end
-    old_offsets = sorted(itertools.chain(*chains.values()))
-    old_records = list(filter(None, (_parse_record(content, each, False) for each in old_offsets)))
-    last_records = {record.type_id: record for record in old_records}
-    for record in old_records:
-        is_last = record is last_records[record.type_id]
-        record.is_omitted = not is_last and record.type_id != _GAP_ID
-    yield from old_records
-    yield from _scan_records(content, offset)
+class _Scanner:
+    """Finds the records of ``type_ids`` in one file whose checksums are valid."""
+
+    def __init__(self, path: Path, type_ids: set[int]) -> None:
+        self._path, self._type_ids, self._offset = path, type_ids, 0
+        self._other_type_ids: set[int] = set()  # of valid records
+        self.first_record = None
+        if path.stat().st_size >= len(MAGIC):
+            with self._map_file() as content:
+                signature, version = content[: len(SIGNATURE)], content[len(SIGNATURE)]
+                if signature == SIGNATURE and version > FORMAT_VERSION:
+                    raise ValueError(f"format version {version}, expected {FORMAT_VERSION}")
+                self.first_record = _parse_record(content, _find_record(content, 0))
+        self.time_s = self.first_record.time_s if self.first_record else 0.0  # of the last record
+
+    def read_records(self, since_s: float) -> Iterator[_Record | LogGap]:
+        with self._map_file() as content:
+            batch = [*self._skip_records(content, since_s), *self._scan_batch(content)]
+        while batch:
+            yield from batch
+            with self._map_file() as content:
+                batch = self._scan_batch(content)
+
+    def _map_file(self) -> mmap.mmap:
+        with self._path.open("rb", buffering=0) as file:
+            return mmap.mmap(file.fileno(), 0, access=mmap.ACCESS_READ)
+
+    def _skip_records(self, content: mmap.mmap, since_s: float) -> list[_Record]:
+        """Move to ``since_s``. Return the records on which the last of each type depends."""
+        chains: dict[int, list[int]] = {type_id: [] for type_id in self._type_ids}  # offsets
+        offset, size, unpack = 0, _RECORD_START.size, _RECORD_START.unpack_from
+        while offset <= len(content) - size:
+            signature, _, type_id, time_s, compression, _, length = unpack(content, offset)
+            end = offset + size + length
+            if not (time_s < since_s and signature == SIGNATURE == content[end : end + 3]):
+                break
+            if type_id in chains:
+                if compression == Compression.KEYFRAME:
+                    chains[type_id].clear()
+                if type_id == _TABLE_ID:
+                    chains[_REFIT_ID].clear()
+                chains[type_id].append(offset)
+            offset, self.time_s = end, time_s
+        self._offset, offsets = offset, sorted(itertools.chain(*chains.values()))
+        records = list(filter(None, (_parse_record(content, each) for each in offsets)))
+        last_records = {record.type_id: record for record in records}
+        for record in records:
+            is_last = record is last_records[record.type_id]
+            record.is_omitted = not is_last and record.type_id != _GAP_ID
+        return records
+
+    def _scan_batch(self, content: mmap.mmap) -> list[_Record | LogGap]:
+        """Return the next records, or none at the end of the file."""
+        batch: list[_Record | LogGap] = []
+        offset, byte_count = self._offset, 0
+        while byte_count < _BATCH_BYTES:
+            offset = self._skip_other_types(content, offset)
+            if not (record := _parse_record(content, offset)):
+                next_offset = _find_record(content, offset)
+                if not (record := _parse_record(content, next_offset)):
+                    break
+                batch.append(LogGap(record.time_s, self.time_s))
+                offset = next_offset
+            size, self.time_s = _RECORD_START.size + len(record.frame), record.time_s
+            offset += size
+            if record.type_id in self._type_ids:
+                batch.append(record)
+                byte_count += size
+            else:
+                self._other_type_ids.add(record.type_id)
+        self._offset = offset
+        return batch
+
+    def _skip_other_types(self, content: mmap.mmap, offset: int) -> int:
+        """Such a record needs no checksum if its type is valid and the next record follows it."""
+        size, unpack = _RECORD_START.size, _RECORD_START.unpack_from
+        while offset <= len(content) - size:
+            _, _, type_id, time_s, _, _, length = unpack(content, offset)
+            end = offset + size + length
+            if type_id not in self._other_type_ids or content[end : end + 3] != SIGNATURE:
+                break
+            offset, self.time_s = end, time_s
+        return offset
+
+
+def _find_record(content: mmap.mmap, offset: int) -> int:
+    """Return the offset of the first valid record from ``offset`` on, or else the file's length."""
+    while (offset := content.find(SIGNATURE, offset)) >= 0:
+        if _parse_record(content, offset):
+            return offset
+        offset += 1
+    return len(content)
+
+
+def _parse_record(content: mmap.mmap, offset: int) -> _Record | None:
+    if (start := offset + _RECORD_START.size) > len(content):
+        return None
+    fields = _RECORD_START.unpack_from(content, offset)
+    signature, checksum, type_id, time_s, compression, base_checksum, length = fields
+    if signature != SIGNATURE or start + length > len(content):
+        return None
+    body = content[offset + PREFIX.size : start + length]
+    if zlib.crc32(body) != checksum:
+        return None
+    return _Record(type_id, time_s, compression, base_checksum, checksum, body[HEADER.size :])
 
 
 def _decode_records(
-    content: mmap.mmap, records: Iterator[_Record], types: dict[int, type[Event]], time_s: float
-) -> Generator[Event, None, float]:
-    """``time_s`` is that of the file's first record. Return that of the last."""
-    bases: dict[int, _Base] = {}
-    policies, reader = NO_POLICIES, _FrameReader()
+    records: Iterator[_Record | LogGap], types: dict[int, type[Event]]
+) -> Iterator[Event]:
+    bases: dict[int, _Base] = defaultdict(_Base)
+    policies = NO_POLICIES
     for record in records:
-        if record.follows_damage:
-            yield LogGap(record.time_s, time_s)
-        time_s = record.time_s
-        type_id = _TABLE_ID if record.type_id == _REFIT_ID else record.type_id
-        if type_id not in types:
+        if isinstance(record, LogGap):
+            yield record
             continue
-        base = _Base() if record.is_keyframe else bases.get(record.type_id)
-        if base is None or not (record.is_keyframe or base.checksum == record.base_checksum):
+        type_id, base = record.type_id, bases[record.type_id]
+        if base.checksum != record.base_checksum and record.compression != Compression.KEYFRAME:
             yield LogGap(record.time_s, record.time_s)
             continue
-        encoded_event = reader.decompress_frame(content[record.frame], base)
-        bases[record.type_id] = _Base(encoded_event, record.checksum)
+        content = decompress_frame(record.frame, record.compression, base.content)
+        bases[type_id] = _Base(content, record.checksum)
         if record.is_omitted:
             continue
-        if record.type_id == _REFIT_ID:
-            yield decode_value(encoded_event, _Refit).build_event(policies)
-            continue
-        event = decode_value(encoded_event, types[type_id])
-        if isinstance(event, ForwardingChanged):
+        event = get_decoder(types.get(type_id, _Refit)).decode(content)
+        if type_id == _TABLE_ID:
             policies, bases[_REFIT_ID] = event.policies, bases[type_id]
-        yield event
-    return time_s
-
-
-def _scan_records(content: mmap.mmap, expected_offset: int) -> Iterator[_Record]:
-    """Yield each record from ``expected_offset`` on whose checksum is valid."""
-    offset = content.find(SIGNATURE, expected_offset)
-    while 0 <= offset <= len(content) - PREFIX.size - HEADER.size:
-        if record := _parse_record(content, offset, offset != expected_offset):
-            yield record
-            expected_offset = record.frame.stop
-        offset = content.find(SIGNATURE, max(offset + 1, expected_offset))
-
-
-def _parse_record(content: mmap.mmap, offset: int, follows_damage: bool) -> _Record | None:
-    body_start = offset + PREFIX.size
-    _, checksum = PREFIX.unpack_from(content, offset)
-    type_id, time_s, is_keyframe, base, length = HEADER.unpack_from(content, body_start)
-    frame = slice(body_start + HEADER.size, body_start + HEADER.size + length)
-    if frame.stop > len(content) or zlib.crc32(content[body_start : frame.stop]) != checksum:
-        return None
-    return _Record(type_id, time_s, is_keyframe, base, checksum, frame, follows_damage)
+        yield event.build_event(policies) if type_id == _REFIT_ID else event
