@@ -27,6 +27,7 @@ BENCHMARKS = {
     "classes": Arguments("", "demo --faults links"),
     "data_plane": Arguments("{run}", "{run}"),
     "durability": Arguments("{deployment}", "{deployment} --kills 5"),
+    "evaluation": Arguments("{root}/evaluation", "{root}/evaluation --preset demo --workers 1"),
     "failure_loss": Arguments("", "demo --count 1"),
     "fault_day": Arguments("--workers 16", "--workload demo --cycles 6"),
     "fault_schedules": Arguments("", "--schedules 20 --workers 1"),

@@ -19,7 +19,7 @@ from tabulate import tabulate
 from experiments.promise_audit import RECORD_NAME
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.network_state import NetworkState
-from geltrun.lab.evaluation.report import EvaluationOptions, _Evaluation, compute_report
+from geltrun.lab.evaluation.report import EvaluationOptions, _open_evaluation, compute_report
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
@@ -37,8 +37,9 @@ class FaultLosses:
     def __init__(self, directory):
         self.scenario = read_scenario(directory.scenario_directory)
         deployment = read_deployment(directory.deployment_directory)
-        history = _Evaluation(self.scenario, [deployment], OPTIONS, 1).read_history(directory)
-        self.environment = Environment.from_history(history, deployment.share)
+        with _open_evaluation(directory, OPTIONS) as evaluation:
+            history = evaluation.read_history(directory)
+            self.environment = Environment.from_history(history, deployment.share)
         self.commands = pickle.loads((directory.root / RECORD_NAME).read_bytes()).commands
         logs = (read_events(directory.get_event_log_path(f"router-{s}")) for s in history.states)
         self.changes = [[e for e in log if isinstance(e, ForwardingChanged)] for log in logs]

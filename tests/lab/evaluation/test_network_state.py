@@ -15,19 +15,27 @@ from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
 def test_random_changes_through_policing_and_overload(tmp_path, has_policer, down_links):
     deployment, rng = RecordedRun(tmp_path, [[90, 80]]).deployment, np.random.default_rng(1)
     environment = SimpleNamespace(network=deployment.network, has_policer=has_policer)
-    conditions = NetworkConditions(
-        TOPOLOGY.compute_arc_capacity(down_links),
-        TOPOLOGY.arc_latency_ms,
-        is_first_second=np.zeros(TOPOLOGY.arc_count, bool),
-        is_down=np.zeros(4, bool),
-        is_rogue=np.array([True, False]),
-        is_unknown=np.zeros(4, bool),
-    )
-    tables, share = list(SAFE_TABLES), deployment.share.copy()
-    arguments = environment, conditions, deployment.planning_model.forecast, tables, share
-    state, expected_totals = NetworkState(*arguments), 0.0
-    for site in rng.integers(3, size=300).tolist():
-        if site == 2:
+
+    def draw_conditions():
+        is_unknown = rng.random(4) < 0.1
+        return NetworkConditions(
+            TOPOLOGY.compute_arc_capacity(down_links * rng.integers(2)),
+            TOPOLOGY.arc_latency_ms,
+            is_first_second=rng.random(TOPOLOGY.arc_count) < 0.2,
+            is_down=rng.random(4) < 0.1,
+            is_rogue=np.array([rng.random() < 0.7, False]),
+            is_unknown=is_unknown,
+            is_share_unknown=is_unknown[TOPOLOGY.arc_tail],
+        )
+
+    tables, share, conditions = list(SAFE_TABLES), deployment.share.copy(), draw_conditions()
+    arguments = deployment.planning_model.forecast, tables, share
+    state, expected_totals = NetworkState(environment, conditions, *arguments), 0.0
+    expected_peaks = state.loads.compute_peaks()
+    for site in rng.integers(4, size=400).tolist():
+        if site == 3:
+            state.set_conditions(conditions := draw_conditions())
+        elif site == 2:
             arcs = TOPOLOGY.find_outgoing_arcs(site)
             share[:, arcs] = rng.uniform(0.2, 0.9, (2, 3))
             state.loads.set_share(arcs, share[:, arcs], share[:, arcs])
@@ -35,8 +43,10 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
             paths = [(0, 2, 3), (0, 3)] if site == 0 else [(1, 2, 3), (1, 2, 0, 3)]
             tables[site] = build_table(rng.uniform(0, 100), *paths, weights=[4, rng.integers(3)])
             state.set_table(site, tables[site])
-        expected = NetworkState(*arguments)
+        expected = NetworkState(environment, conditions, *arguments)
         expected_rates = expected.advance_time(2, 1e-12)
         assert state.advance_time(2, 1e-12) == pytest.approx(expected_rates, abs=1e-6)
         expected_totals += expected.compute_pair_totals()
+        expected_peaks = expected_peaks.compute_maximum(expected.loads.compute_peaks())
+        assert np.hstack(state.loads.compute_peaks()) == pytest.approx(np.hstack(expected_peaks))
     assert state.compute_pair_totals() == pytest.approx(expected_totals)

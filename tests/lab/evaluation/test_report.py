@@ -10,6 +10,7 @@ from pytest import approx
 
 from geltrun.cli.main import main
 from geltrun.lab.evaluation.report import evaluate_run
+from geltrun.lab.evaluation.schema import UnknownInterval
 from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
@@ -231,11 +232,11 @@ def test_a_link_that_both_ends_lost_has_failed(tmp_path):
 
 
 def test_a_log_that_ends_before_its_last_acknowledgment_is_reported(tmp_path):
-    run = RecordedRun(tmp_path, [[1, 1]])
+    run = RecordedRun(tmp_path, [[1, 1]], is_simulated=False)
     run.install_plan(0, 10, 50)
-    assert run.compute_report().log_gap_counts == {}
+    assert run.compute_report().unknown_intervals == []
     del run.events["router-0"][-2:]
-    assert run.compute_report().log_gap_counts == {"router-0": 1}
+    assert run.compute_report().unknown_intervals == [UnknownInterval(["s0"], 0, 10, 90)]
 
 
 def test_cycle_latency_ends_at_the_last_acknowledgment(tmp_path):

@@ -201,3 +201,57 @@ def test_a_paused_replayer_and_a_migration_are_no_controller_faults(tmp_path, ca
         run_command("report", directory, "--no-baselines")
         assert (directory / "report.json").exists()
         assert read_view(capsys, "status", directory)["origin"] == "live"
+
+
+@pytest.mark.parametrize("steps_s", [[-3600.0], [1e9], [20.0, 5.0]])
+def test_a_start_on_a_wrong_clock_is_dated_by_its_correction(tmp_path, steps_s):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2, is_simulated=False)
+    install_plans(run, 1, 40)
+    run.log_router(0, events.Heartbeat(30))
+    clock_s, no_load_gbps = 50 - sum(steps_s), np.zeros((2, 2))
+    run.log_router(0, events.LinkLoadChanged(clock_s, np.ones(2), no_load_gbps, no_load_gbps, 0))
+    run.log_router(0, events.RouterStarted(clock_s, True, 1, "d1"))
+    run.change_table(0, clock_s, build_table(0, (0, 2, 3)), ForwardingKind.PLAN)
+    for step_s in steps_s:
+        run.log_router(0, events.ClockStepped(clock_s := clock_s + step_s + 1, step_s))
+    run.install_plan(0, 55, 40)
+    run.log_router(0, events.LinkLoadChanged(60, np.ones(2), no_load_gbps + 0.45, no_load_gbps, 0))
+    install_plans(run, 101, 40)
+    report = run.compute_report(has_baselines=False)
+    assert [(fault.start_cycle, fault.end_cycle) for fault in report.faults] == [(0.3, 0.5)]
+    assert [cycle.delivered_gbps for cycle in report.cycles] == pytest.approx([35, 40])
+    assert report.measured.max_utilization == pytest.approx(0.9)
+
+
+@pytest.mark.parametrize(("killed_instances", "expected_is_up"), [([0], True), ([0, 1], False)])
+def test_a_slice_has_a_controller_while_any_instance_is_up(
+    tmp_path, killed_instances, expected_is_up
+):
+    run = RecordedRun(tmp_path, [[20, 20]] * 2)
+    run.log_estimate(0, 0, [40, 40])
+    run.log_controller(0, events.LeadershipChanged(105, is_standby=False))
+    run.install_plan(0, 106, 40)
+    standby = [events.ControllerStarted(-5), events.LeadershipChanged(-5, is_standby=True)]
+    run.events["controller-0-1"] = standby + run.events.pop("controller-0")
+    for slice_index in 0, 1:
+        run.log_estimate(slice_index, 0, [20, 20])
+    run.events["supervisor"] = [
+        events.FaultChanged(
+            100 + 10 * instance, FaultKind.CONTROLLER_KILL, 0, True, instance=instance
+        )
+        for instance in killed_instances
+    ]
+    report = run.compute_report()
+    assert [cycle.are_controllers_up for cycle in report.cycles] == [True, expected_is_up]
+    assert report.promises["durability"].detail.startswith("1 plans acknowledged")
+    assert report.estimate_disagreement == 0, "a standby's estimates do not count"
+
+
+@pytest.mark.parametrize(("down_links", "expected_end_s"), [({2: 0, 3: 4}, 52), ({2: 0}, 50)])
+def test_a_pause_lasts_until_the_router_has_a_link(tmp_path, down_links, expected_end_s):
+    run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 10, 50, is_external=True)
+    for site, link in down_links.items():
+        run.log_router(site, events.LinkStatusChanged(13, link, is_up=False))
+        run.log_router(site, events.LinkStatusChanged(50 + site, link, is_up=True))
+    assert [fault.end_s for fault in build_history(run).find_router_faults(0)] == [expected_end_s]

@@ -10,7 +10,6 @@ import numpy as np
 
 from geltrun.lab.evaluation.conditions import NetworkConditions
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
-from geltrun.model.paths import PathSet
 from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.topology import compute_utilization
 from geltrun.solver.compilation import compile_in_place, compile_inline
@@ -38,25 +37,33 @@ class _Sums(NamedTuple):
     policed_arc_count: IntArray  # [slice], of live arcs
 
 
+class Peaks(NamedTuple):
+    """Fractions of capacity. Only one of them includes a bundle's first second after a failure."""
+
+    utilization: FloatArray  # [arc], before drops, except for those of a rogue slice's policer
+    first_second_utilization: float = 0.0
+    share_excess: float = 0.0  # of one healthy slice's rate limits
+    total_excess: float = 0.0  # the overload that demand could cause if all filled their shares
+
+    def compute_maximum(self, other: "Peaks") -> "Peaks":
+        utilization = np.maximum(self.utilization, other.utilization)
+        return Peaks(utilization, *map(max, self[1:], other[1:]))
+
+
 class ArcLoads:
-    def __init__(
-        self,
-        conditions: NetworkConditions,
-        share: FloatArray,
-        has_policer: bool,
-        is_share_unknown: BoolArray,
-    ) -> None:
-        """Only its capacity limits an arc for which ``is_share_unknown``."""
+    def __init__(self, conditions: NetworkConditions, share: FloatArray, has_policer: bool) -> None:
         self._conditions = conditions
         self._has_policer = has_policer
-        self._is_share_unknown = is_share_unknown
-        self.share = np.where(is_share_unknown, 1.0, share)  # [slice, arc], of the policers
-        self.held_share = self.share.copy()  # [slice, arc], which bounds the rate limits
         slice_count, arc_count = share.shape
-        self._load_gbps = np.zeros((slice_count, arc_count, 2))
+        # A change visits scattered entries, so the values of each entry are adjacent in memory.
+        entries, arcs = np.zeros((slice_count, arc_count, 8)), np.zeros((arc_count, 8))
+        self._load_gbps = entries[..., :2]
+        self.share = entries[..., 2]  # [slice, arc], of the policers
+        self.held_share = entries[..., 3]  # [slice, arc], which bounds the rate limits
+        self.share[:] = self.held_share[:] = share
         self._sums = _Sums(
-            np.zeros((slice_count, arc_count, 4)),
-            np.zeros((arc_count, 4)),
+            entries[..., 4:],
+            arcs[:, :4],
             np.zeros(arc_count),
             np.zeros(share.shape, bool),
             np.zeros(slice_count, int),
@@ -64,35 +71,50 @@ class ArcLoads:
         self._changed = _ChangedEntries(
             np.zeros(share.shape, bool), np.empty((share.size + 1, 2), np.uint32), np.zeros(1, int)
         )
-        self._peak_gbps = np.zeros((arc_count, 4))
+        self._peak_gbps = arcs[:, 4:]  # since the arc's conditions last changed
+        self._peaks = Peaks(np.zeros(arc_count))
         self._arc_excess_gbps = np.zeros(arc_count)
         self._is_arc_overloaded = np.zeros(arc_count, bool)
         self.policed_arc_count = self._sums.policed_arc_count
-        self.is_slice_changed = np.zeros(slice_count, bool)  # by the last apply_changes
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
         self.is_overloaded = False  # whether any arc drops traffic that its policer has passed
 
-    def add_flows(
-        self, slice_index: int, paths: PathSet, flow_gbps: FloatArray, sign: float
+    def add_load(
+        self, slice_index: int, arcs: IntArray, load_gbps: FloatArray, sign: float
     ) -> None:
-        """``flow_gbps`` is [ADMITTED or LIMIT, path]."""
-        hops = paths.path_offset, paths.arc
-        _add_flows(slice_index, *hops, flow_gbps, sign, self._load_gbps, self._changed)
+        """``load_gbps`` is [index into arcs, ADMITTED or LIMIT]."""
+        _add_load(slice_index, arcs, load_gbps, sign, self._load_gbps, self._changed)
 
     def set_share(self, arcs: IntArray, share: FloatArray, held_share: FloatArray) -> None:
         shape = len(self.share), len(arcs)
         if not share.shape == held_share.shape == shape:
             raise ValueError(f"share has shape {share.shape}, expected {shape}")
-        share, held_share = np.where(self._is_share_unknown[arcs], 1.0, [share, held_share])
         _set_shares(arcs, share, self.share, self._changed)
         _set_shares(arcs, held_share, self.held_share, self._changed)
+
+    def set_conditions(self, conditions: NetworkConditions) -> None:
+        old, self._peaks = self._conditions, self.compute_peaks()
+        self._conditions = conditions
+        arcs = np.flatnonzero(
+            (old.capacity_gbps != conditions.capacity_gbps)
+            | (old.is_first_second != conditions.is_first_second)
+            | (old.is_share_unknown != conditions.is_share_unknown)
+            | (old.is_rogue != conditions.is_rogue).any()
+        )
+        self._peak_gbps[arcs] = self._sums.peak_slice_excess_gbps[arcs] = 0.0
+        _list_arcs(arcs, self._changed)
+
+    def find_congested_arcs(self) -> BoolArray:
+        """Return whether each arc would drop traffic if no other arc did."""
+        is_congested: BoolArray = self._sums.is_policed.any(axis=0) | self._is_arc_overloaded
+        return is_congested
 
     def apply_changes(self) -> None:
         """Update the totals, and record the peaks of the new state."""
         conditions, capacity_gbps = self._conditions, self._conditions.capacity_gbps
         _update_sums(
             self._changed, self._load_gbps, self.share, self.held_share, capacity_gbps,
-            self._has_policer, conditions.is_rogue, self._sums, self.is_slice_changed,
+            self._has_policer, conditions.is_rogue, conditions.is_share_unknown, self._sums,
         )  # fmt: skip
         has_overload_changed = _record_peaks(
             self._changed, self._sums.total_gbps, capacity_gbps, conditions.is_first_second,
@@ -102,22 +124,16 @@ class ArcLoads:
             self.excess_gbps = float(self._arc_excess_gbps.sum())
             self.is_overloaded = bool(self._is_arc_overloaded.any())
 
-    def compute_peak_utilization(self) -> FloatArray:
-        """Return each arc's peak load before drops, except for those of a rogue slice's policer."""
-        return compute_utilization(self._peak_gbps[:, _COUNTED], self._conditions.capacity_gbps)
-
-    def compute_max_share_excess(self) -> float:
-        return self._compute_max_fraction(self._sums.peak_slice_excess_gbps)
-
-    def compute_max_total_excess(self) -> float:
-        """Return the overload that demand could cause if the other slices filled their shares."""
+    def compute_peaks(self) -> Peaks:
+        capacity_gbps, is_exempt = self._conditions.capacity_gbps, self._conditions.is_first_second
+        peak_gbps = self._peak_gbps.T
         # Across a migration each slice is checked against its largest share, and those sum above 1.
-        excess_gbps = self._peak_gbps[:, _LIMIT] - self._conditions.capacity_gbps
-        return self._compute_max_fraction(np.maximum(excess_gbps, self._peak_gbps[:, _EXCESS]))
-
-    def _compute_max_fraction(self, rate_gbps: FloatArray) -> float:
-        fraction = compute_utilization(rate_gbps, self._conditions.capacity_gbps)
-        return float(fraction[~self._conditions.is_first_second].max(initial=0.0))
+        total_excess_gbps = np.maximum(peak_gbps[_LIMIT] - capacity_gbps, peak_gbps[_EXCESS])
+        rates_gbps = peak_gbps[_COUNTED], self._sums.peak_slice_excess_gbps, total_excess_gbps
+        utilization, *excesses = compute_utilization(np.array(rates_gbps), capacity_gbps)
+        fractions = utilization[is_exempt], *(excess[~is_exempt] for excess in excesses)
+        peaks = Peaks(utilization * ~is_exempt, *(float(f.max(initial=0.0)) for f in fractions))
+        return peaks.compute_maximum(self._peaks)
 
 
 @compile_inline
@@ -130,23 +146,19 @@ def _list_entry(changed: _ChangedEntries, row_count: int, slice_index: int, arc:
 
 
 @compile_in_place
-def _add_flows(
+def _add_load(
     slice_index: int,
-    path_offset: IntArray,
-    hop_arc: IntArray,
-    flow_gbps: FloatArray,
+    arcs: IntArray,
+    added_gbps: FloatArray,
     sign: float,
     load_gbps: FloatArray,
     changed: _ChangedEntries,
 ) -> None:
     row_count = changed.row_count[0]
-    for path in range(len(path_offset) - 1):
-        admitted_gbps, limit_gbps = sign * flow_gbps[ADMITTED, path], sign * flow_gbps[LIMIT, path]
-        for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
-            arc = int(np.uint32(hop_arc[hop]))
-            load_gbps[slice_index, arc, ADMITTED] += admitted_gbps
-            load_gbps[slice_index, arc, LIMIT] += limit_gbps
-            row_count = _list_entry(changed, row_count, slice_index, arc)
+    for index, arc in enumerate(arcs):
+        load_gbps[slice_index, arc, ADMITTED] += sign * added_gbps[index, ADMITTED]
+        load_gbps[slice_index, arc, LIMIT] += sign * added_gbps[index, LIMIT]
+        row_count = _list_entry(changed, row_count, slice_index, arc)
     changed.row_count[0] = row_count
 
 
@@ -162,6 +174,13 @@ def _set_shares(
 
 
 @compile_in_place
+def _list_arcs(arcs: IntArray, changed: _ChangedEntries) -> None:
+    for index in range(len(changed.is_listed)):
+        for arc in arcs:
+            changed.row_count[0] = _list_entry(changed, changed.row_count[0], index, arc)
+
+
+@compile_in_place
 def _update_sums(
     changed: _ChangedEntries,
     load_gbps: FloatArray,
@@ -170,23 +189,21 @@ def _update_sums(
     capacity_gbps: FloatArray,
     has_policer: bool,
     is_rogue: BoolArray,
+    is_share_unknown: BoolArray,
     sums: _Sums,
-    is_slice_changed: BoolArray,
 ) -> None:
-    for index in range(len(share)):
-        is_slice_changed[index] = False
     for row in range(changed.row_count[0]):
         index, arc = changed.entry[row, 0], changed.entry[row, 1]
-        is_slice_changed[index] = True
         admitted_gbps = load_gbps[index, arc, ADMITTED]
-        budget_gbps = share[index, arc] * capacity_gbps[arc]
+        min_share = 1.0 if is_share_unknown[arc] else 0.0
+        budget_gbps = max(share[index, arc], min_share) * capacity_gbps[arc]
         tolerance_gbps = POLICER_TOLERANCE * capacity_gbps[arc]
         exceeds_budget = has_policer and admitted_gbps - budget_gbps > tolerance_gbps > 0
         sums.policed_arc_count[index] += int(exceeds_budget) - int(sums.is_policed[index, arc])
         sums.is_policed[index, arc] = exceeds_budget
         policed_gbps = budget_gbps if exceeds_budget else admitted_gbps
         limit_gbps = load_gbps[index, arc, LIMIT] if has_policer and not is_rogue[index] else 0.0
-        excess_gbps = limit_gbps - held_share[index, arc] * capacity_gbps[arc]
+        excess_gbps = limit_gbps - max(held_share[index, arc], min_share) * capacity_gbps[arc]
         excess_gbps = excess_gbps if excess_gbps > tolerance_gbps else 0.0
         sums.peak_slice_excess_gbps[arc] = max(sums.peak_slice_excess_gbps[arc], excess_gbps)
         counted_gbps = policed_gbps if is_rogue[index] else admitted_gbps
@@ -211,13 +228,13 @@ def _record_peaks(
     for row in range(changed.row_count[0]):
         arc = changed.entry[row, 1]
         changed.is_listed[changed.entry[row, 0], arc] = False
-        if capacity_gbps[arc] > 0:
-            for quantity in range(4):
-                peak_gbps[arc, quantity] = max(peak_gbps[arc, quantity], total_gbps[arc, quantity])
-            excess = total_gbps[arc, _COUNTED] - capacity_gbps[arc]
-            excess = excess if excess > 0 and not is_first_second[arc] else 0.0
-            has_drops = total_gbps[arc, _POLICED] > capacity_gbps[arc] * (1 + POLICER_TOLERANCE)
-            if excess != excess_gbps[arc] or has_drops != is_overloaded[arc]:
-                excess_gbps[arc], is_overloaded[arc], has_new_value = excess, has_drops, True
+        for quantity in range(4):
+            peak_gbps[arc, quantity] = max(peak_gbps[arc, quantity], total_gbps[arc, quantity])
+        limit_gbps = capacity_gbps[arc] if capacity_gbps[arc] > 0 else np.inf  # a dead arc is loss
+        excess = total_gbps[arc, _COUNTED] - limit_gbps
+        excess = excess if excess > 0 and not is_first_second[arc] else 0.0
+        has_drops = total_gbps[arc, _POLICED] > limit_gbps * (1 + POLICER_TOLERANCE)
+        if excess != excess_gbps[arc] or has_drops != is_overloaded[arc]:
+            excess_gbps[arc], is_overloaded[arc], has_new_value = excess, has_drops, True
     changed.row_count[0] = 0
     return has_new_value

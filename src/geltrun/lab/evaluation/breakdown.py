@@ -14,9 +14,8 @@ import numpy as np
 from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.estimates import Estimate
-from geltrun.lab.evaluation.forwarding import DELIVERED
+from geltrun.lab.evaluation.forwarding import DELIVERED, DROP_TOLERANCE
 from geltrun.lab.evaluation.network_state import NetworkState
-from geltrun.lab.evaluation.replay import DROP_TOLERANCE
 from geltrun.lab.evaluation.trace import concatenate_tables
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray

@@ -1,34 +1,44 @@
-"""The policies and policer shares that routers logged during a range of cycles."""
+"""The policies and policer shares that routers logged, merged into one stream in order of time."""
 
+import functools
+import heapq
+import itertools
 import math
-from bisect import bisect_right
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
-from pathlib import Path
+from bisect import bisect_left
+from collections import deque
+from collections.abc import Iterable, Iterator, Sequence
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
-from geltrun.model.events import ClockStepped, ForwardingChanged, PlanAccepted, SharesChanged
-from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import NO_POLICIES, PolicyTable
-from geltrun.ops.history.clocks import undo_clock_steps
+from geltrun.model.events import ForwardingChanged, SharesChanged
+from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.model.settings import TIMER_LATENESS
+from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import ForwardingState
-from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
+_get_time = attrgetter("time_s")
 
-class StateSelection(NamedTuple):
-    states: list[ForwardingState]  # one router's state before a range, then its changes
-    logged_at_s: list[float]  # of each state, on the router's own clock
+
+class LogPosition(NamedTuple):
+    """The part of a router's log that a range of cycles needs, and how to correct its times."""
+
+    logged_at_s: float  # of the state in force when the range starts; -inf if there is none
+    skipped_count: int  # of earlier states that were logged at the same time
+    lease_state: ForwardingKind  # of that state
+    change_count: int  # during the range
+    corrected_s: dict[int, float]  # by the index of a change
 
 
 class TableChange(NamedTuple):
     time_s: float
     site: int
-    state: ForwardingState
+    kind: ForwardingKind
+    version: int
     policies: PolicyTable
 
 
@@ -36,10 +46,7 @@ class ShareChange(NamedTuple):
     time_s: float
     arcs: IntArray  # one router's outgoing arcs
     share: FloatArray  # [slice, outgoing arc], of the policer
-    held_share: FloatArray | None = None  # what headends may use, if that is not share
-
-    def get_held_share(self) -> FloatArray:
-        return self.share if self.held_share is None else self.held_share
+    held_share: FloatArray  # the same, or more while headends may still use earlier shares
 
 
 Change = TableChange | ShareChange
@@ -52,107 +59,135 @@ class Configuration(NamedTuple):
     share: FloatArray  # [slice, arc], of the policers
     held_share: FloatArray  # [slice, arc], what headends may use
 
-    def apply_changes(self, changes: Sequence[Change]) -> "Configuration":
-        tables, share, held_share = list(self.tables), self.share.copy(), self.held_share.copy()
-        for change in changes:
-            if isinstance(change, TableChange):
-                tables[change.site] = change.policies
-            else:
-                share[:, change.arcs] = change.share
-                held_share[:, change.arcs] = change.get_held_share()
-        return Configuration(tables, share, held_share)
+    @classmethod
+    def from_environment(cls, environment: Environment) -> "Configuration":
+        tables = [NO_POLICIES] * environment.network.topology.site_count
+        return cls(tables, environment.share.copy(), environment.share.copy())
+
+    def copy(self) -> "Configuration":
+        return Configuration(list(self.tables), self.share.copy(), self.held_share.copy())
+
+    def copy_shares(self) -> ShareChange:
+        return ShareChange(-math.inf, np.arange(self.share.shape[1]), *self.copy()[1:])
+
+    def apply_change(self, change: Change) -> None:
+        if isinstance(change, TableChange):
+            self.tables[change.site] = change.policies
+        else:
+            self.share[:, change.arcs] = change.share
+            self.held_share[:, change.arcs] = change.held_share
 
 
-def read_changes(
-    directory: RunDirectory,
-    environment: Environment,
-    cycles: range,
-    selections: Sequence[StateSelection],
-) -> list[Change]:
-    """Return the changes in order of time, starting with those in force before ``cycles``."""
-    start_s, end_s = map(environment.settings.get_cycle_start, (cycles.start, cycles.stop))
-    changes: list[Change] = []
-    for site, (states, logged_at_s) in enumerate(selections):
-        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
-        tables = defaultdict(list, {-math.inf: [NO_POLICIES]})  # by logged time
-        selected_times_s = set(logged_at_s) | tables.keys()
-        shares: list[SharesChanged] = []
-        since_s = min(
-            logged_at_s[0], start_s - environment.skew_s - _get_grant_lifetime(environment)
+class ChangeStream:
+    """Holds one change of each router in memory. It starts with the state before ``cycles``."""
+
+    def __init__(
+        self,
+        directory: RunDirectory,
+        environment: Environment,
+        cycles: range,
+        positions: Sequence[LogPosition],
+    ) -> None:
+        since_s, skew_s = environment.settings.get_cycle_start(cycles.start), environment.skew_s
+        since_s -= skew_s + _get_grant_lifetime(environment)
+        streams: list[Iterator[Change]] = []
+        for site, position in enumerate(positions):
+            tables = environment.read_router_events(
+                directory, site, ForwardingChanged, position.logged_at_s
+            )
+            events = environment.read_router_events(directory, site, SharesChanged, since_s)
+            shares = _add_held_shares(environment, site, events)
+            streams.append(_select_tables(tables, site, position))
+            streams.append(_allow_for_skew(shares, skew_s) if skew_s else shares)
+        self._changes = iter(heapq.merge(*streams, key=_get_time))
+        self._next_change = next(self._changes, None)
+
+    def take_changes(self, until_s: float) -> Iterator[Change]:
+        while (change := self._next_change) and change.time_s < until_s:
+            self._next_change = next(self._changes, None)
+            yield change
+
+
+def find_positions(history: History, site: int, ranges: Iterable[range]) -> Iterator[LogPosition]:
+    settings, log = history.manifest.settings, history.logs.get_router_log(site)
+    states, logged_states = history.states[site], log.select_events(ForwardingState)
+    logged_at_s = [state.time_s for state in logged_states]
+    for cycles in ranges:
+        start, stop = (
+            bisect_left(states, settings.get_cycle_start(cycle), key=_get_time)
+            for cycle in (cycles.start, cycles.stop)
         )
-        has_clock_step = False
-        for event in read_events(path, [ForwardingChanged, SharesChanged, ClockStepped], since_s):
-            has_clock_step |= isinstance(event, ClockStepped)
-            if isinstance(event, ForwardingChanged) and event.time_s in selected_times_s:
-                tables[event.time_s].append(event.policies)
-            elif event.time_s > end_s + environment.skew_s and len(tables) == len(selected_times_s):
-                break
-            elif isinstance(event, SharesChanged):
-                shares.append(event)
-        if has_clock_step:
-            shares = _read_corrected_shares(path, environment, end_s + environment.skew_s)
-        # The first state is the last of those that were logged at its time.
-        policies = [tables[time_s].pop() for time_s in reversed(logged_at_s)]
-        changes.append(TableChange(-math.inf, site, states[0], policies.pop()))
-        changes += [TableChange(state.time_s, site, state, policies.pop()) for state in states[1:]]
-        changes += _list_share_changes(environment, site, shares)
-    return sorted(changes, key=lambda change: change.time_s)
+        if states and states[0].time_s <= settings.epoch_s:
+            start = max(start, 1)
+        times_s = enumerate(zip(states[start:stop], logged_at_s[start:stop], strict=True))
+        corrected_s = {
+            index: state.time_s for index, (state, at_s) in times_s if state.time_s != at_s
+        }
+        first = -math.inf, 0, ForwardingKind.EMPTY
+        if start:
+            time_s = logged_at_s[start - 1]
+            first = time_s, start - 1 - logged_at_s.index(time_s), states[start - 1].lease_state
+        yield LogPosition(*first, stop - start, corrected_s)
 
 
-def _read_corrected_shares(
-    path: Path, environment: Environment, end_s: float
-) -> list[SharesChanged]:
-    """Read the whole log, because a step's reversal can be in another range of cycles."""
-    events = list(read_events(path, [SharesChanged, ClockStepped, PlanAccepted]))
-    times_s = undo_clock_steps(events, environment.settings.clock_error_s)
-    return [
-        SharesChanged(time_s, event.share, event.has_unknown_grants)
-        for time_s, event in zip(times_s, events, strict=True)
-        if isinstance(event, SharesChanged) and time_s <= end_s
-    ]
-
-
-def _list_share_changes(
-    environment: Environment, site: int, events: list[SharesChanged]
-) -> Iterator[ShareChange]:
-    """If the clocks differ, a slice has its largest share on any tolerated clock."""
-    arcs, skew_s = environment.network.topology.find_outgoing_arcs(site), environment.skew_s
-    changes = _add_held_shares(environment, arcs, events)
-    if not skew_s:
-        yield from changes[1:]
-        return
-    times_s = np.array([change.time_s for change in changes[1:]])
-    earliest_s, latest_s = (times_s - skew_s).tolist(), (times_s + skew_s).tolist()
-    for time_s in sorted(earliest_s + latest_s):
-        candidates = changes[bisect_right(latest_s, time_s) : bisect_right(earliest_s, time_s) + 1]
-        shares = np.max([(each.share, each.get_held_share()) for each in candidates], axis=0)
-        yield ShareChange(time_s, arcs, *shares)
+def _select_tables(
+    tables: Iterator[ForwardingChanged], site: int, position: LogPosition
+) -> Iterator[TableChange]:
+    version, policies = 0, NO_POLICIES
+    if position.logged_at_s > -math.inf:
+        later = itertools.dropwhile(lambda event: event.time_s != position.logged_at_s, tables)
+        first = next(itertools.islice(later, position.skipped_count, None))
+        version, policies = first.version, first.policies
+    # The trace omits the states before the first, so that one cannot be a repair of them.
+    yield TableChange(-math.inf, site, position.lease_state, version, policies)
+    for index, event in zip(range(position.change_count), tables, strict=False):
+        time_s = position.corrected_s.get(index, event.time_s)
+        yield TableChange(time_s, site, event.kind, event.version, event.policies)
 
 
 def _add_held_shares(
-    environment: Environment, arcs: IntArray, events: list[SharesChanged]
-) -> list[ShareChange]:
-    """Return the provisioned shares, then each change.
+    environment: Environment, site: int, events: Iterable[SharesChanged]
+) -> Iterator[ShareChange]:
+    """Yield the provisioned shares, then each change.
 
-    After a restart or a clock step an owner has forgotten its grants. Headends may use the shares
-    from before until it assigns the capacity again, or until the lease of those shares has ended.
+    After a restart an owner has forgotten its grants. Headends may use the shares from before, or
+    the provisioned ones, until it assigns the capacity again or those grants have expired.
     """
-    changes = [assigned := ShareChange(-math.inf, arcs, environment.share[:, arcs])]
-    expires_at_s = math.inf  # of the assigned shares
-    for event in [*events, SharesChanged(math.inf, assigned.share)]:
-        time_s = max(event.time_s, changes[-1].time_s)
-        if changes[-1].held_share is not None and expires_at_s < time_s:
-            changes.append(ShareChange(expires_at_s, arcs, changes[-1].share))
-        change = ShareChange(time_s, arcs, resize_with_zeros(event.share, len(arcs)))
-        if not event.has_unknown_grants:
-            assigned, expires_at_s = change, math.inf
-        elif time_s < (
-            expires_at_s := min(expires_at_s, time_s + _get_grant_lifetime(environment))
-        ):
-            change = change._replace(held_share=np.maximum(change.share, assigned.share))
-        changes.append(change)
-    return changes[:-1]
+    arcs = environment.network.topology.find_outgoing_arcs(site)
+    share = assigned_share = np.ascontiguousarray(environment.share[:, arcs])
+    time_s, expires_at_s = -math.inf, math.inf  # of assigned_share
+    yield ShareChange(time_s, arcs, share, share)
+    for event in itertools.chain(events, [SharesChanged(math.inf, share)]):
+        if time_s < expires_at_s < event.time_s:
+            yield ShareChange(expires_at_s, arcs, share, share)
+        time_s, share = max(event.time_s, time_s), resize_with_zeros(event.share, len(arcs))
+        if event.has_unknown_grants:
+            expires_at_s = min(expires_at_s, time_s + _get_grant_lifetime(environment))
+        else:
+            assigned_share, expires_at_s = share, math.inf
+        held_share = share
+        if event.has_unknown_grants and time_s < expires_at_s:
+            held_share = np.max([share, assigned_share, environment.share[:, arcs]], axis=0)
+        yield ShareChange(time_s, arcs, share, held_share)
+
+
+def _allow_for_skew(changes: Iterator[ShareChange], skew_s: float) -> Iterator[ShareChange]:
+    """Give each slice its largest share on any tolerated clock."""
+
+    def merge_candidates(time_s: float) -> ShareChange:
+        _, arcs, shares, held_shares = zip(*candidates, strict=True)
+        maxima = (functools.reduce(np.maximum, each) for each in (shares, held_shares))
+        return ShareChange(time_s, arcs[0], *maxima)
+
+    candidates: deque[ShareChange] = deque()
+    for change in changes:
+        while len(candidates) > 1 and candidates[1].time_s + skew_s <= change.time_s - skew_s:
+            candidates.popleft()
+            yield merge_candidates(candidates[0].time_s + skew_s)
+        candidates.append(change)
+        yield merge_candidates(change.time_s - skew_s)
 
 
 def _get_grant_lifetime(environment: Environment) -> float:
-    return environment.settings.share_lease_s + 2 * environment.settings.clock_error_s
+    settings = environment.settings
+    return settings.share_lease_s + (2 + TIMER_LATENESS) * settings.clock_error_s

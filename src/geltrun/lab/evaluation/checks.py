@@ -24,7 +24,6 @@ from geltrun.lab.verification.traffic import (
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.events import LogGap
 from geltrun.model.settings import TIME_TOLERANCE_S
-from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import merge_gaps
 
@@ -82,13 +81,11 @@ def _list_unknown_intervals(
 def list_cycles(history: History, result: RangeResult) -> list[CycleSummary]:
     """Return the summaries of ``result``, with what follows from the controllers' faults."""
     settings = history.manifest.settings
-    faults = [fault for fault in history.faults if fault.kind in CONTROLLER_FAULTS]
+    outages = list(map(history.find_controller_outages, range(history.network.slice_count)))
     cycles = []
     for cycle, summary in result.cycles.items():
         start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
-        down_s = np.zeros(history.network.slice_count)
-        for fault in faults:
-            down_s[fault.target] += max(fault.compute_overlap(start_s, end_s), 0.0)
+        down_s = np.array([np.diff(np.clip(each, start_s, end_s)).sum() for each in outages])
         is_up, ratio = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s, None
         if is_up.any() and cycle in result.slice_central_gbps:
             ratio = compute_ratio(
@@ -104,7 +101,7 @@ def list_cycles(history: History, result: RangeResult) -> list[CycleSummary]:
 
 
 def bound_central(history: History, result: RangeResult) -> list[int]:
-    """Put the servable traffic, which no solver exceeds, in place of the central baseline.
+    """Put the connected pairs' traffic, which no solver exceeds, in place of the central baseline.
 
     Return the complete cycles for which that does not prove the throughput promise.
     """

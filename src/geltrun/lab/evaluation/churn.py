@@ -4,39 +4,35 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.lab.evaluation.changes import TableChange
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import PolicyTable
 from geltrun.model.traffic import Demands
 from geltrun.solver.compilation import compile_in_place, compile_kernel
-from geltrun.solver.compiled_paths import compile_paths
 from geltrun.solver.paths import match_paths
 
 
-def compute_churn(
-    tables: Sequence[PolicyTable], changes: Sequence[TableChange], demands: Demands
-) -> float:
-    """Return the fraction of ``demands`` that leaves its path, summed over ``changes``."""
-    offered_gbps, moved_gbps = demands.to_dense(len(tables)), 0.0
-    states = [(table, compile_paths(table.paths)) for table in tables]
-    for _, site, _, table in changes:
-        previous, previous_paths = states[site]
-        match: IntArray
-        if table.paths is previous.paths:
-            paths, match = previous_paths, np.arange(previous_paths.path_count)
-        else:
-            paths = compile_paths(table.paths)
-            match = match_paths(previous_paths, paths)
-        states[site] = table, paths
-        moved_gbps += _sum_moved_traffic(
-            _compute_splits(previous_paths.path_demand, previous.weight, len(previous.endpoint)),
-            _compute_splits(paths.path_demand, table.weight, len(table.endpoint)),
+class ChurnMeter:
+    """Sums the fraction of ``demands`` that leaves its path at each change of ``tables``."""
+
+    def __init__(self, tables: Sequence[PolicyTable], demands: Demands) -> None:
+        self._tables = list(tables)
+        total_gbps = max(float(demands.rate_gbps.sum()), EPSILON_GBPS)
+        self._offered_fraction = demands.to_dense(len(tables)) / total_gbps
+        self.churn = 0.0
+
+    def set_table(self, site: int, table: PolicyTable) -> None:
+        previous, self._tables[site] = self._tables[site], table
+        match: IntArray = np.arange(table.paths.path_count)
+        if table.paths is not previous.paths:
+            match = match_paths(previous.paths, table.paths)
+        self.churn += _sum_moved_traffic(
+            _compute_splits(previous.paths.path_demand, previous.weight, len(previous.endpoint)),
+            _compute_splits(table.paths.path_demand, table.weight, len(table.endpoint)),
             match,
-            previous_paths.path_demand,
-            previous.select_rates(offered_gbps[site]),
+            previous.paths.path_demand,
+            previous.select_rates(self._offered_fraction[site]),
         )
-    return moved_gbps / max(float(demands.rate_gbps.sum()), EPSILON_GBPS)
 
 
 @compile_kernel

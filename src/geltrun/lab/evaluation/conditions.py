@@ -1,9 +1,10 @@
 """The physical state of the network at any time of a run."""
 
 import dataclasses
+import itertools
 import math
 from bisect import bisect_right
-from collections.abc import Collection
+from collections.abc import Collection, Iterator
 from dataclasses import dataclass
 
 import numpy as np
@@ -11,12 +12,17 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import GrantsChanged, LogGap, PlanSent
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.ops.history.clock_steps import ClockCorrections
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
+from geltrun.ops.history.node_logs import SelectedEvent
+from geltrun.ops.history.reading import read_corrected_events
+from geltrun.storage.run_directory import RunDirectory
 
 FIRST_SECOND_S = 1.0  # node clock
 
@@ -29,6 +35,7 @@ class NetworkConditions:
     is_down: BoolArray  # [site]
     is_rogue: BoolArray  # [slice]
     is_unknown: BoolArray  # [site], its log lacks the records of this time
+    is_share_unknown: BoolArray  # [arc], of such a site; only its capacity limits it
 
 
 @dataclass(frozen=True, eq=False)
@@ -41,10 +48,11 @@ class Environment:
     faults: list[FaultInterval]  # and absences
     skew_s: float
     drains: list[LoggedIntent]
-    end_s: float = math.inf  # of the logs
-    capacity_changes: list[CapacityChange] = dataclasses.field(default_factory=list)
-    grant_changes: dict[int, list[GrantsChanged]] = dataclasses.field(default_factory=dict)
-    unknown_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)  # by site
+    end_s: float  # of the logs
+    capacity_changes: list[CapacityChange]
+    grant_changes: dict[int, list[GrantsChanged]]
+    unknown_periods: dict[int, list[LogGap]]  # by site
+    clock_corrections: dict[int, ClockCorrections]
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "Environment":
@@ -67,16 +75,19 @@ class Environment:
                 for site in history.states
             },
             {site: gaps for site, gaps in history.unknown_periods.items() if gaps},
+            {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
         )
 
     @property
     def has_policer(self) -> bool:
         return self.settings.mode is Mode.BUDGETED
 
-    def compute_settled_time(self, cycle: int) -> float:
-        """Return a time at the end of ``cycle``, but before routers bridge to their safe plans."""
-        margin_s = min(3 * self.settings.clock_error_s + 1e-3, self.settings.cycle_s / 3)
-        return self.settings.get_cycle_start(cycle + 1) - margin_s
+    def read_router_events(
+        self, directory: RunDirectory, site: int, event_type: type[SelectedEvent], since_s: float
+    ) -> Iterator[SelectedEvent]:
+        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+        events = read_corrected_events(path, [event_type], since_s, self.clock_corrections[site])
+        return (event for event in events if isinstance(event, event_type))
 
     def list_link_failure_times(self, start_s: float, end_s: float) -> list[float]:
         failures = (fault for fault in self.faults if fault.kind is FaultKind.LINK_DOWN)
@@ -87,11 +98,16 @@ class Environment:
         """Return ``start_s`` and each later time before ``end_s`` when conditions may change."""
         times_s = {start_s, *(each.since_s for each in self.drains)}
         times_s.update(each.since_s for each in self.capacity_changes)
-        for gaps in self.unknown_periods.values():
-            times_s.update(*((gap.since_s, gap.time_s) for gap in gaps))
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
+
+    def list_unknown_boundaries(self, start_s: float, end_s: float) -> list[float]:
+        """Return the starts and ends of ``unknown_periods`` between the two times."""
+        gaps = itertools.chain(*self.unknown_periods.values())
+        return [
+            at_s for gap in gaps for at_s in (gap.since_s, gap.time_s) if start_s < at_s < end_s
+        ]
 
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)
@@ -116,6 +132,7 @@ class Environment:
         down_links = list(unused_links)
         is_first_second = np.zeros(topology.arc_count // 2, bool)
         is_down = np.zeros(topology.site_count, bool)
+        is_rogue = np.zeros(self.network.slice_count, bool)
         for fault in self.faults:
             if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
                 is_first_second[topology.link_bundle[fault.target]] = True
@@ -123,6 +140,8 @@ class Environment:
                 down_links.append(fault.target)
             elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
                 is_down[fault.target] = True
+            elif fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
+                is_rogue[fault.target] = True
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
         is_unknown = np.zeros(topology.site_count, bool)
@@ -133,16 +152,10 @@ class Environment:
             topology.compute_arc_latency(down_links),
             np.repeat(is_first_second, 2),
             is_down,
-            self.find_rogue_slices(time_s),
+            is_rogue,
             is_unknown,
+            is_unknown[topology.arc_tail],
         )
-
-    def find_rogue_slices(self, time_s: float) -> BoolArray:
-        is_rogue = np.zeros(self.network.slice_count, bool)
-        for fault in self.faults:
-            if fault.kind is FaultKind.CONTROLLER_ROGUE and fault.covers_time(time_s):
-                is_rogue[fault.target] = True
-        return is_rogue
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
         """Return when, on some tolerated clock, a link has just failed or is already back."""

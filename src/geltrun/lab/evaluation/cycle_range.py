@@ -2,10 +2,9 @@
 
 import dataclasses
 import itertools
-from bisect import bisect_left
-from collections.abc import Collection, Sequence
+import math
+from collections.abc import Collection, Iterator, Sequence
 from dataclasses import dataclass, field
-from operator import attrgetter
 from typing import Any
 
 import numpy as np
@@ -14,23 +13,23 @@ from geltrun.lab.evaluation.baselines import BaselineRates, Baselines
 from geltrun.lab.evaluation.breakdown import LossAnalysis
 from geltrun.lab.evaluation.changes import (
     Change,
+    ChangeStream,
     Configuration,
-    StateSelection,
+    LogPosition,
     TableChange,
-    read_changes,
 )
-from geltrun.lab.evaluation.churn import compute_churn
+from geltrun.lab.evaluation.churn import ChurnMeter
 from geltrun.lab.evaluation.classes import measure_classes
 from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.estimates import CycleEstimates, read_estimates
-from geltrun.lab.evaluation.measurements import compute_propagation_time, read_measurements
+from geltrun.lab.evaluation.estimates import CycleEstimates, EstimateReader
+from geltrun.lab.evaluation.measurements import MeasurementReader, compute_propagation_time
 from geltrun.lab.evaluation.network_events import LossTimeline
 from geltrun.lab.evaluation.recovery import Recovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic, replay_cycle
-from geltrun.lab.evaluation.trace import list_initial_changes, write_cycle_trace
+from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.plan import NO_POLICIES, ForwardingKind
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
@@ -61,7 +60,7 @@ class RangeResult:
     peak_utilization: FloatArray  # [arc]
     cycles: dict[int, CycleSummary] = field(default_factory=dict)
     slice_delivered_gbps: dict[int, FloatArray] = field(default_factory=dict)
-    slice_offered_gbps: dict[int, FloatArray] = field(default_factory=dict)  # servable
+    slice_offered_gbps: dict[int, FloatArray] = field(default_factory=dict)  # while connected
     slice_central_gbps: dict[int, FloatArray] = field(default_factory=dict)
     measured_cycles: dict[int, MeasuredCycle] = field(default_factory=dict)
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
@@ -81,14 +80,41 @@ class RangeResult:
         self.cycles[cycle] = dataclasses.replace(self.cycles[cycle], **values)
 
 
+class _ChangeObserver:
+    """Passes one cycle's changes on to the replay, and keeps what the other figures need."""
+
+    def __init__(self, stream: ChangeStream, configuration: Configuration) -> None:
+        self._stream, self._configuration = stream, configuration
+        self.traced_changes: list[Change] | None = None
+        self.churn_meter: ChurnMeter | None = None
+        self.planned_sites: set[int] = set()
+        self.settled_at_s = math.inf
+        self.settled_configuration = configuration
+
+    def take_changes(self, until_s: float) -> Iterator[Change]:
+        for change in self._stream.take_changes(until_s):
+            if change.time_s > self.settled_at_s:
+                self.settled_configuration, self.settled_at_s = self._configuration.copy(), math.inf
+            if self.traced_changes is not None:
+                self.traced_changes.append(change)
+            if isinstance(change, TableChange):
+                if change.kind is ForwardingKind.PLAN:
+                    self.planned_sites.add(change.site)
+                if self.churn_meter:
+                    self.churn_meter.set_table(change.site, change.policies)
+            yield change
+
+
 @dataclass(frozen=True, eq=False)
 class CycleRange:
     run_directory: RunDirectory
     environment: Environment
     cycles: range
-    traffic: TrafficSeries  # the row before the range, then the rows of the range
+    traffic: TrafficSeries  # the rows of the range and the one before, as far as they exist
+    first_row: int  # of traffic, in the scenario
+    rows_per_cycle: int
     pair_latency_ms: FloatArray  # [pair], of the lowest-latency path; inf if unservable
-    selections: list[StateSelection]  # [site]
+    positions: Sequence[LogPosition]  # [site]
     breakdown_cycles: Collection[int]
     timeline_cycles: Collection[int]
     warm_length: int  # the baselines start cold after each this many cycles
@@ -102,72 +128,85 @@ class CycleRange:
         directory, environment = self.run_directory, self.environment
         pair_count, arc_count = len(self.traffic.source), environment.share.shape[1]
         result = RangeResult(np.zeros(pair_count), np.zeros(pair_count), np.zeros(arc_count))
-        earlier_changes, *cycle_changes = self._read_changes()
-        share = environment.share
-        configuration = Configuration([NO_POLICIES] * len(self.selections), share, share)
-        configuration = configuration.apply_changes(earlier_changes)
-        estimates = {}
+        stream = ChangeStream(directory, environment, self.cycles, self.positions)
+        configuration = Configuration.from_environment(environment)
+        first_tables = []
+        for change in stream.take_changes(environment.settings.get_cycle_start(self.cycles.start)):
+            configuration.apply_change(change)
+            if self.has_trace and isinstance(change, TableChange):
+                first_tables.append(change)
+        estimates = None
         if self.has_statistics or self.has_baselines:
-            estimates = read_estimates(directory, environment, self.cycles, self.traffic)
-        replays = {}
-        for cycle, changes in zip(self.cycles, cycle_changes, strict=True):
+            estimates = EstimateReader(directory, environment, self.cycles, self.traffic)
+        measurements = MeasurementReader(directory, environment, self.cycles)
+        for index, cycle in enumerate(self.cycles):
+            traffic, observer = self._get_traffic(cycle), _ChangeObserver(stream, configuration)
             if self.has_trace:
-                initial = [] if cycle else list_initial_changes(earlier_changes, configuration)
-                write_cycle_trace(
-                    directory, environment, cycle, [*initial, *changes], self.traffic.has_classes
+                observer.traced_changes = (
+                    [] if cycle else [*first_tables, configuration.copy_shares()]
                 )
-            traffic = self._get_traffic(cycle)
-            replays[cycle] = replay_cycle(environment, traffic, configuration, changes)
-            self._add_replay(result, traffic, replays[cycle])
-            if self.has_statistics:
-                self._add_churn(result, traffic, configuration, changes)
-                disagreement = estimates[cycle].compute_disagreement(traffic.boundary_s[0])
-                result.update_cycle(cycle, estimate_disagreement=disagreement)
-            rates = None
+            replay, rates = self._replay_cycle(result, traffic, configuration, observer), None
+            cycle_estimates = estimates.read_cycle(traffic) if estimates else CycleEstimates()
+            result.update_cycle(cycle, estimate_disagreement=cycle_estimates.disagreement)
             if self.has_baselines:
-                if (cycle - self.cycles.start) % self.warm_length == 0:
+                if index % self.warm_length == 0:
                     baselines = Baselines(environment)
-                replans = list(estimates[cycle].list_replans(traffic, environment.settings))
-                rates = baselines.compute_rates(traffic, replans)
-                self._add_baselines(result, cycle, rates, replays[cycle])
+                rates = baselines.compute_rates(traffic, cycle_estimates.replans)
+                self._add_baselines(result, cycle, rates, replay)
             if self.traffic.has_classes:
                 pairs = traffic.compute_mean(), np.isfinite(self.pair_latency_ms)
-                result.update_cycle(cycle, classes=measure_classes(*pairs, replays[cycle], rates))
+                result.update_cycle(cycle, classes=measure_classes(*pairs, replay, rates))
             if rates and cycle in self.breakdown_cycles:
-                analysis = self._prepare_analysis(traffic, estimates[cycle], configuration, changes)
+                analysis = self._prepare_analysis(traffic, cycle_estimates, observer)
                 result.loss_gbps[cycle] = analysis.compute_breakdown(result.cycles[cycle], rates)
-            configuration = configuration.apply_changes(changes)
-        if self.has_measurements:
-            self._add_measurements(result, replays)
+            if self.has_measurements:
+                self._add_measurement(result, cycle, replay, measurements)
         return result
 
-    def _read_changes(self) -> list[list[Change]]:
-        """Return the changes before the range, then those of each cycle."""
-        changes = read_changes(self.run_directory, self.environment, self.cycles, self.selections)
-        get_start = self.environment.settings.get_cycle_start
-        stops = [
-            bisect_left(
-                changes, min(get_start(cycle), self.environment.end_s), key=attrgetter("time_s")
+    def _replay_cycle(
+        self,
+        result: RangeResult,
+        traffic: CycleTraffic,
+        configuration: Configuration,
+        observer: _ChangeObserver,
+    ) -> CycleReplay:
+        """Add the cycle's traffic figures and churn to ``result``, and write its trace."""
+        environment, cycle, first_tables = (
+            self.environment,
+            traffic.cycle,
+            list(configuration.tables),
+        )
+        if self.has_statistics and self.has_baselines:
+            observer.churn_meter = ChurnMeter(first_tables, traffic.compute_mean())
+        if cycle in self.breakdown_cycles:
+            observer.settled_at_s = environment.settings.compute_settled_time(cycle)
+        min_sample_s = compute_propagation_time(environment) if self.has_measurements else math.inf
+        replay = replay_cycle(
+            environment, traffic, configuration, observer.take_changes, min_sample_s
+        )
+        self._add_replay(result, traffic, replay)
+        if self.has_statistics:
+            meter = ChurnMeter(first_tables, traffic.compute_mean())
+            for site, table in enumerate(configuration.tables):
+                meter.set_table(site, table)
+            total_churn = observer.churn_meter and observer.churn_meter.churn
+            result.update_cycle(cycle, churn=meter.churn, total_churn=total_churn)
+        if (changes := observer.traced_changes) is not None:
+            write_cycle_trace(
+                self.run_directory, environment, cycle, changes, self.traffic.has_classes
             )
-            for cycle in [*self.cycles, self.cycles.stop]
-        ]
-        return [changes[start:stop] for start, stop in zip([0, *stops], stops, strict=False)]
+        return replay
 
     def _get_traffic(self, cycle: int) -> CycleTraffic:
-        settings, row_count = (
-            self.environment.settings,
-            (self.traffic.row_count - 1) // len(self.cycles),
-        )
-        first_row = 1 + (cycle - self.cycles.start) * row_count
-        start_s = [settings.get_time(cycle, i * self.traffic.interval_s) for i in range(row_count)]
+        settings, traffic = self.environment.settings, self.traffic
+        start_s = [
+            settings.get_time(cycle, i * traffic.interval_s) for i in range(self.rows_per_cycle)
+        ]
         end_s = min(settings.get_cycle_start(cycle + 1), self.environment.end_s)
         start_s = [time_s for time_s in start_s if time_s < end_s]
-        return CycleTraffic(
-            cycle,
-            [*start_s, end_s],
-            [self.traffic.get_demands(first_row + index) for index in range(len(start_s))],
-            self.traffic.get_demands(first_row - 1),
-        )
+        rows = cycle * self.rows_per_cycle - self.first_row + np.arange(-1, len(start_s))
+        previous, *demands = map(traffic.get_demands, rows.clip(0, traffic.row_count - 1))
+        return CycleTraffic(cycle, [*start_s, end_s], demands, previous)
 
     def _add_replay(self, result: RangeResult, traffic: CycleTraffic, replay: CycleReplay) -> None:
         cycle, network = traffic.cycle, self.environment.network
@@ -178,30 +217,31 @@ class CycleRange:
         shortest_gbps_ms = float(replay.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
         result.pair_delivered_gbps += replay.pair_delivered_gbps
         result.pair_delay_gbps_ms += replay.pair_delay_gbps_ms
+        connected_gbps = traffic.compute_connected_mean(self.environment) * is_servable
         result.slice_offered_gbps[cycle] = sum_by_index(
-            network.site_slice[self.traffic.source], rate_gbps * is_servable, network.slice_count
+            network.site_slice[self.traffic.source], connected_gbps, network.slice_count
         )
         result.slice_delivered_gbps[cycle] = sum_by_index(
             network.site_slice[self.traffic.source], replay.pair_delivered_gbps, network.slice_count
         )
-        result.peak_utilization = np.maximum(result.peak_utilization, replay.peak_utilization)
-        for time_s in self.environment.list_link_failure_times(*replay.boundary_s[[0, -1]]):
+        result.peak_utilization = np.maximum(result.peak_utilization, replay.peaks.utilization)
+        for time_s in self.environment.list_link_failure_times(*traffic.period_s):
             settled_at_s = max(self.environment.settings.compute_settled_time(cycle), time_s)
             result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
         gaps = {
-            site: merge_gaps(site_gaps, traffic.boundary_s[0], traffic.boundary_s[-1])
+            site: merge_gaps(site_gaps, *traffic.period_s)
             for site, site_gaps in self.environment.unknown_periods.items()
         }
         site_gbps = sum_by_index(self.traffic.source, rate_gbps, network.topology.site_count)
         unknown_gigabits = sum(site_gbps[site] * sum_gaps(gaps[site]) for site in gaps)
-        max_utilization = float(replay.peak_utilization.max(initial=0.0))
+        max_utilization = float(replay.peaks.utilization.max(initial=0.0))
         result.cycles[cycle] = CycleSummary(
             cycle=cycle,
             offered_gbps=float(rate_gbps.sum()),
             delivered_gbps=rates.delivered,
             max_utilization=max_utilization,
-            max_share_excess=replay.max_share_excess,
-            max_total_excess=replay.max_total_excess,
+            max_share_excess=replay.peaks.share_excess,
+            max_total_excess=replay.peaks.total_excess,
             rogue_damage_gbps=rates.rogue_damage,
             unservable_gbps=float(rate_gbps[~is_servable].sum()),
             rate_limited_gbps=max(float(rate_gbps[pairs].sum()) - rates.admitted, 0.0),
@@ -210,29 +250,13 @@ class CycleRange:
             healthy_policer_drop_gbps=rates.healthy_policer_drop,
             rogue_policer_drop_gbps=rates.rogue_policer_drop,
             max_priority_utilization=max_utilization,
-            max_first_second_utilization=replay.max_first_second_utilization,
+            max_first_second_utilization=replay.peaks.first_second_utilization,
             latency_stretch=compute_ratio(replay.pair_delay_gbps_ms.sum(), shortest_gbps_ms),
             pair_satisfaction_p1=float(np.percentile(satisfaction, 1)) if len(pairs) else 1.0,
             min_pair_satisfaction=float(satisfaction.min(initial=1.0)),
             unknown_s=sum_gaps(itertools.chain(*gaps.values())),
             unknown_gbps=float(unknown_gigabits / (traffic.boundary_s[-1] - traffic.boundary_s[0])),
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
-        )
-
-    def _add_churn(
-        self,
-        result: RangeResult,
-        traffic: CycleTraffic,
-        configuration: Configuration,
-        changes: Sequence[Change],
-    ) -> None:
-        demands, tables = traffic.compute_mean(), configuration.tables
-        changes = [change for change in changes if isinstance(change, TableChange)]
-        last_changes = list({change.site: change for change in changes}.values())
-        result.update_cycle(
-            traffic.cycle,
-            churn=compute_churn(tables, last_changes, demands),
-            total_churn=compute_churn(tables, changes, demands) if self.has_baselines else None,
         )
 
     def _add_baselines(
@@ -246,14 +270,10 @@ class CycleRange:
             result.timelines[cycle] = LossTimeline.from_replay(replay, rates)
 
     def _prepare_analysis(
-        self,
-        traffic: CycleTraffic,
-        estimates: CycleEstimates,
-        configuration: Configuration,
-        changes: Sequence[Change],
+        self, traffic: CycleTraffic, estimates: CycleEstimates, observer: _ChangeObserver
     ) -> LossAnalysis:
         settled_at_s = self.environment.settings.compute_settled_time(traffic.cycle)
-        latest = estimates.find_latest(settled_at_s)
+        latest = estimates.settled
         estimated_at_s = max((each.time_s for each in latest.values()), default=-np.inf)
         observed_rows = [traffic.previous_row] * self.has_telemetry_lag + traffic.rows
         return LossAnalysis(
@@ -261,43 +281,38 @@ class CycleRange:
             traffic.rows[traffic.find_row(settled_at_s)],
             observed_rows[traffic.find_row(estimated_at_s)],
             latest,
-            *configuration.apply_changes([c for c in changes if c.time_s <= settled_at_s])[:2],
-            planned_sites=[
-                change.site
-                for change in changes
-                if isinstance(change, TableChange) and change.state.kind is ForwardingKind.PLAN
-            ],
+            *observer.settled_configuration[:2],
+            sorted(observer.planned_sites),
         )
 
-    def _add_measurements(self, result: RangeResult, replays: dict[int, CycleReplay]) -> None:
+    def _add_measurement(
+        self, result: RangeResult, cycle: int, replay: CycleReplay, reader: MeasurementReader
+    ) -> None:
         """Of the routers' measurement and the replay, the worse figure counts."""
-        sample_times_s = {cycle: replay.sample_time_s for cycle, replay in replays.items()}
-        measurements = read_measurements(self.run_directory, self.environment, sample_times_s)
-        for cycle, measurement in measurements.items():
-            replay, summary = replays[cycle], result.cycles[cycle]
-            capacity_gbps = self.environment.compute_conditions(sample_times_s[cycle]).capacity_gbps
-            difference_gbps = np.abs(measurement.sample_load_gbps - replay.sample_load_gbps)
-            is_unmeasured = ~np.isin(self.traffic.target, list(measurement.sites))
-            unmeasured_gbps = float(replay.pair_delivered_gbps @ is_unmeasured)
-            difference = float(compute_utilization(difference_gbps, capacity_gbps).max(initial=0.0))
-            steady_s = np.diff(replay.boundary_s).max()
-            measured = result.measured_cycles[cycle] = MeasuredCycle(
-                float(measurement.peak_utilization.max(initial=0.0)),
-                measurement.delivered_gbps + unmeasured_gbps,
-                summary.delivered_gbps,
-                measurement.healthy_policer_drop_gbps,
-                difference if steady_s >= compute_propagation_time(self.environment) else None,
-            )
-            result.peak_utilization = np.maximum(
-                result.peak_utilization, measurement.peak_utilization
-            )
-            result.update_cycle(
-                cycle,
-                max_utilization=max(summary.max_utilization, measured.max_utilization),
-                measured_gbps=measured.delivered_gbps,
-            )
-            sustained_gbps = measurement.sustained_gbps + unmeasured_gbps
-            if sustained_gbps < (1 - MEASUREMENT_TOLERANCE) * summary.delivered_gbps:
-                fraction = measured.delivered_gbps / summary.delivered_gbps
-                result.update_cycle(cycle, delivered_gbps=measured.delivered_gbps)
-                result.slice_delivered_gbps[cycle] *= fraction
+        summary, sample_time_s = result.cycles[cycle], replay.sample_time_s or replay.boundary_s[0]
+        measurement = reader.measure_cycle(
+            replay.boundary_s[0], replay.boundary_s[-1], sample_time_s
+        )
+        capacity_gbps = self.environment.compute_conditions(sample_time_s).capacity_gbps
+        difference_gbps = np.abs(measurement.sample_load_gbps - replay.sample_load_gbps)
+        unmeasured_gbps = float(
+            replay.pair_delivered_gbps @ ~measurement.is_measured[self.traffic.target]
+        )
+        difference = float(compute_utilization(difference_gbps, capacity_gbps).max(initial=0.0))
+        measured = result.measured_cycles[cycle] = MeasuredCycle(
+            float(measurement.peak_utilization.max(initial=0.0)),
+            measurement.delivered_gbps + unmeasured_gbps,
+            summary.delivered_gbps,
+            measurement.healthy_policer_drop_gbps,
+            difference if replay.sample_time_s else None,
+        )
+        result.peak_utilization = np.maximum(result.peak_utilization, measurement.peak_utilization)
+        result.update_cycle(
+            cycle,
+            max_utilization=max(summary.max_utilization, measured.max_utilization),
+            measured_gbps=measured.delivered_gbps,
+        )
+        sustained_gbps = measurement.sustained_gbps + unmeasured_gbps
+        if sustained_gbps < (1 - MEASUREMENT_TOLERANCE) * summary.delivered_gbps:
+            result.update_cycle(cycle, delivered_gbps=measured.delivered_gbps)
+            result.slice_delivered_gbps[cycle] *= measured.delivered_gbps / summary.delivered_gbps

@@ -1,8 +1,12 @@
 """The controllers' logged demand estimates, and the replans of the central baseline on them."""
 
+import heapq
 import itertools
+import math
+import sys
 from collections.abc import Iterable, Iterator
 from dataclasses import dataclass, field
+from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +14,8 @@ import numpy as np
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, take_matches
-from geltrun.model.events import DemandEstimated
+from geltrun.model.events import DemandEstimated, LeadershipChanged
+from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, Demands, Pairs
@@ -23,6 +28,7 @@ SIMULTANEOUS_S = MIN_READ_INTERVAL_S / 2
 
 
 class Estimate(NamedTuple):
+    cycle: int
     time_s: float  # the start of the cycle for a controller's first estimate in it
     slice_index: int
     rate_gbps: FloatArray  # [pair]; NaN if not observed
@@ -33,42 +39,78 @@ class Replan(NamedTuple):
     candidates: list[Demands]  # the central baseline gets the one that delivers the most
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class CycleEstimates:
-    estimates: list[Estimate] = field(default_factory=list)  # each controller's in order of time
+    replans: list[Replan] = field(default_factory=list)
+    settled: dict[int, Estimate] = field(default_factory=dict)  # by slice, the last of the cycle
+    disagreement: float | None = None  # of the first estimates
 
-    def find_latest(self, time_s: float) -> dict[int, Estimate]:
-        return {each.slice_index: each for each in self.estimates if each.time_s <= time_s}
 
-    def list_replans(self, traffic: CycleTraffic, settings: ClusterSettings) -> Iterator[Replan]:
-        """Replan as soon as a controller has a new estimate, but at most once per row.
+class EstimateReader:
+    """Reads ``cycles`` in order, and holds only each controller's latest estimate."""
 
-        If every controller is down, the central baseline reads the previous row without noise.
+    def __init__(
+        self, directory: RunDirectory, environment: Environment, cycles: range, pairs: Pairs
+    ) -> None:
+        self._settings = settings = environment.settings
+        streams = (
+            _read_estimates(
+                directory, NodeId(Role.CONTROLLER, index, instance), settings, cycles, pairs
+            )
+            for index in range(environment.network.slice_count)
+            for instance in range(MAX_CONTROLLERS_PER_SLICE)
+        )
+        self._estimates = iter(heapq.merge(*streams, key=attrgetter("cycle", "time_s")))
+        self._next_estimate = next(self._estimates, None)
+
+    def read_cycle(self, traffic: CycleTraffic) -> CycleEstimates:
+        """The central baseline replans on each new estimate, but at most once per row.
+
+        If every controller is down, it reads the previous row without noise.
         """
-        if not self.estimates:
-            yield Replan(traffic.boundary_s[0], [traffic.previous_row])
-        used_until_s = -np.inf
-        for start_s, end_s in itertools.pairwise(traffic.boundary_s):
-            new_times_s = [each.time_s for each in self.estimates if each.time_s > used_until_s]
-            if (time_s := max(min(new_times_s, default=end_s), start_s)) >= end_s:
-                continue
-            known_until_s = time_s + SIMULTANEOUS_S * settings.cycle_s / settings.interval_s
-            latest = list(self.find_latest(known_until_s).values())
-            # Stale estimates dilute a change that only some controllers have read.
-            fresh = [each for each in latest if each.time_s > used_until_s]
-            groups = [latest, fresh] if len(fresh) < len(latest) else [latest]
-            yield Replan(time_s, [_compute_mean(group, traffic.previous_row) for group in groups])
-            used_until_s = known_until_s
+        settings, result = self._settings, CycleEstimates()
+        latest: dict[int, Estimate] = {}  # by slice
+        settled_at_s = settings.compute_settled_time(traffic.cycle)
 
-    def compute_disagreement(self, time_s: float) -> float | None:
-        """Return the fraction of pairs on which two controllers differ by 10% or more."""
-        fractions = []
-        rates_gbps = (each.rate_gbps for each in self.find_latest(time_s).values())
-        for first, second in itertools.pairwise(rates_gbps):
-            high, low = np.maximum(first, second), np.minimum(first, second)
-            if (high > 0).any():
-                fractions.append((high >= DISAGREEMENT_RATIO * low)[high > 0].mean())
-        return float(np.mean(fractions)) if fractions else None
+        def get_next_time() -> float:
+            estimate = self._next_estimate
+            return estimate.time_s if estimate and estimate.cycle <= traffic.cycle else math.inf
+
+        def take_estimates(until_s: float) -> dict[int, Estimate]:
+            taken = {}
+            while (estimate := self._next_estimate) and get_next_time() <= until_s:
+                self._next_estimate = next(self._estimates, None)
+                taken[estimate.slice_index] = latest[estimate.slice_index] = estimate
+                if estimate.time_s <= settled_at_s:
+                    result.settled[estimate.slice_index] = estimate
+            return taken
+
+        for start_s, end_s in itertools.pairwise(traffic.boundary_s):
+            if (time_s := max(get_next_time(), start_s)) >= end_s:
+                continue
+            fresh = take_estimates(time_s)
+            if time_s == traffic.boundary_s[0]:
+                result.disagreement = _compute_disagreement(fresh.values())
+            fresh |= take_estimates(
+                time_s + SIMULTANEOUS_S * settings.cycle_s / settings.interval_s
+            )
+            # Stale estimates dilute a change that only some controllers have read.
+            groups = [latest, fresh] if len(fresh) < len(latest) else [latest]
+            means = [_compute_mean(group.values(), traffic.previous_row) for group in groups]
+            result.replans.append(Replan(time_s, means))
+        take_estimates(sys.float_info.max)
+        result.replans = result.replans or [Replan(traffic.boundary_s[0], [traffic.previous_row])]
+        return result
+
+
+def _compute_disagreement(estimates: Iterable[Estimate]) -> float | None:
+    """Return the fraction of pairs on which two controllers differ by 10% or more."""
+    fractions = []
+    for first, second in itertools.pairwise(each.rate_gbps for each in estimates):
+        high, low = np.maximum(first, second), np.minimum(first, second)
+        if (high > 0).any():
+            fractions.append((high >= DISAGREEMENT_RATIO * low)[high > 0].mean())
+    return float(np.mean(fractions)) if fractions else None
 
 
 def _compute_mean(estimates: Iterable[Estimate], pairs: Pairs) -> Demands:
@@ -77,21 +119,22 @@ def _compute_mean(estimates: Iterable[Estimate], pairs: Pairs) -> Demands:
     return pairs.build_demands(np.nansum(rate_gbps, axis=0) / observer_count)
 
 
-def read_estimates(
-    run_directory: RunDirectory, environment: Environment, cycles: range, pairs: Pairs
-) -> dict[int, CycleEstimates]:
-    by_cycle, settings = {cycle: CycleEstimates() for cycle in cycles}, environment.settings
-    since_s = settings.get_cycle_start(cycles.start - 1)
-    for slice_index in range(environment.network.slice_count):
-        path = run_directory.get_event_log_path(NodeId(Role.CONTROLLER, slice_index))
-        cycle = None
-        for event in read_events(path, [DemandEstimated], since_s):
-            if not isinstance(event, DemandEstimated) or event.cycle < cycles.start:
-                continue
-            if event.cycle >= cycles.stop:
-                break
-            time_s = event.time_s if event.cycle == cycle else settings.get_cycle_start(event.cycle)
-            cycle, index = event.cycle, pairs.find_pairs_in(event.demands)
-            rate_gbps = take_matches(event.demands.rate_gbps, index, np.nan).astype(np.float32)
-            by_cycle[cycle].estimates.append(Estimate(time_s, slice_index, rate_gbps))
-    return by_cycle
+def _read_estimates(
+    directory: RunDirectory, node: NodeId, settings: ClusterSettings, cycles: range, pairs: Pairs
+) -> Iterator[Estimate]:
+    """Yield the estimates that a controller made while it was not a standby."""
+    path, since_s = directory.get_event_log_path(node), settings.get_cycle_start(cycles.start - 1)
+    cycle, is_standby = None, False
+    for event in read_events(path, [DemandEstimated, LeadershipChanged], since_s):
+        if isinstance(event, LeadershipChanged):
+            is_standby = event.is_standby
+        if not isinstance(event, DemandEstimated) or event.cycle < cycles.start:
+            continue
+        time_s = event.time_s if event.cycle == cycle else settings.get_cycle_start(event.cycle)
+        cycle, rate_gbps = event.cycle, event.demands.rate_gbps
+        if not is_standby:
+            if not np.array_equal(pairs.pair_keys, event.demands.pair_keys):
+                rate_gbps = take_matches(rate_gbps, pairs.find_pairs_in(event.demands), np.nan)
+            yield Estimate(cycle, time_s, node.index, rate_gbps.astype(np.float32))
+        elif cycle >= cycles.stop:
+            return

@@ -5,7 +5,6 @@ the fractions upstream, so they are a fixed point, found by iteration. Router pr
 same one by exchanging rates hop by hop. Without classes, the class axis has length 1.
 """
 
-from collections.abc import Callable, Sequence
 from typing import NamedTuple, Protocol
 
 import numpy as np
@@ -16,8 +15,10 @@ from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_kernel
 
+# The fixed point is solved to this fraction of the traffic. Loads before drops do not depend on it.
+DROP_TOLERANCE = 1e-8
 MAX_SWEEP_COUNT = 100
-UNDAMPED_SWEEP_COUNT = 8  # congested arcs that feed each other can oscillate without damping
+UNDAMPED_SWEEP_COUNT = 8
 
 # The rows of an output: the delivered Gbps, the same times its propagation delay in ms, and, only
 # with classes, the Gbps delivered above the latency bound.
@@ -53,9 +54,13 @@ class PathFlows(NamedTuple):
         return cls(slice_index, paths, flow_gbps, classes, output)
 
     def forward_traffic(
-        self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
+        self,
+        pass_fraction: FloatArray,
+        latency_ms: FloatArray,
+        arriving_gbps: FloatArray,
+        sign: float = 1.0,
     ) -> float:
-        """Set the output, add to ``arriving_gbps``, and return the delivered Gbps."""
+        """Set the output, add ``sign`` times the loads, and return the delivered Gbps."""
         return _forward_flows(
             self.paths.demand_offset,
             self.paths.path_offset,
@@ -65,6 +70,7 @@ class PathFlows(NamedTuple):
             pass_fraction[self.slice_index],
             latency_ms,
             arriving_gbps[self.slice_index],
+            sign,
             self.output,
         )
 
@@ -80,6 +86,7 @@ def _forward_flows(
     pass_fraction: FloatArray,
     latency_ms: FloatArray,
     arriving_gbps: FloatArray,
+    sign: float,
     output: FloatArray,
 ) -> float:
     total_gbps, has_classes = 0.0, len(traffic_class) > 0
@@ -91,7 +98,7 @@ def _forward_flows(
             if rate_gbps > 0:
                 for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
                     index = np.uint32(arc[hop])
-                    arriving_gbps[queue, index] += rate_gbps
+                    arriving_gbps[queue, index] += sign * rate_gbps
                     rate_gbps *= pass_fraction[queue, index]
                     path_latency_ms += latency_ms[index]
                 delivered_gbps += rate_gbps
@@ -105,23 +112,9 @@ def _forward_flows(
     return total_gbps
 
 
-def settle_traffic(
-    flows: Sequence[Flows],
-    latency_ms: FloatArray,
-    pass_fraction: FloatArray,
-    apply_links: Callable[[FloatArray], FloatArray],
-    tolerance: float,
-) -> FloatArray:
-    """Iterate ``pass_fraction[slice, class, arc]`` in place, and return the arriving traffic."""
-    for sweep in range(MAX_SWEEP_COUNT):
-        arriving_gbps = np.zeros_like(pass_fraction)
-        for item in flows:
-            item.forward_traffic(pass_fraction, latency_ms, arriving_gbps)
-        step = apply_links(arriving_gbps) - pass_fraction
-        if np.vdot(np.abs(step), arriving_gbps) <= tolerance * arriving_gbps.sum():
-            break
-        pass_fraction += step if sweep < UNDAMPED_SWEEP_COUNT else step / 2
-    return arriving_gbps
+def compute_damping(sweep: int) -> float:
+    """Congested arcs that feed each other can oscillate without damping."""
+    return 1.0 if sweep < UNDAMPED_SWEEP_COUNT else 0.5
 
 
 def compute_deliveries(
@@ -144,15 +137,16 @@ def settle_unpoliced_traffic(
     flows: Flows, capacity_gbps: FloatArray, class_count: int
 ) -> FloatArray:
     """Return ``arriving_gbps[1, class, arc]`` for ``flows`` of slice 0."""
-
-    def apply_links(arriving_gbps: FloatArray) -> FloatArray:
-        passed_gbps = limit_by_priority(arriving_gbps[0], capacity_gbps)
-        return compute_pass_fraction(arriving_gbps, passed_gbps)
-
-    return settle_traffic(
-        [flows],
-        np.zeros_like(capacity_gbps),
+    pass_fraction, latency_ms = (
         np.ones((1, class_count, len(capacity_gbps))),
-        apply_links,
-        tolerance=1e-8,
+        np.zeros_like(capacity_gbps),
     )
+    for sweep in range(MAX_SWEEP_COUNT):
+        arriving_gbps = np.zeros_like(pass_fraction)
+        flows.forward_traffic(pass_fraction, latency_ms, arriving_gbps)
+        passed_gbps = limit_by_priority(arriving_gbps[0], capacity_gbps)
+        step = compute_pass_fraction(arriving_gbps, passed_gbps) - pass_fraction
+        if np.vdot(np.abs(step), arriving_gbps) <= DROP_TOLERANCE * arriving_gbps.sum():
+            break
+        pass_fraction += compute_damping(sweep) * step
+    return arriving_gbps

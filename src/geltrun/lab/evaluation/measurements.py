@@ -3,60 +3,122 @@
 import itertools
 import math
 from bisect import bisect_right
-from dataclasses import dataclass, field
+from collections.abc import Iterator
+from dataclasses import dataclass
+from statistics import fmean
 
-import msgspec
 import numpy as np
 
 from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S, PROPAGATION_CYCLES
 from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, Environment
-from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.events import LinkLoadChanged
-from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import compute_utilization
 from geltrun.ops.history.faults import ROUTER_FAULTS
-from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
 
 @dataclass(eq=False)
 class CycleMeasurement:
+    start_s: float
+    end_s: float
     sample_time_s: float
     sample_load_gbps: FloatArray  # [arc]
     peak_utilization: FloatArray  # [arc], without the first second after a failure
+    is_measured: BoolArray  # [site], its log has a reading
     delivered_gbps: float = 0.0  # mean over the cycle
     # The same without the dips that are shorter than a change takes to cross the emulated links.
     sustained_gbps: float = 0.0
     healthy_policer_drop_gbps: float = 0.0
-    sites: set[int] = field(default_factory=set)  # whose log has a measurement
 
 
-def read_measurements(
-    run_directory: RunDirectory, environment: Environment, sample_times_s: dict[int, float]
-) -> dict[int, CycleMeasurement]:
-    """Return the measurements of the consecutive cycles that are keys of ``sample_times_s``."""
-    topology, settings = environment.network.topology, environment.settings
-    measurements = {
-        cycle: CycleMeasurement(time_s, np.zeros(topology.arc_count), np.zeros(topology.arc_count))
-        for cycle, time_s in sample_times_s.items()
-    }
-    since_s = settings.get_cycle_start(min(measurements)) - FIRST_SECOND_S
-    until_s = settings.get_cycle_start(max(measurements) + 1)
-    for site in range(topology.site_count):
-        path = run_directory.get_event_log_path(NodeId(Role.ROUTER, site))
-        events = itertools.takewhile(
-            lambda event: event.time_s < until_s, read_events(path, [LinkLoadChanged], since_s)
+class MeasurementReader:
+    """Reads ``cycles`` in order, and holds one router's readings of one cycle at a time."""
+
+    def __init__(self, directory: RunDirectory, environment: Environment, cycles: range) -> None:
+        self._environment = environment
+        self._outages = [fault for fault in environment.faults if fault.kind in ROUTER_FAULTS]
+        self._rogues = [f for f in environment.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
+        self._readings = [
+            _read_cycles(directory, environment, site, cycles)
+            for site in range(environment.network.topology.site_count)
+        ]
+
+    def measure_cycle(self, start_s: float, end_s: float, sample_time_s: float) -> CycleMeasurement:
+        topology = self._environment.network.topology
+        arrays = np.zeros(topology.arc_count), np.zeros(topology.arc_count)
+        result = CycleMeasurement(
+            start_s, end_s, sample_time_s, *arrays, np.zeros(topology.site_count, bool)
         )
-        arcs = topology.find_outgoing_arcs(site)
-        records = [_pad_record(e, len(arcs)) for e in events if isinstance(e, LinkLoadChanged)]
-        _insert_outages(records, environment, site)
-        _add_router_records(measurements, environment, arcs, records)
-        time_s = np.maximum.accumulate([record.time_s for record in records])
-        delivered_gbps = np.array([0.0, *(record.delivered_gbps for record in records)])
-        for cycle, measurement in measurements.items() if records else ():
-            measurement.sites.add(site)
-            measurement.sustained_gbps += _average_peaks(environment, cycle, time_s, delivered_gbps)
-    return measurements
+        for site, cycles in enumerate(self._readings):
+            if readings := next(cycles):
+                self._add_router(result, site, readings)
+        return result
+
+    def _add_router(
+        self, result: CycleMeasurement, site: int, readings: list[LinkLoadChanged]
+    ) -> None:
+        """Times are on the router's own clock. Its last reading does not hold while it is down."""
+        arcs, cycle_s = (
+            self._environment.network.topology.find_outgoing_arcs(site),
+            result.end_s - result.start_s,
+        )
+        time_s = np.maximum.accumulate([each.time_s for each in readings])
+        boundary_s = np.append(time_s, math.inf).clip(result.start_s, result.end_s)
+        duration_s, outages = np.diff(boundary_s), [f for f in self._outages if f.target == site]
+        for outage in outages:
+            duration_s = (duration_s - np.diff(boundary_s.clip(outage.start_s, outage.end_s))).clip(
+                0
+            )
+        delivered_gbps = np.array([each.delivered_gbps for each in readings])
+        result.is_measured[site] = True
+        result.delivered_gbps += float(delivered_gbps @ duration_s) / cycle_s
+        down_fraction = float(boundary_s[-1] - boundary_s[0] - duration_s.sum()) / cycle_s
+        sustained_gbps = self._average_peaks(result, time_s, delivered_gbps)
+        result.sustained_gbps += sustained_gbps * (1 - down_fraction)
+
+        capacity_gbps, load_gbps, drop_gbps, replaced_gbps = (
+            _stack_arrays([getattr(each, name) for each in readings], len(arcs))
+            for name in ("capacity_gbps", "slice_load_gbps", "policer_drop_gbps", "replaced_gbps")
+        )
+        has_failed = np.diff(capacity_gbps, axis=0, prepend=0) < 0
+        failed_at_s = np.maximum.accumulate(np.where(has_failed, time_s[:, None], -math.inf))
+        counted_s = (boundary_s[1:, None] - failed_at_s - FIRST_SECOND_S).clip(
+            0, duration_s[:, None]
+        )
+        is_rogue = self._find_rogue_slices(time_s)
+        load_gbps, rogue_drop_gbps = (
+            load_gbps.sum(axis=1),
+            np.einsum("ts,tsa->ta", is_rogue, drop_gbps),
+        )
+        utilization = compute_utilization(
+            load_gbps - replaced_gbps - rogue_drop_gbps, capacity_gbps
+        )
+        result.peak_utilization[arcs] = np.max(utilization * (counted_s > 0), axis=0)
+        healthy_gigabits = np.vdot(np.einsum("ts,tsa->ta", 1 - is_rogue, drop_gbps), counted_s)
+        result.healthy_policer_drop_gbps += float(healthy_gigabits) / cycle_s
+        sample_count = np.searchsorted(time_s, result.sample_time_s, "right")
+        if sample_count and not any(each.covers_time(result.sample_time_s) for each in outages):
+            result.sample_load_gbps[arcs] = load_gbps[sample_count - 1]
+
+    def _find_rogue_slices(self, time_s: FloatArray) -> FloatArray:
+        """Return 1 or 0 by [time, slice]. A replaced rogue plan's flows are still in transit."""
+        is_rogue = np.zeros((len(time_s), self._environment.network.slice_count))
+        for fault in self._rogues:
+            end_s = fault.end_s + PROPAGATION_CYCLES * self._environment.settings.cycle_s
+            is_rogue[(fault.start_s <= time_s) & (time_s < end_s), fault.target] = 1
+        return is_rogue
+
+    def _average_peaks(
+        self, cycle: CycleMeasurement, time_s: FloatArray, rate_gbps: FloatArray
+    ) -> float:
+        """Return the mean of each propagation time's highest rate."""
+        environment, rates_gbps = self._environment, [0.0, *rate_gbps.tolist()]
+        window_count = int(environment.settings.cycle_s / compute_propagation_time(environment))
+        boundary_s = np.linspace(cycle.start_s, cycle.end_s, window_count + 1)
+        indexes = np.searchsorted(time_s, boundary_s, "right").tolist()
+        return fmean(max(rates_gbps[i : j + 1]) for i, j in itertools.pairwise(indexes))
 
 
 def compute_propagation_time(environment: Environment) -> float:
@@ -65,71 +127,30 @@ def compute_propagation_time(environment: Environment) -> float:
     return min(PROPAGATION_CYCLES * environment.settings.cycle_s, max_time_s)
 
 
-def _average_peaks(
-    environment: Environment, cycle: int, time_s: FloatArray, rate_gbps: FloatArray
-) -> float:
-    """Return the mean of each propagation time's highest rate. Rate ``i`` ends at ``time_s[i]``."""
-    settings = environment.settings
-    window_count = int(settings.cycle_s / compute_propagation_time(environment))
-    start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
-    end_s = min(end_s, environment.end_s)
-    indexes = np.searchsorted(time_s, np.linspace(start_s, end_s, window_count + 1), "right")
-    return float(np.mean([rate_gbps[i : j + 1].max() for i, j in itertools.pairwise(indexes)]))
+def _read_cycles(
+    directory: RunDirectory, environment: Environment, site: int, cycles: range
+) -> Iterator[list[LinkLoadChanged]]:
+    """Yield the readings of each cycle, after those that were in force in the second before it."""
+    get_start = environment.settings.get_cycle_start
+    since_s = get_start(cycles.start) - FIRST_SECOND_S
+    readings = environment.read_router_events(directory, site, LinkLoadChanged, since_s)
+    selected, reading = [], next(readings, None)
+    for cycle in cycles:
+        while reading and reading.time_s < get_start(cycle + 1):
+            selected.append(reading)
+            reading = next(readings, None)
+        since_s = get_start(cycle + 1) - FIRST_SECOND_S
+        count = bisect_right(selected, since_s, key=lambda each: each.time_s)
+        yield _take_readings(selected, max(count - 1, 0))
 
 
-def _pad_record(record: LinkLoadChanged, arc_count: int) -> LinkLoadChanged:
+def _take_readings(readings: list[LinkLoadChanged], deleted_count: int) -> list[LinkLoadChanged]:
+    """Return a copy, and delete the first readings, which a suspended generator must not hold."""
+    taken, readings[:deleted_count] = readings.copy(), []
+    return taken
+
+
+def _stack_arrays(arrays: list[FloatArray], arc_count: int) -> FloatArray:
     """Append the outgoing arcs that only a larger topology of the run has."""
-    arrays = record.capacity_gbps, record.slice_load_gbps, record.policer_drop_gbps
-    capacity, load, drop = (resize_with_zeros(array, arc_count) for array in arrays)
-    replaced_gbps = resize_with_zeros(record.replaced_gbps, arc_count)
-    return LinkLoadChanged(
-        record.time_s, capacity, load, drop, record.delivered_gbps, replaced_gbps
-    )
-
-
-def _insert_outages(records: list[LinkLoadChanged], environment: Environment, site: int) -> None:
-    """A router's last reading does not hold while it is down."""
-    for fault in environment.faults:
-        if fault.target == site and fault.kind in ROUTER_FAULTS:
-            index = bisect_right(records, fault.start_s, key=lambda record: record.time_s)
-            for last in records[index - 1 : index] if index else ():
-                no_load_gbps = np.zeros_like(last.slice_load_gbps)
-                arrays = last.capacity_gbps, no_load_gbps, no_load_gbps
-                records.insert(index, LinkLoadChanged(fault.start_s, *arrays, 0.0))
-                if not any(
-                    record.time_s <= fault.end_s for record in records[index + 1 : index + 2]
-                ):
-                    records.insert(index + 1, msgspec.structs.replace(last, time_s=fault.end_s))
-
-
-def _add_router_records(
-    measurements: dict[int, CycleMeasurement],
-    environment: Environment,
-    arcs: IntArray,
-    records: list[LinkLoadChanged],
-) -> None:
-    settings = environment.settings
-    failed_at_s = np.full(len(arcs), -math.inf)  # on the router's own clock, like the loads
-    for index, record in enumerate(records):
-        failed_at_s[record.capacity_gbps < records[max(index - 1, 0)].capacity_gbps] = record.time_s
-        replaced_at_s = records[index + 1].time_s if index + 1 < len(records) else math.inf
-        replaced_at_s = min(replaced_at_s, environment.end_s)
-        # A rogue plan's flows are still in transit for some hops after the plan is replaced.
-        is_rogue = environment.find_rogue_slices(record.time_s)
-        is_rogue |= environment.find_rogue_slices(record.time_s - settings.cycle_s / 2)
-        load_gbps = record.slice_load_gbps.sum(axis=0) - is_rogue @ record.policer_drop_gbps
-        utilization = compute_utilization(load_gbps - record.replaced_gbps, record.capacity_gbps)
-        for cycle, measurement in measurements.items():
-            start_s = max(record.time_s, settings.get_cycle_start(cycle))
-            end_s = min(replaced_at_s, settings.get_cycle_start(cycle + 1))
-            if end_s <= start_s:
-                continue
-            counted_s = np.clip(end_s - failed_at_s - FIRST_SECOND_S, 0.0, end_s - start_s)
-            np.maximum.at(measurement.peak_utilization, arcs, utilization * (counted_s > 0))
-            dropped_gigabits = float(~is_rogue @ record.policer_drop_gbps @ counted_s)
-            measurement.healthy_policer_drop_gbps += dropped_gigabits / settings.cycle_s
-            measurement.delivered_gbps += (
-                record.delivered_gbps * (end_s - start_s) / settings.cycle_s
-            )
-            if start_s <= measurement.sample_time_s < end_s:
-                measurement.sample_load_gbps[arcs] = record.slice_load_gbps.sum(axis=0)
+    padded = [a if a.shape[-1] == arc_count else resize_with_zeros(a, arc_count) for a in arrays]
+    return np.array(padded, np.float64)

@@ -67,7 +67,7 @@ class LossTimeline:
 
     @classmethod
     def from_replay(cls, replay: CycleReplay, baselines: BaselineRates) -> "LossTimeline":
-        start_s = replay.boundary_s[:-1]
+        start_s = np.array(replay.boundary_s[:-1])
         segment = np.searchsorted(baselines.boundary_s, start_s, "right") - 1
         delivered_gbps = np.array([rates.delivered for rates in replay.rates])
         loss_gbps = np.array(baselines.optimum_gbps)[segment] - delivered_gbps

@@ -1,5 +1,6 @@
 """The cost of each link failure."""
 
+from bisect import bisect_left, bisect_right
 from dataclasses import dataclass
 
 import numpy as np
@@ -21,9 +22,9 @@ class Recovery:
 
 
 def compute_recovery(replay: CycleReplay, failed_at_s: float, settled_at_s: float) -> Recovery:
-    first = int(np.searchsorted(replay.boundary_s, failed_at_s))
-    stop = int(np.searchsorted(replay.boundary_s, settled_at_s, "right"))
-    elapsed_s = replay.boundary_s[first : stop + 1] - failed_at_s
+    first = bisect_left(replay.boundary_s, failed_at_s)
+    stop = bisect_right(replay.boundary_s, settled_at_s)
+    elapsed_s = np.array(replay.boundary_s[first : stop + 1]) - failed_at_s
     admitted, delivered, dropped = np.transpose(
         [(item.admitted, item.delivered, item.healthy_drop) for item in replay.rates[first:stop]]
     )

@@ -1,26 +1,25 @@
 """Evaluate a run from its directory alone, in the same way for processes and for a simulation.
 
-A first pass condenses each log into the history. A second pass reads the policies again, for one
-range of cycles at a time, which bounds the memory. Both passes run in parallel.
+A first pass condenses each log into the history, whose frequent events go to temporary files. A
+second pass streams the policies, with one range of cycles for each worker. Both run in parallel.
 """
 
 import dataclasses
 import functools
 import math
-from bisect import bisect_left
+import tempfile
 from collections.abc import Callable, Iterator, Sequence
+from contextlib import contextmanager
 from dataclasses import dataclass
-from operator import attrgetter
 from pathlib import Path
 from typing import TypeVar
 
 import joblib
-import msgspec
 import numpy as np
 import psutil
 from tqdm import tqdm
 
-from geltrun.lab.evaluation.changes import StateSelection
+from geltrun.lab.evaluation.changes import find_positions
 from geltrun.lab.evaluation.checks import Checks, bound_central, list_cycles
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
@@ -33,7 +32,7 @@ from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_count
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario, TelemetryModel
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
@@ -41,13 +40,12 @@ from geltrun.ops.formats.table import write_table
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History, find_largest_network
 from geltrun.ops.history.node_logs import (
-    EMPTY_DIGEST,
-    ForwardingState,
     NodeLog,
     NodeLogs,
     summarize_router_log,
 )
 from geltrun.ops.history.reading import get_read_time, list_log_paths, read_history_events
+from geltrun.ops.history.spilled_log import SpilledLog
 from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
@@ -56,13 +54,13 @@ from geltrun.te.parallel import create_parallel
 
 # The baselines start cold this often, so their warm starts do not depend on the number of workers.
 COLD_START_COUNT = 48
-MAX_RANGE_PAIR_CYCLES = 250_000
+# A worker's start costs as much as a replay of this many pairs times cycles.
+WORKER_START_PAIR_CYCLES = 250_000
 # Below this many pairs times cycles, starting workers costs more than it saves.
 MIN_PARALLEL_PAIR_CYCLES = 50_000
 CYCLE_OVERHEAD_PAIRS = 1000
 WORKER_BASE_BYTES = 300 << 20
 WORKER_BYTES_PER_PAIR = 6000
-WORKER_BYTES_PER_LOG_BYTE = 6
 
 Result = TypeVar("Result")
 
@@ -97,7 +95,13 @@ def write_slices(network: Network, run_directory: RunDirectory) -> None:
 def compute_report(
     run_directory: RunDirectory, write_trace: bool, options: EvaluationOptions
 ) -> Report:
-    evaluation = _Evaluation.from_directory(run_directory, options)
+    with _open_evaluation(run_directory, options) as evaluation:
+        return _build_report(evaluation, run_directory, write_trace)
+
+
+def _build_report(
+    evaluation: "_Evaluation", run_directory: RunDirectory, write_trace: bool
+) -> Report:
     scenario, history = evaluation.scenario, evaluation.read_history(run_directory)
     if (cycle_count := history.manifest.cycle_count) < 1:
         raise InputError("the run was stopped before the end of cycle 0")
@@ -123,40 +127,39 @@ def check_period(
     run_directory: RunDirectory, options: EvaluationOptions, since_s: float, until_s: float
 ) -> Checks:
     """Evaluate only the cycles that overlap the period."""
-    evaluation = _Evaluation.from_directory(run_directory, options)
-    history = evaluation.read_history(run_directory)
-    get_start = history.manifest.settings.get_cycle_start
-    cycles = [
-        cycle
-        for cycle in history.logged_cycles
-        if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
-    ]
-    result = evaluation.evaluate_cycles(run_directory, history, cycles)
-    reference = evaluation.read_reference(run_directory, history)
-    return Checks.from_cycles(history, reference, list_cycles(history, result))
+    with _open_evaluation(run_directory, options) as evaluation:
+        history = evaluation.read_history(run_directory)
+        get_start = history.manifest.settings.get_cycle_start
+        cycles = [
+            cycle
+            for cycle in history.logged_cycles
+            if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
+        ]
+        result = evaluation.evaluate_cycles(run_directory, history, cycles)
+        reference = evaluation.read_reference(run_directory, history)
+        return Checks.from_cycles(history, reference, list_cycles(history, result))
 
 
 def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks:
     """Return the verdicts of the report. Only cycles that lose over 5% need a central baseline."""
     options = dataclasses.replace(options, breakdown_cycle_count=0, has_statistics=False)
-    evaluation = _Evaluation.from_directory(run_directory, options)
-    pair_cycles = (
-        len(evaluation.scenario.traffic.source) * run_directory.read_manifest().cycle_count
-    )
-    replay = dataclasses.replace(
-        evaluation,
-        options=dataclasses.replace(options, has_baselines=False),
-        # A worker's start costs as much as the replay of one whole range.
-        worker_count=min(evaluation.worker_count, max(pair_cycles // MAX_RANGE_PAIR_CYCLES, 1)),
-    )
-    history = replay.read_history(run_directory)
-    reference = replay.read_reference(run_directory, history)
-    result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
-    if solved_cycles := bound_central(history, result):
-        solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
-        result.cycles |= solved.cycles
-        result.slice_central_gbps |= solved.slice_central_gbps
-    checks = Checks.from_cycles(history, reference, list_cycles(history, result))
+    with _open_evaluation(run_directory, options) as evaluation:
+        pair_cycles = (
+            len(evaluation.scenario.traffic.source) * run_directory.read_manifest().cycle_count
+        )
+        replay = dataclasses.replace(
+            evaluation,
+            options=dataclasses.replace(options, has_baselines=False),
+            worker_count=min(evaluation.worker_count, pair_cycles // WORKER_START_PAIR_CYCLES or 1),
+        )
+        history = replay.read_history(run_directory)
+        reference = replay.read_reference(run_directory, history)
+        result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
+        if solved_cycles := bound_central(history, result):
+            solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
+            result.cycles |= solved.cycles
+            result.slice_central_gbps |= solved.slice_central_gbps
+        checks = Checks.from_cycles(history, reference, list_cycles(history, result))
     if len(solved_cycles) < history.complete_cycle_count:
         verdict = checks.promises["throughput"]
         detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"
@@ -164,22 +167,35 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
     return checks
 
 
-def _compute_max_range_length(pair_count: int) -> int:
-    return max(MAX_RANGE_PAIR_CYCLES // max(pair_count, 1), 1)
-
-
-def choose_worker_count(pair_count: int, cycle_count: int, log_bytes: int) -> int:
-    """Return how many workers fit the cores and the free memory; each decodes one cycle range."""
+def choose_worker_count(pair_count: int, cycle_count: int) -> int:
+    """Return how many workers fit the cores and the free memory."""
     if (pair_count + CYCLE_OVERHEAD_PAIRS) * cycle_count < MIN_PARALLEL_PAIR_CYCLES:
         return 1
-    range_length = min(_compute_max_range_length(pair_count), cycle_count)
-    worker_bytes = (
-        WORKER_BASE_BYTES
-        + WORKER_BYTES_PER_PAIR * pair_count
-        + WORKER_BYTES_PER_LOG_BYTE * log_bytes * range_length // cycle_count
-    )
+    worker_bytes = WORKER_BASE_BYTES + WORKER_BYTES_PER_PAIR * pair_count
     fitting_count = max(psutil.virtual_memory().available // worker_bytes, 1)
     return min(int(joblib.cpu_count()), cycle_count, fitting_count)
+
+
+@contextmanager
+def _open_evaluation(
+    directory: RunDirectory, options: EvaluationOptions
+) -> Iterator["_Evaluation"]:
+    cycle_count = directory.read_manifest().cycle_count
+    if read_json(directory.manifest_path, dict)["settings"].get("has_scavenger_class"):
+        raise InputError(
+            f"{directory.manifest_path} sets has_scavenger_class, whose traffic only version "
+            "0.2 can evaluate; set it to false to evaluate the other traffic alone"
+        )
+    scenario = read_scenario(directory.scenario_directory)
+    catalog = DeploymentCatalog(directory.deployment_directory)
+    deployments = list(map(read_deployment, catalog.list_directories()))
+    check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
+    if not scenario.topology.is_same_network(deployments[0].network.topology):
+        raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
+    pair_count = len(scenario.traffic.source)
+    worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
+    with tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory:
+        yield _Evaluation(scenario, deployments, options, worker_count, Path(spill_directory))
 
 
 @dataclass(frozen=True, eq=False)
@@ -188,26 +204,7 @@ class _Evaluation:
     deployments: Sequence[Deployment]  # the first, then the targets of migrations
     options: EvaluationOptions
     worker_count: int
-
-    @classmethod
-    def from_directory(cls, directory: RunDirectory, options: EvaluationOptions) -> "_Evaluation":
-        cycle_count = directory.read_manifest().cycle_count
-        if read_json(directory.manifest_path, dict)["settings"].get("has_scavenger_class"):
-            raise InputError(
-                f"{directory.manifest_path} sets has_scavenger_class, whose traffic only version "
-                "0.2 can evaluate; set it to false to evaluate the other traffic alone"
-            )
-        scenario = read_scenario(directory.scenario_directory)
-        catalog = DeploymentCatalog(directory.deployment_directory)
-        deployments = list(map(read_deployment, catalog.list_directories()))
-        check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
-        if not scenario.topology.is_same_network(deployments[0].network.topology):
-            raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
-        pair_count = len(scenario.traffic.source)
-        if not (worker_count := options.worker_count):
-            log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("*"))
-            worker_count = choose_worker_count(pair_count, cycle_count, log_bytes)
-        return cls(scenario, deployments, options, worker_count)
+    spill_directory: Path
 
     @property
     def networks(self) -> dict[str, Network]:
@@ -224,19 +221,22 @@ class _Evaluation:
     def read_history(self, directory: RunDirectory) -> History:
         manifest, network = directory.read_manifest(), find_largest_network(self.networks)
         read_at_s = get_read_time(directory)
-        jobs = {
-            path: functools.partial(_read_log, path)
-            for path in list_log_paths(directory, self.deployments[0].network)
+        paths, jobs = list_log_paths(directory, self.deployments[0].network), []
+        sites = {
+            str(NodeId(Role.ROUTER, site)): site for site in range(network.topology.site_count)
         }
-        for site in range(network.topology.site_count):
-            path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
-            if path in jobs:
+        spill_directory = Path(tempfile.mkdtemp(dir=self.spill_directory))
+        for path in paths:
+            job = functools.partial(_read_log, path, spill_directory)
+            if (site := sites.get(path.stem)) is not None:
                 routings = (each.safe_routings for each in self.deployments)
                 safe_tables = [each[site].policies for each in routings if site < len(each)]
-                arguments = path, network.topology, site, safe_tables
-                jobs[path] = functools.partial(_read_router_log, *arguments)
-        logs = self._run_jobs(list(jobs.values()), "Reading logs")
-        by_writer = {path.stem: log for path, log in zip(jobs, logs, strict=True)}
+                job = functools.partial(
+                    _read_router_log, path, spill_directory, network.topology, site, safe_tables
+                )
+            jobs.append(job)
+        logs = self._run_jobs(jobs, "Reading logs")
+        by_writer = {path.stem: log for path, log in zip(paths, logs, strict=True)}
         return History.from_logs(
             self.networks, manifest, NodeLogs(by_writer), self.scenario.faults, read_at_s
         )
@@ -283,24 +283,25 @@ class _Evaluation:
             (2 * i + 1) * cycle_count // (2 * sample_count) for i in range(sample_count)
         }
         row_count = self.scenario.rows_per_cycle
-        max_length = _compute_max_range_length(len(traffic.source))
-        warm_length = min(math.ceil(cycle_count / COLD_START_COUNT), max_length)
-        # Each range decodes the logs from their last keyframes, so fewer ranges cost less.
-        length = min(math.ceil(cycle_count / self.worker_count), max_length)
-        length = max(length // warm_length, 1) * warm_length
-        timelines = [_Timeline(history, site) for site in history.states]
+        warm_length = math.ceil(cycle_count / COLD_START_COUNT)
+        # Each range scans the logs from their start, so fewer ranges cost less.
+        length = math.ceil(cycle_count / (self.worker_count * warm_length)) * warm_length
+        ranges = _split_into_ranges(selected_cycles, length)
+        positions = [list(find_positions(history, site, ranges)) for site in history.states]
         timeline_cycles = list_timeline_cycles(environment, history.end_s)
         jobs = []
-        for cycles in _split_into_ranges(selected_cycles, length):
-            rows = range(cycles.start * row_count - 1, cycles.stop * row_count)
-            rate_gbps = traffic.rate_gbps.take(rows, axis=0, mode="clip")
+        for index, cycles in enumerate(ranges):
+            first_row = min(max(cycles.start * row_count - 1, 0), traffic.row_count - 1)
+            rate_gbps = traffic.rate_gbps[first_row : cycles.stop * row_count]
             cycle_range = CycleRange(
                 directory,
                 environment,
                 cycles,
                 dataclasses.replace(traffic, rate_gbps=rate_gbps),
+                first_row,
+                row_count,
                 self.pair_latency_ms,
-                [timeline.select_states(cycles) for timeline in timelines],
+                [site_positions[index] for site_positions in positions],
                 breakdown_cycles,
                 timeline_cycles,
                 warm_length,
@@ -319,32 +320,6 @@ class _Evaluation:
         yield from tqdm(results, description, len(jobs), leave=False, delay=3, mininterval=1)
 
 
-class _Timeline:
-    """One router's forwarding states, of which the first is in force when cycle 0 starts."""
-
-    def __init__(self, history: History, site: int) -> None:
-        self._settings = history.manifest.settings
-        self._states = history.states[site]
-        self._logged_states = history.logs.get_router_log(site).select_events(ForwardingState)
-        if not self._states or self._states[0].time_s > self._settings.epoch_s:
-            kind = ForwardingKind.EMPTY
-            before_start = ForwardingState(-math.inf, kind, kind, 0, EMPTY_DIGEST)
-            self._states = [before_start, *self._states]
-            self._logged_states = [before_start, *self._logged_states]
-
-    def select_states(self, cycles: range) -> StateSelection:
-        start, stop = (
-            bisect_left(self._states, time_s, lo=1, key=attrgetter("time_s"))
-            for time_s in map(self._settings.get_cycle_start, (cycles.start, cycles.stop))
-        )
-        # The trace omits the states before the first, so that one cannot be a repair of them.
-        first = self._states[start - 1]
-        return StateSelection(
-            [msgspec.structs.replace(first, kind=first.lease_state), *self._states[start:stop]],
-            [state.time_s for state in self._logged_states[start - 1 : stop]],
-        )
-
-
 def _split_into_ranges(cycles: Sequence[int], max_length: int) -> list[range]:
     ranges: list[range] = []
     for cycle in cycles:
@@ -353,14 +328,19 @@ def _split_into_ranges(cycles: Sequence[int], max_length: int) -> list[range]:
     return ranges
 
 
-def _read_log(path: Path) -> NodeLog:
-    return NodeLog(list(read_history_events(path)))
+def _read_log(path: Path, spill_directory: Path) -> NodeLog:
+    return SpilledLog(NodeLog(list(read_history_events(path))), spill_directory / path.name)
 
 
 def _read_router_log(
-    path: Path, topology: Topology, site: int, safe_tables: Sequence[PolicyTable]
+    path: Path,
+    spill_directory: Path,
+    topology: Topology,
+    site: int,
+    safe_tables: Sequence[PolicyTable],
 ) -> NodeLog:
     try:
-        return summarize_router_log(read_history_events(path), topology, site, safe_tables)
+        log = summarize_router_log(read_history_events(path), topology, site, safe_tables)
+        return SpilledLog(log, spill_directory / path.name)
     except IndexError as error:
         raise InputError(f"{path} has policies for another topology: {error}") from error

@@ -5,7 +5,7 @@ from typing import Any
 
 import numpy as np
 
-from geltrun.lab.evaluation.changes import Change, Configuration, ShareChange, TableChange
+from geltrun.lab.evaluation.changes import Change, ShareChange, TableChange
 from geltrun.lab.evaluation.conditions import Environment
 from geltrun.model.arrays import FloatArray, build_offsets
 from geltrun.model.classes import CLASS_NAMES
@@ -31,14 +31,6 @@ def concatenate_tables(tables: Sequence[PolicyTable]) -> PolicyTable:
     )
 
 
-def list_initial_changes(changes: Sequence[Change], configuration: Configuration) -> list[Change]:
-    """Return one entry per router and arc for ``changes``, which precede cycle 0."""
-    share = configuration.share
-    initial_shares = ShareChange(-np.inf, np.arange(share.shape[1]), share)
-    table_changes = [change for change in changes if isinstance(change, TableChange)]
-    return [*sorted(table_changes, key=lambda change: change.site), initial_shares]
-
-
 def write_cycle_trace(
     directory: RunDirectory,
     environment: Environment,
@@ -52,7 +44,7 @@ def write_cycle_trace(
 
     topology = environment.network.topology
     tables = [change for change in changes if isinstance(change, TableChange)]
-    shares = [ShareChange(0.0, np.zeros(0, np.int32), environment.share[:, :0])]
+    shares = [ShareChange(0.0, np.zeros(0, np.int32), *[environment.share[:, :0]] * 2)]
     shares += [change for change in changes if isinstance(change, ShareChange)]
     share_arc = np.concatenate([change.arcs for change in shares])
     policy_count = np.array([len(change.policies.endpoint) for change in tables], np.int32)
@@ -60,8 +52,8 @@ def write_cycle_trace(
         directory.trace_directory / f"cycle-{cycle:05d}.npz",
         change_time_s=compute_offsets(tables),
         change_site=np.array([change.site for change in tables], np.int32),
-        change_version=np.array([change.state.version for change in tables], np.int64),
-        change_kind=np.array([change.state.kind.value for change in tables], "U6"),
+        change_version=np.array([change.version for change in tables], np.int64),
+        change_kind=np.array([change.kind.value for change in tables], "U6"),
         change_policy_offset=build_offsets(policy_count),
         share_time_s=compute_offsets(shares).repeat([len(change.arcs) for change in shares]),
         share_source=topology.arc_tail[share_arc],

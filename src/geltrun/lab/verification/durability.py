@@ -25,23 +25,18 @@ from geltrun.ops.history.node_logs import ForwardingState, NodeLog
 
 
 def check_durability(history: History) -> Verdict:
-    controller_logs: dict[int, NodeLog] = defaultdict(NodeLog)  # by headend
-    for slice_index in range(history.network.slice_count):
-        for event in history.logs.get_controller_log(slice_index).events:
-            if isinstance(event, PlanSent | PlanAcknowledged):
-                controller_logs[event.headend].events.append(event)
     violations: list[str] = []
     acknowledged_count = restart_count = 0
-    for site in history.states:
+    for site, controller_log in _split_controller_logs(history):
         log = history.logs.get_router_log(site)
-        acknowledgments = controller_logs[site].select_events(PlanAcknowledged)
+        acknowledgments = controller_log.select_events(PlanAcknowledged)
         acknowledged_count += len(acknowledgments)
         restart_count += len(log.select_events(RouterStarted)[1:])
         findings = [
             *_check_plan_order(history, site),
             *_check_writes(log),
             *_check_installed_paths(log),
-            *_check_plan_content(log, controller_logs[site], int(history.network.site_slice[site])),
+            *_check_plan_content(log, controller_log, int(history.network.site_slice[site])),
             *_check_acknowledgments(log, acknowledgments),
             *_check_recoveries(history, site, acknowledgments),
         ]
@@ -54,6 +49,17 @@ def check_durability(history: History) -> Verdict:
         f"{disk_loss_count} of them with a lost disk"
     )
     return build_verdict(violations, evidence, acknowledged_count > 0)
+
+
+def _split_controller_logs(history: History) -> Iterator[tuple[int, NodeLog]]:
+    """Yield each site, with what its controllers logged about its plans."""
+    for slice_index in range(history.network.slice_count):
+        by_headend = defaultdict(list)
+        for event in history.logs.get_controller_log(slice_index).events:
+            if isinstance(event, PlanSent | PlanAcknowledged):
+                by_headend[event.headend].append(event)
+        for site in history.network.find_slice_sites(slice_index):
+            yield site, NodeLog(by_headend[site])
 
 
 def _check_plan_order(history: History, site: int) -> Iterator[tuple[float, str]]:

@@ -22,14 +22,12 @@ ROUNDING_TOLERANCE_S = 1e-3
 
 def check_fallback(history: History, cycles: Sequence[CycleSummary] = ()) -> Verdict:
     """With ``cycles``, also check that no link was overloaded while a router was in fallback."""
-    violations = [
-        f"{history.describe_router(site, time_s)} {text}"
-        for site in history.states
-        for time_s, text in (*_check_states(history, site), *_check_lease_ends(history, site))
-    ]
+    violations: list[str] = []
     fallback_sites: set[int] = set()
     fallback_cycles: set[int] = set()
     for site, states in history.states.items():
+        for time_s, text in (*_check_states(history, site), *_check_lease_ends(history, site)):
+            violations.append(f"{history.describe_router(site, time_s)} {text}")
         for state, following in itertools.pairwise([*states, Event(history.end_s)]):
             if is_fallback(state) and state.time_s < history.end_s:
                 times_s = state.time_s, following.time_s

@@ -8,7 +8,7 @@ import math
 from bisect import bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
-from operator import attrgetter
+from operator import attrgetter, itemgetter
 
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE
 from geltrun.lab.verification.verdict import Verdict, build_verdict
@@ -25,20 +25,24 @@ MAX_NOTIFICATION_DELAY_S = 0.5  # from a router to its controller
 def check_drains(history: History) -> Verdict:
     """Check the rate limits at each cycle's settled time."""
     settings, rollouts = history.manifest.settings, _Rollouts(history)
-    uses = {s: history.logs.get_router_log(s).select_events(DrainUse) for s in history.states}
+    times_s = {
+        c: min(settings.compute_settled_time(c), history.end_s) for c in history.logged_cycles
+    }
+    cycle_uses: dict[int, dict[int, DrainUse]] = {cycle: {} for cycle in times_s}  # then by site
+    for site in history.states:
+        uses = history.logs.get_router_log(site).select_events(DrainUse)
+        for cycle, time_s in times_s.items() if uses else ():
+            index = bisect_right(uses, time_s, key=attrgetter("time_s"))
+            if index and history.is_state_known(site, time_s):
+                use = uses[index - 1]
+                if not use.is_leased or rollouts.has_applied(site, use.known_at_s, time_s):
+                    cycle_uses[cycle][site] = use
     violations: list[str] = []
     cycle_count = 0
-    for cycle in history.logged_cycles:
-        time_s = min(settings.compute_settled_time(cycle), history.end_s)
+    for cycle, due_uses in cycle_uses.items():
+        time_s = times_s[cycle]
         # A controller can learn of an undrain before one of its routers does.
         intent = find_intent(history.intent_changes, time_s + history.skew_s)
-        due_uses = {}
-        for site, site_uses in uses.items():
-            if index := bisect_right(site_uses, time_s, key=attrgetter("time_s")):
-                use = site_uses[index - 1]
-                if not use.is_leased or rollouts.has_applied(site, use.known_at_s, time_s):
-                    due_uses[site] = use
-        due_uses = {s: use for s, use in due_uses.items() if history.is_state_known(s, time_s)}
         if due_uses and (intent.links or intent.sites):
             cycle_count += 1
             violations += _check_transit(history, intent, due_uses, time_s)
@@ -83,18 +87,16 @@ def _check_bundles(
 
 def check_freezes(history: History) -> Verdict:
     rollouts = _Rollouts(history)
-    renewals = [
-        (site, plan, expected_digest)
-        for site in history.states
-        for plan, expected_digest in _list_frozen_renewals(history, rollouts, site)
-    ]
-    violations = [
-        f"{history.describe_router(site, plan.time_s)} got new paths while its slice was frozen"
-        for site, plan, expected_digest in renewals
-        if plan.paths_digest != expected_digest
-    ]
-    evidence = f"{len(renewals)} plans of frozen slices kept their paths"
-    return build_verdict(violations, evidence if renewals else "no freeze", bool(renewals))
+    violations, renewal_count = [], 0
+    has_freezes = any(intent.frozen_slices for intent in history.intent_changes)
+    for site in history.states if has_freezes else ():
+        for plan, expected_digest in _list_frozen_renewals(history, rollouts, site):
+            renewal_count += 1
+            if plan.paths_digest != expected_digest:
+                router = history.describe_router(site, plan.time_s)
+                violations.append(f"{router} got new paths while its slice was frozen")
+    evidence = f"{renewal_count} plans of frozen slices kept their paths"
+    return build_verdict(violations, evidence if renewal_count else "no freeze", renewal_count > 0)
 
 
 def _list_frozen_renewals(
@@ -127,18 +129,22 @@ class _Rollouts:
     def __init__(self, history: History) -> None:
         self._history = history
         logs = map(history.logs.get_controller_log, range(history.network.slice_count))
-        self._by_slice = [
-            [e for e in log.select_events(events.RolloutFinished) if not e.unacknowledged_sites]
+        self._times_s = [  # by slice, when each finished and when it was triggered
+            [
+                (rollout.time_s, rollout.triggered_at_s)
+                for rollout in log.select_events(events.RolloutFinished)
+                if not rollout.unacknowledged_sites
+            ]
             for log in logs
         ]
 
     def has_applied(self, site: int, known_at_s: float, time_s: float) -> bool:
         """Return whether the plan of ``site`` at ``time_s`` must follow what it knew earlier."""
         history, slice_index = self._history, int(self._history.network.site_slice[site])
-        rollouts = self._by_slice[slice_index]
-        index = bisect_right(rollouts, time_s - history.skew_s, key=attrgetter("time_s"))
+        rollouts = self._times_s[slice_index]
+        index = bisect_right(rollouts, time_s - history.skew_s, key=itemgetter(0))
         notified_at_s = known_at_s + MAX_NOTIFICATION_DELAY_S + history.skew_s
-        if not index or rollouts[index - 1].triggered_at_s <= notified_at_s:
+        if not index or rollouts[index - 1][1] <= notified_at_s:
             return False
         lease_start_s = time_s - LEASE_CYCLES * history.manifest.settings.cycle_s
         return not any(

@@ -10,22 +10,43 @@ As with Lamport clocks, a record is delayed to the latest timestamp among those 
    it is a reading taken no later than the record. This holds even if clocks step.
 """
 
-import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Mapping
 from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
-from geltrun.model.events import ClockStepped, Event, PlanAccepted, PlanAcknowledged, PlanSent
-from geltrun.ops.history.node_logs import ForwardingState, NodeLog
+from geltrun.model.events import Event, PlanAccepted, PlanAcknowledged, PlanSent
+from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
 
 PlanKey = tuple[int, int]  # election ID, version
 
 
 class Alignment(NamedTuple):
-    states: dict[int, list[ForwardingState]]  # by site, on a common clock and ascending in time
-    has_offsets: bool  # some timestamp was corrected
+    # By site, then by the index of each forwarding state whose time on the common clock differs.
+    corrected_s: dict[int, dict[int, float]]
+    has_offsets: bool  # some timestamp contradicted a message
+
+
+class AlignedStates(Mapping[int, list[ForwardingState]]):
+    """By site, the forwarding states on a common clock and ascending in time."""
+
+    def __init__(self, logs: NodeLogs, corrected_s: Mapping[int, Mapping[int, float]]) -> None:
+        self._logs = logs
+        self.corrected_s = corrected_s
+
+    def __getitem__(self, site: int) -> list[ForwardingState]:
+        states = self._logs.get_router_log(site).select_events(ForwardingState)
+        for index, time_s in self.corrected_s[site].items():
+            states[index] = msgspec.structs.replace(states[index], time_s=time_s)
+        return states
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(sorted(self.corrected_s))
+
+    def __len__(self) -> int:
+        return len(self.corrected_s)
 
 
 def align_forwarding_states(
@@ -34,7 +55,7 @@ def align_forwarding_states(
     """Align the logs of one slice."""
     routers = {site: _RouterClock(log, clock_error_s) for site, log in router_logs.items()}
     now_s, has_offsets = -math.inf, False
-    for time_s, event in _list_timed_events(controller_log, clock_error_s):
+    for time_s, event in _date_events(controller_log, clock_error_s):
         now_s = max(now_s, time_s)
         if isinstance(event, PlanSent | PlanAcknowledged) and event.headend in routers:
             router, key = routers[event.headend], (event.election_id, event.version)
@@ -46,16 +67,17 @@ def align_forwarding_states(
     for router in routers.values():
         router.read_until_accepted(None)
         has_offsets |= router.has_offset
-    return Alignment({site: router.states for site, router in routers.items()}, has_offsets)
+    return Alignment({site: router.corrected_s for site, router in routers.items()}, has_offsets)
 
 
 class _RouterClock:
     def __init__(self, log: NodeLog, clock_error_s: float) -> None:
         self.sent_at_s: dict[PlanKey, float] = {}
         self.unread_keys = {(e.election_id, e.version) for e in log.select_events(PlanAccepted)}
-        self.states: list[ForwardingState] = []
+        self.corrected_s: dict[int, float] = {}
+        self._state_count = 0
         self.has_offset = False
-        self._events = iter(_list_timed_events(log, clock_error_s))
+        self._events = _date_events(log, clock_error_s)
         self._now_s = -math.inf
 
     def read_until_accepted(self, last_key: PlanKey | None) -> float:
@@ -63,7 +85,9 @@ class _RouterClock:
         for time_s, event in self._events:
             self._now_s = max(self._now_s, time_s)
             if isinstance(event, ForwardingState):
-                self.states.append(msgspec.structs.replace(event, time_s=self._now_s))
+                if self._now_s != event.time_s:
+                    self.corrected_s[self._state_count] = self._now_s
+                self._state_count += 1
             elif isinstance(event, PlanAccepted):
                 key = event.election_id, event.version
                 self.unread_keys.discard(key)
@@ -74,31 +98,9 @@ class _RouterClock:
         return self._now_s
 
 
-def undo_clock_steps(events: Sequence[Event], clock_error_s: float) -> list[float]:
-    """Return the time of each event of one log, without the steps that the next step reversed.
-
-    A router accepts a plan only on a confirmed clock, so a step before one was a correction.
-    """
-    times_s = [event.time_s for event in events]
-    step_index, step_s = 0, math.inf
-    for index, event in enumerate(events):
-        if isinstance(event, PlanAccepted):
-            step_s = math.inf
-        if not isinstance(event, ClockStepped):
-            continue
-        if abs(step_s + event.step_s) <= clock_error_s:
-            times_s[step_index:index] = [time_s - step_s for time_s in times_s[step_index:index]]
-            step_s = math.inf
-        else:
-            step_index, step_s = index, event.step_s
-    return times_s
-
-
-def _list_timed_events(log: NodeLog, clock_error_s: float) -> list[tuple[float, Event]]:
+def _date_events(log: NodeLog, clock_error_s: float) -> Iterator[tuple[float, Event]]:
     """Cap the timestamps of a clock that was far ahead and stepped back; they would delay all."""
-    times_s = undo_clock_steps(log.events, clock_error_s)
-    later_times_s = reversed(list(itertools.accumulate(reversed(times_s), min)))
-    return [
-        (min(time_s, later_s + 2 * clock_error_s), event)
-        for event, time_s, later_s in zip(log.events, times_s, later_times_s, strict=True)
-    ]
+    events = log.events
+    time_s = np.array([event.time_s for event in events])
+    later_s = np.minimum.accumulate(time_s[::-1])[::-1]
+    return zip(np.minimum(time_s, later_s + 2 * clock_error_s).tolist(), events, strict=True)

@@ -16,6 +16,7 @@ from geltrun.model.events import (
     ControllerIdle,
     ControllerStarted,
     FaultChanged,
+    Heartbeat,
     LinkStatusChanged,
     LogGap,
     MigrationStepApplied,
@@ -25,7 +26,8 @@ from geltrun.model.events import (
     RouterStarted,
     TimerDelayed,
 )
-from geltrun.model.node import Role
+from geltrun.model.link_state import select_own_links
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
@@ -50,6 +52,7 @@ class FaultInterval:
     start_s: float  # node clock
     end_s: float  # exclusive; inf if the fault never ended
     origin: Literal["scenario", "external", "inferred", "migration"]
+    instance: int | None = None  # of a controller; None for all of the slice's
 
     def covers_time(self, time_s: float) -> bool:
         return self.start_s <= time_s < self.end_s
@@ -90,16 +93,32 @@ def find_faults(
         ]
         faults += list(_infer_link_failures(topology, settings, losses, faults))
         faults += list(_infer_pauses(topology, logs, faults))
+        faults = [_extend_pause(fault, topology, losses) for fault in faults]
     for index in range(network.slice_count):
-        log = logs.get_controller_log(index)
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
-        migrations_s = _list_migration_starts(logs, network, index, settings.clock_error_s)
-        restarts = [f for f in _infer_restarts(log, index, known) if f.end_s not in migrations_s]
+        restarts = list(_infer_restarts(logs, network, index, known, settings.clock_error_s))
         faults += restarts
         if not manifest.is_simulated:
-            faults += _infer_inactivity(log, index, known + restarts, settings, end_s)
+            outages = find_slice_outages(known + restarts, logs.list_controllers(index))
+            log = logs.get_controller_log(index)
+            faults += _infer_inactivity(log, index, outages, settings, end_s)
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
     return sorted(faults, key=lambda fault: fault.start_s)
+
+
+def find_slice_outages(
+    faults: Sequence[FaultInterval], controllers: Sequence[NodeId]
+) -> list[tuple[float, float]]:
+    """Return when each of a slice's ``controllers`` has one of ``faults``, or one is rogue."""
+
+    def is_down(time_s: float) -> bool:
+        active = [fault for fault in faults if fault.covers_time(time_s)]
+        return any(fault.kind is FaultKind.CONTROLLER_ROGUE for fault in active) or all(
+            any(fault.instance in (node.instance, None) for fault in active) for node in controllers
+        )
+
+    times_s = sorted({time_s for fault in faults for time_s in (fault.start_s, fault.end_s)})
+    return [period_s for period_s in itertools.pairwise(times_s) if is_down(period_s[0])]
 
 
 def _build_scheduled_interval(
@@ -201,7 +220,8 @@ def _infer_pauses(
             timeouts[timeout.neighbour].append(timeout)
     for site in timeouts.keys() & range(topology.site_count):
         log = logs.get_router_log(site)
-        delays = log.select_events(TimerDelayed)
+        if not (delays := log.select_events(TimerDelayed)):
+            continue
         known = [f for f in known_faults if f.kind in ROUTER_FAULTS and f.target == site]
         # A resumed router dates the expiry of its policies back into the pause.
         live_events = [
@@ -222,22 +242,18 @@ def _infer_pauses(
                     )
 
 
-def _list_migration_starts(
-    logs: NodeLogs, network: Network, slice_index: int, clock_error_s: float
-) -> set[float]:
-    """Return when a controller started its core again to follow its routers to a deployment."""
-    starts = logs.get_controller_log(slice_index).select_events(ControllerStarted)
-    return {
-        min(
-            (e.time_s for e in starts if e.time_s >= step.time_s - 2 * clock_error_s),
-            default=math.inf,
-        )
-        for site in network.find_slice_sites(slice_index)
-        for previous, step in itertools.pairwise(
-            logs.get_router_log(site).select_events(MigrationStepApplied)
-        )
-        if step.deployment_id != previous.deployment_id
-    }
+def _extend_pause(
+    fault: FaultInterval, topology: Topology, losses: Sequence[SignalLosses]
+) -> FaultInterval:
+    """A resumed router whose neighbours all took its links down is out until one restores them."""
+    if fault.kind is not FaultKind.ROUTER_PAUSE:
+        return fault
+    restored_at_s = []
+    for link in select_own_links(topology, fault.target, range(topology.link_count)):
+        neighbour = topology.link_source[link] + topology.link_target[link] - fault.target
+        ends_s = [end_s for start_s, end_s in losses[neighbour][link] if start_s < fault.end_s]
+        restored_at_s.append(max([fault.end_s, *ends_s]))
+    return dataclasses.replace(fault, end_s=min(restored_at_s, default=fault.end_s))
 
 
 def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
@@ -256,7 +272,7 @@ def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
                 return timeout.heard_at_s
         return event.time_s
 
-    for event in [*log.events, RouterStarted(math.inf, True, 0, "")]:
+    for event in [*log.select_events(RouterStarted, LinkStatusChanged), NO_RESTART]:
         if isinstance(event, RouterStarted):
             for link in list(lost_at_s):
                 losses[link].append((lost_at_s.pop(link), event.time_s))
@@ -271,19 +287,20 @@ def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
 
 def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
     for log in logs.by_writer.values():
-        active: dict[tuple[FaultKind, int], FaultInterval] = {}
+        active: dict[tuple[FaultKind, int, int], FaultInterval] = {}
         for event in log.select_events(FaultChanged):
             if event.kind not in PROCESS_FAULTS and not event.is_external:
                 continue
-            if fault := active.pop((event.kind, event.target), None):
+            if fault := active.pop(key := (event.kind, event.target, event.instance), None):
                 yield dataclasses.replace(fault, end_s=event.time_s)
             if event.is_active:
-                active[event.kind, event.target] = FaultInterval(
+                active[key] = FaultInterval(
                     event.kind,
                     event.target,
                     event.time_s,
                     math.inf,
                     "external" if event.is_external else "scenario",
+                    event.instance,
                 )
         yield from active.values()
 
@@ -293,11 +310,11 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
     if fault.kind in ROUTER_FAULTS:
         log = logs.get_router_log(fault.target)
     elif fault.kind is FaultKind.CONTROLLER_KILL:
-        log = logs.get_controller_log(fault.target)
+        log = logs.get_log(NodeId(Role.CONTROLLER, fault.target, fault.instance or 0))
     else:
         return fault
-    events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
     if fault.kind is FaultKind.ROUTER_PAUSE:
+        events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
         times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
         # A supervisor that lost power with a paused router never logs the end of the pause.
         times_s += [e.time_s for e in events if isinstance(e, RouterStarted)]
@@ -305,9 +322,8 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
     # On the node's clock, a fast restart can precede the supervisor's record of the crash.
     starts = [
         event
-        for event in log.events
-        if isinstance(event, ControllerStarted)
-        or (isinstance(event, RouterStarted) and not event.is_erasure)
+        for event in log.select_events(ControllerStarted, RouterStarted)
+        if not (isinstance(event, RouterStarted) and event.is_erasure)
         if event.time_s > fault.start_s or event.time_s >= fault.end_s - skew_s
     ]
     if not starts:
@@ -320,21 +336,36 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
 
 
 def _infer_restarts(
-    log: NodeLog, slice_index: int, known_faults: list[FaultInterval]
+    logs: NodeLogs,
+    network: Network,
+    slice_index: int,
+    known_faults: list[FaultInterval],
+    clock_error_s: float,
 ) -> Iterator[FaultInterval]:
-    """Yield each start of a controller that no known fault explains, from its last record on."""
-    for last, event in itertools.pairwise(e for e in log.events if not isinstance(e, LogGap)):
-        period_s = last.time_s, event.time_s
-        if isinstance(event, ControllerStarted) and all(
-            fault.compute_overlap(*period_s) < 0 for fault in known_faults
-        ):
-            yield FaultInterval(FaultKind.CONTROLLER_KILL, slice_index, *period_s, "inferred")
+    """Yield each controller start that no fault or migration explains, from the last record on."""
+    commits_s = [
+        step.time_s - 2 * clock_error_s
+        for log in map(logs.get_router_log, network.find_slice_sites(slice_index))
+        for previous, step in itertools.pairwise(log.select_events(MigrationStepApplied))
+        if step.deployment_id != previous.deployment_id
+    ]
+    for node in logs.list_controllers(slice_index):
+        log, known = logs.get_log(node), [f for f in known_faults if f.instance == node.instance]
+        starts_s = [start.time_s for start in log.select_events(ControllerStarted)]
+        # A controller starts its core again to follow its routers to a deployment.
+        followed_s = {min((s for s in starts_s if s >= at_s), default=None) for at_s in commits_s}
+        for last, start_s in zip(log.last_records, starts_s, strict=False):
+            if last is None or start_s in followed_s:
+                continue
+            if all(fault.compute_overlap(last.time_s, start_s) < 0 for fault in known):
+                kind, period_s = FaultKind.CONTROLLER_KILL, (last.time_s, start_s)
+                yield FaultInterval(kind, slice_index, *period_s, "inferred", node.instance)
 
 
 def _infer_inactivity(
     log: NodeLog,
     slice_index: int,
-    known_faults: list[FaultInterval],
+    known_outages: list[tuple[float, float]],
     settings: ClusterSettings,
     until_s: float,
 ) -> Iterator[FaultInterval]:
@@ -343,11 +374,12 @@ def _infer_inactivity(
     isolated_cycles = {e.cycle for e in log.select_events(ControllerIdle) if not e.has_routers}
     logged_types: dict[int, set[type]] = {}
     for event in log.events:
-        logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))
+        if not isinstance(event, Heartbeat):
+            logged_types.setdefault(settings.get_cycle(event.time_s), set()).add(type(event))
 
     def classify_cycle(cycle: int) -> FaultKind | None:
         middle_s = settings.get_cycle_start(cycle) + settings.cycle_s / 2
-        if any(fault.covers_time(middle_s) for fault in known_faults):
+        if any(start_s <= middle_s < end_s for start_s, end_s in known_outages):
             return None
         if any(gap.since_s <= middle_s < gap.time_s for gap in gaps):
             return None

@@ -23,13 +23,14 @@ from geltrun.model.migration import check_compatible, get_topology_size, merge_t
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
-from geltrun.ops.history.clocks import align_forwarding_states
+from geltrun.ops.history.clocks import AlignedStates, align_forwarding_states
 from geltrun.ops.history.faults import (
     CONTROLLER_FAULTS,
     ROUTER_FAULTS,
     FaultInterval,
     find_faults,
     find_outage,
+    find_slice_outages,
 )
 from geltrun.ops.history.intent import LoggedIntent, list_intent_changes
 from geltrun.ops.history.interruptions import (
@@ -41,7 +42,6 @@ from geltrun.ops.history.interruptions import (
 )
 from geltrun.ops.history.migrations import CapacityChange, find_absences, find_capacity_changes
 from geltrun.ops.history.node_logs import (
-    ForwardingState,
     NodeLog,
     NodeLogs,
     summarize_router_log,
@@ -56,7 +56,7 @@ class History:
     manifest: RunManifest  # with the count of consecutive cycles that the logs cover whole
     end_s: float  # of the logs
     logs: NodeLogs  # each on its node's own clock
-    states: dict[int, list[ForwardingState]]  # by site, corrected for clock offsets
+    states: AlignedStates
     faults: list[FaultInterval]
     absences: list[FaultInterval]  # of the links and sites that a migration adds or removes
     skew_s: float  # bounds the error between the time of a state and that of a fault
@@ -80,14 +80,13 @@ class History:
         ]
         cycle_count = manifest.settings.get_cycle(min([end_s, *gap_starts_s]) + TIME_TOLERANCE_S)
         manifest = replace(manifest, cycle_count=cycle_count)
-        logs = _mark_truncated_logs(network, end_s, logs)
-        states: dict[int, list[ForwardingState]] = {}
+        corrected_s: dict[int, dict[int, float]] = {}
         # Only `geltrun run`, which keeps every node on one machine, has a log of this name.
         has_one_clock = manifest.is_simulated or RUN_SUPERVISOR_NAME in logs.by_writer
         for index in range(network.slice_count):
             routers = {site: logs.get_router_log(site) for site in network.find_slice_sites(index)}
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
-            states |= alignment.states
+            corrected_s |= alignment.corrected_s
             has_one_clock &= not alignment.has_offsets
         interruptions = list(find_interruptions(network.topology, logs))
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
@@ -95,7 +94,7 @@ class History:
         absences = list(find_absences(topologies, logs))
         changes = find_capacity_changes(topologies, network.topology, logs)
         skew_s = 0.0 if has_one_clock else 2 * error_s
-        states = dict(sorted(states.items()))
+        states = AlignedStates(logs, corrected_s)
         unknown = _find_unknown_periods(
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
         )
@@ -184,6 +183,11 @@ class History:
     def find_controller_faults(self, slice_index: int) -> list[FaultInterval]:
         return [f for f in self.faults if f.kind in CONTROLLER_FAULTS and f.target == slice_index]
 
+    def find_controller_outages(self, slice_index: int) -> list[tuple[float, float]]:
+        """Return the start and end of each time that the slice has no healthy controller."""
+        faults = self.find_controller_faults(slice_index)
+        return find_slice_outages(faults, self.logs.list_controllers(slice_index))
+
     def describe_router(self, site: int, time_s: float) -> str:
         site_name = self.network.topology.site_names[site]
         return f"router {site_name!r} in cycle {self.manifest.settings.get_cycle(time_s)}"
@@ -208,7 +212,7 @@ def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
     scheduled_s = settings.get_cycle_start(manifest.cycle_count)
     if manifest.is_simulated:
         return scheduled_s
-    last_events = [log.events[-1] for log in logs.by_writer.values() if log.events]
+    last_events = [event for log in logs.by_writer.values() if (event := log.last_records[-1])]
     times_s = [event.time_s for event in last_events] or [settings.epoch_s]
     # The medians keep one machine's wrong clock from adding years of cycles.
     stop_times_s = [event.time_s for event in last_events if isinstance(event, NodesStopped)]
@@ -230,7 +234,7 @@ def _list_deleted_periods(manifest: RunManifest, logs: Iterable[NodeLog]) -> lis
     return [
         gap
         for log in logs
-        for gap in NodeLog(log.events[:-1]).select_events(LogGap)
+        for gap in log.select_events(LogGap)
         if gap.time_s > settings.get_cycle_start(manifest.cycle_count)
         and settings.epoch_s <= gap.since_s < gap.time_s - settings.cycle_s
     ]
@@ -246,14 +250,21 @@ def _find_unknown_periods(
 ) -> dict[int, list[LogGap]]:
     """A router's state is unknown from its last record until there is evidence that it was down."""
     gaps: dict[int, list[LogGap]] = defaultdict(list)
+    versions = {  # by site, the last that it acknowledged
+        event.headend: event.version
+        for log in logs.by_writer.values()
+        for event in log.select_events(PlanAcknowledged)
+        if event.time_s < end_s
+    }
     for each in interruptions:
         log, outage = logs.get_router_log(each.site), find_outage(each, faults)
-        is_complete = False
         if each.restart is NO_RESTART:
             gaps[each.site] += find_damaged_periods(log)
-            is_complete = has_stopped and not _ends_early(log, each.last_record_s, end_s)
         if manifest.is_simulated:
             is_complete = not outage or outage.kind is not FaultKind.ROUTER_POWER_LOSS
+        else:
+            is_complete = has_stopped and each.restart is NO_RESTART
+            is_complete = is_complete and not _ends_early(log, versions.get(each.site, 0), end_s)
         if not is_complete:
             is_observed = outage and outage.origin != "inferred"
             until_s = outage.start_s if outage and is_observed else each.detected_at_s
@@ -261,25 +272,10 @@ def _find_unknown_periods(
     return {site: merge_gaps(gaps[site], manifest.settings.epoch_s, end_s) for site in gaps}
 
 
-def _ends_early(log: NodeLog, last_record_s: float, end_s: float) -> bool:
-    """Return whether a log is empty or lacks its last heartbeats. Release 0.3 logs none."""
-    expects_heartbeats = bool(log.select_events(Heartbeat)) or last_record_s == -math.inf
-    return expects_heartbeats and last_record_s < end_s - 2 * HEARTBEAT_INTERVAL_S
-
-
-def _mark_truncated_logs(network: Network, end_s: float, logs: NodeLogs) -> NodeLogs:
-    """Append a gap to each router's log that ends before the last plan that it acknowledged."""
-    acknowledged_versions = {
-        event.headend: event.version
-        for index in range(network.slice_count)
-        for event in logs.get_controller_log(index).select_events(PlanAcknowledged)
-        if event.time_s < end_s
-    }
-    by_writer = dict(logs.by_writer)
-    for site, version in acknowledged_versions.items():
-        log = logs.get_router_log(site)
-        records = (e for e in log.events if isinstance(e, PlanAccepted | RouterStarted))
-        if all(record.version < version for record in records):
-            gap = LogGap(end_s, log.events[-1].time_s if log.events else -math.inf)
-            by_writer[str(NodeId(Role.ROUTER, site))] = NodeLog([*log.events, gap])
-    return NodeLogs(by_writer)
+def _ends_early(log: NodeLog, acknowledged_version: int, end_s: float) -> bool:
+    """Return whether a router's log lacks its last plan or heartbeats. Release 0.3 logs none."""
+    if log.event_counts[Heartbeat] and log.last_record_s < end_s - 2 * HEARTBEAT_INTERVAL_S:
+        return True
+    versions = [start.version for start in log.select_events(RouterStarted)]
+    versions += [plan.version for plan in log.select_events(PlanAccepted)]
+    return all(version < acknowledged_version for version in versions)

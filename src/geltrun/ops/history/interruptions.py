@@ -4,14 +4,19 @@ A power loss drops the unsynced end of a log, and a copy of a running node's log
 router may have run, and changed its state, after its last record.
 """
 
-import itertools
 import math
 import statistics
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
-from geltrun.model.events import Event, LinkStatusChanged, LogGap, NeighbourLost, RouterStarted
+from geltrun.model.events import (
+    LinkStatusChanged,
+    LogGap,
+    NeighbourLost,
+    PlanAccepted,
+    RouterStarted,
+)
 from geltrun.model.topology import Topology
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
 
@@ -45,14 +50,14 @@ def find_interruptions(topology: Topology, logs: NodeLogs) -> Iterator[Interrupt
             timeouts[timeout.neighbour].append(timeout)
             final_timeouts[timeout.neighbour] += [timeout] if is_final else []
     for site in range(topology.site_count):
-        # A reader dates the gap of a torn record by the next record, so a gap is no sign of life.
-        events = [e for e in logs.get_router_log(site).events if not isinstance(e, LogGap)]
-        for last, event in itertools.pairwise([*(events or [Event(-math.inf)]), NO_RESTART]):
-            if isinstance(event, RouterStarted):
-                candidates = (final_timeouts if event is NO_RESTART else timeouts)[site]
-                evidence = [each for each in candidates if last.time_s < each.time_s < event.time_s]
-                last_record_s = event.time_s if event.is_erasure else last.time_s
-                yield Interruption(site, last_record_s, event, evidence)
+        log = logs.get_router_log(site)
+        starts = [*log.select_events(RouterStarted), NO_RESTART]
+        for last, start in zip(log.last_records, starts, strict=True):
+            if last or start is NO_RESTART:
+                last_s = (start if start.is_erasure else last).time_s if last else -math.inf
+                candidates = (final_timeouts if start is NO_RESTART else timeouts)[site]
+                evidence = [each for each in candidates if last_s < each.time_s < start.time_s]
+                yield Interruption(site, last_s, start, evidence)
 
 
 def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:
@@ -63,7 +68,7 @@ def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:
             since_s = min(since_s, event.since_s)
         elif isinstance(event, RouterStarted):  # A torn last record is part of an interruption.
             since_s = math.inf
-        elif isinstance(event, ForwardingState) and since_s < math.inf:
+        elif isinstance(event, ForwardingState | PlanAccepted) and since_s < math.inf:
             yield LogGap(event.time_s, since_s)
             since_s = math.inf
     yield LogGap(math.inf, since_s)

@@ -1,20 +1,32 @@
 """What the nodes' logs say happened, without the bulk of their policy tables and measurements."""
 
 import hashlib
+import heapq
 import math
-from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, field
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass
 from functools import cached_property
+from operator import attrgetter
 from typing import Any, TypeVar
 
 import numpy as np
 
 from geltrun.model.codec import compute_digest
-from geltrun.model.events import Event, ForwardingChanged, IntentChanged, RouterStarted
+from geltrun.model.events import (
+    ClockStepped,
+    ControllerStarted,
+    Event,
+    ForwardingChanged,
+    IntentChanged,
+    LogGap,
+    RouterStarted,
+)
+from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
+from geltrun.ops.history.clock_steps import ClockCorrections, correct_times, find_clock_corrections
 
 
 def _compute_table_digest(policies: PolicyTable, paths_digest: str) -> str:
@@ -59,31 +71,75 @@ class DrainUse(Event, frozen=True):
     transit_sites: frozenset[int]
 
 
-@dataclass(frozen=True)
 class NodeLog:
-    events: list[Event] = field(default_factory=list)  # in written order, on the node's clock
+    def __init__(self, events: Sequence[Event] = ()) -> None:
+        self._events = events
+        self.clock_corrections: ClockCorrections = {}  # that the times of the events include
+        self._selections: dict[tuple[type, ...], list[Any]] = {}
 
-    def select_events(self, event_type: type[SelectedEvent]) -> list[SelectedEvent]:
-        """``events`` must not change after the first call."""
-        return list(self._events_by_type.get(event_type, ()))
+    @classmethod
+    def from_records(cls, events: Sequence[Event]) -> "NodeLog":
+        corrections = find_clock_corrections(events) if ClockStepped in map(type, events) else {}
+        log = cls(list(correct_times(events, corrections)) if corrections else events)
+        log.clock_corrections = corrections
+        return log
+
+    @property
+    def events(self) -> Sequence[Event]:
+        """In written order, on the node's clock."""
+        return self._events
 
     @cached_property
-    def _events_by_type(self) -> dict[type, list[Any]]:
-        by_type: dict[type, list[Event]] = defaultdict(list)
+    def event_counts(self) -> Counter[type[Event]]:
+        return Counter(map(type, self.events))
+
+    @cached_property
+    def last_records(self) -> list[Event | None]:
+        """The last event before each start of the node, and the last of all; None without one.
+
+        A reader dates the gap of a torn record by the next record, so a gap does not count.
+        """
+        records: list[Event | None] = [None]
         for event in self.events:
-            by_type[type(event)].append(event)
-        return by_type
+            if isinstance(event, RouterStarted | ControllerStarted):
+                records.append(event)
+            elif not isinstance(event, LogGap):
+                records[-1] = event
+        return records
+
+    @property
+    def last_record_s(self) -> float:
+        return record.time_s if (record := self.last_records[-1]) else -math.inf
+
+    def select_events(self, *event_types: type[SelectedEvent]) -> list[SelectedEvent]:
+        if event_types not in self._selections:
+            self._selections[event_types] = [e for e in self.events if type(e) in event_types]
+        return list(self._selections[event_types])
 
 
 @dataclass(frozen=True)
 class NodeLogs:
     by_writer: Mapping[str, NodeLog]
 
+    def get_log(self, node: NodeId) -> NodeLog:
+        return self.by_writer.get(str(node)) or NodeLog()
+
     def get_router_log(self, site: int) -> NodeLog:
-        return self.by_writer.get(str(NodeId(Role.ROUTER, site)), NodeLog())
+        return self.get_log(NodeId(Role.ROUTER, site))
+
+    def list_controllers(self, slice_index: int) -> list[NodeId]:
+        """Return the slice's first controller, and each other instance that has a log."""
+        nodes = [
+            NodeId(Role.CONTROLLER, slice_index, each) for each in range(MAX_CONTROLLERS_PER_SLICE)
+        ]
+        return [node for node in nodes if not node.instance or str(node) in self.by_writer]
 
     def get_controller_log(self, slice_index: int) -> NodeLog:
-        return self.by_writer.get(str(NodeId(Role.CONTROLLER, slice_index)), NodeLog())
+        """Return the merged logs of the slice's controller instances."""
+        logs = list(map(self.get_log, self.list_controllers(slice_index)))
+        if len(logs) == 1:
+            return logs[0]
+        return NodeLog(list(heapq.merge(*(log.events for log in logs), key=attrgetter("time_s"))))
 
 
 def summarize_router_log(
@@ -93,7 +149,7 @@ def summarize_router_log(
 
     ``safe_tables`` holds the router's safe policies in each deployment of the run.
     """
-    log = NodeLog()
+    summary: list[Event] = []
     safe_digests = {compute_digest(table.paths) for table in safe_tables}
     lease_state, policies, intent = ForwardingKind.EMPTY, NO_POLICIES, _NO_INTENT
     paths_digest, has_valid_paths = compute_digest(policies.paths), True
@@ -117,16 +173,16 @@ def summarize_router_log(
                 paths_digest in safe_digests,
                 bool(policies.rate_limit_gbps.any()),
             )
-        log.events.append(event)
+        summary.append(event)
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
             is_leased = lease_state is not ForwardingKind.SAFE
             use = _compute_drain_use(policies, topology, site, intent)
             links, frozen_slices = frozenset(intent.drained_links), frozenset(intent.frozen_slices)
-            log.events.append(
+            summary.append(
                 DrainUse(event.time_s, intent.time_s, links, frozen_slices, is_leased, *use)
             )
-    return log
+    return NodeLog.from_records(summary)
 
 
 def get_lease_state(event: ForwardingChanged, previous: ForwardingKind) -> ForwardingKind:

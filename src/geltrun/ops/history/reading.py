@@ -10,6 +10,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
+from geltrun.ops.history.clock_steps import ClockCorrections, correct_times
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
@@ -62,6 +63,20 @@ def read_history_events(
     return read_events(path, set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types})
 
 
+def read_corrected_events(
+    path: Path,
+    event_types: Collection[type[events.Event]],
+    since_s: float,
+    corrections: ClockCorrections,
+) -> Iterator[events.Event]:
+    """Like ``read_events``, with the times of a log that has these ``clock_corrections``."""
+    if not corrections:
+        return read_events(path, event_types, since_s)
+    # The records of a wrong clock are out of order, so none can be skipped by its time.
+    records = read_events(path, {*event_types, events.RouterStarted, events.ClockStepped})
+    return correct_times(records, corrections)
+
+
 def read_control_logs(
     directory: RunDirectory, first_network: Network, is_simulated: bool
 ) -> NodeLogs:
@@ -71,7 +86,7 @@ def read_control_logs(
         omitted_types += [events.PlanSent, events.PlanAcknowledged]
     return NodeLogs(
         {
-            path.stem: NodeLog(list(read_history_events(path, omitted_types)))
+            path.stem: NodeLog.from_records(list(read_history_events(path, omitted_types)))
             for path in list_log_paths(directory, first_network)
         }
     )
