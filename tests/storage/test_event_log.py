@@ -3,6 +3,7 @@ import resource
 from dataclasses import replace
 
 import numpy as np
+import psutil
 import pytest
 
 from geltrun.model.codec import encode_value
@@ -152,6 +153,46 @@ def test_a_refit_is_never_applied_to_other_paths(path):
     path.write_bytes(content)
     recovered = [event for event in read_events(path) if not isinstance(event, LogGap)]
     assert encode_value(recovered) == encode_value(events[:100] + events[128:])
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        np.zeros((2, 0)),
+        np.zeros(5, np.int32),
+        np.array([0.1, 1e300, 1e-300, np.inf]),
+        np.array([0.5, np.inf], np.float32),
+        np.array([3, 3, 2**31 - 1], np.int32),
+        np.array([2**64 - 1, 0], np.uint64),
+        np.array([-1, 5], np.int8),
+        np.arange(100_000)[::-1],
+    ],
+)
+def test_arrays_are_read_back_exactly(path, array):
+    events = [SharesChanged(float(index), np.roll(array, index)) for index in range(3)]
+    append_events(path, events)
+    assert encode_value(list(read_events(path))) == encode_value(events)
+
+
+def test_a_refit_takes_under_five_bytes_per_policy(path):
+    random = np.random.default_rng(1)
+    paths = PathSet.from_lists(random.integers(0, 4800, (170, 4, 5)).tolist())
+    flow_gbps, writer, sizes = random.random(170).repeat(4), EventLogWriter(path), []
+    for index in range(3):
+        noise = random.uniform(1, 1.01, 170).repeat(4)
+        table = PolicyTable.from_flows(np.arange(170), replace(paths), flow_gbps * noise)
+        writer.append(ForwardingChanged(float(index), ForwardingKind.PLAN, index, table))
+        sizes.append(path.stat().st_size)
+    assert sizes[2] - sizes[1] < 5 * 170
+
+
+def test_suspended_readers_hold_no_descriptor(path):
+    append_events(path, build_events(0, 3000))
+    descriptor_count = psutil.Process().num_fds()
+    readers = [read_events(path) for _ in range(20)]
+    assert list(map(next, readers)) == build_events(0, 1) * 20
+    assert psutil.Process().num_fds() <= descriptor_count
+    assert list(readers[0]) == build_events(1, 3000)
 
 
 def test_a_log_continues_across_an_upgrade(path, monkeypatch):

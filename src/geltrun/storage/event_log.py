@@ -33,7 +33,14 @@ import zstandard
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.errors import InputError
-from geltrun.model.events import DemandEstimated, Event, ForwardingChanged, Heartbeat, LogGap
+from geltrun.model.events import (
+    DemandEstimated,
+    Event,
+    ForwardingChanged,
+    Heartbeat,
+    LinkLoadChanged,
+    LogGap,
+)
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.settings import ClusterSettings
 from geltrun.storage.files import sync_path
@@ -141,7 +148,7 @@ class EventLogWriter:
             self.state.record_event(event)
             if len(self._buffer) < MAX_BUFFERED_BYTES:
                 self._buffer_gap()
-                self._buffer_event(self._omit_paths(event))
+                self._buffer_event(self._compact_event(event))
                 self._flush_buffer()
             else:
                 self._gap = LogGap(event.time_s, self._gap.since_s if self._gap else event.time_s)
@@ -189,7 +196,11 @@ class EventLogWriter:
             self._buffer_event(self._gap)
             self._gap = None
 
-    def _omit_paths(self, event: Event) -> Event | _Refit:
+    def _compact_event(self, event: Event) -> Event | _Refit:
+        if isinstance(event, LinkLoadChanged):  # Flows travel in single precision too.
+            names = "slice_load_gbps", "policer_drop_gbps", "replaced_gbps"
+            arrays = {name: getattr(event, name).astype(np.float32) for name in names}
+            return msgspec.structs.replace(event, **arrays)
         if not isinstance(event, ForwardingChanged):
             return event
         previous, policies = self._policies, event.policies
@@ -204,11 +215,12 @@ class EventLogWriter:
         base, event_count = self._bases.get(type(event), (_Base(), 0))
         content, compression = encode_content(event), Compression.DICTIONARY
         is_dense = isinstance(event, _Refit | DemandEstimated)  # most of its numbers change
-        if event_count % KEYFRAME_INTERVAL == 0:
+        has_content = event.__struct_fields__ != ("time_s",)  # which the header lacks
+        if event_count % KEYFRAME_INTERVAL == 0 or not has_content:
             compression = Compression.KEYFRAME
         elif is_dense and abs(len(content) - len(base.content)) <= _MAX_LENGTH_CHANGE:
             compression = Compression.DIFFERENCE
-        frame = compress_frame(content, compression, base.content)
+        frame = compress_frame(content, compression, base.content) if has_content else b""
         type_id = _compute_type_id(type(event))
         body = HEADER.pack(type_id, event.time_s, compression, base.checksum, len(frame)) + frame
         checksum = zlib.crc32(body)
@@ -419,6 +431,9 @@ def _decode_records(
         type_id, base = record.type_id, bases[record.type_id]
         if base.checksum != record.base_checksum and record.compression != Compression.KEYFRAME:
             yield LogGap(record.time_s, record.time_s)
+            continue
+        if not record.frame:
+            yield types[type_id](record.time_s)
             continue
         content = decompress_frame(record.frame, record.compression, base.content)
         bases[type_id] = _Base(content, record.checksum)

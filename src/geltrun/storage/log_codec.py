@@ -3,6 +3,7 @@
 See journal/event-log.md for what each step saves.
 """
 
+import struct
 import threading
 from enum import IntEnum
 from functools import cache
@@ -12,7 +13,7 @@ import msgspec
 import numpy as np
 import zstandard
 
-_STORING_LEVEL = -(1 << 17)  # zstd's fastest level, which in effect copies its input
+_RAW_FRAME_START = struct.Struct("<4sBI")  # magic, descriptor and content size
 _WORD_BYTES = 4
 
 
@@ -34,10 +35,12 @@ def get_decoder(value_type: type) -> msgspec.msgpack.Decoder[Any]:
 
 
 def _pack_array(value: np.ndarray[Any, Any] | np.generic) -> object:
-    """Use the narrowest exact type, and store ascending integers as their increments."""
+    """Use the narrowest exact type, increments for ascending integers, and no bytes for zeros."""
     if isinstance(value, np.generic):
         return value.item()
     stored, is_cumulative = value, False
+    if not value.any():
+        return value.dtype.str, value.shape
     if value.dtype.kind == "f":
         with np.errstate(over="ignore"):
             single = value.astype(np.float32)
@@ -50,6 +53,8 @@ def _pack_array(value: np.ndarray[Any, Any] | np.generic) -> object:
 
 
 def _unpack_array(_: type, fields: list[Any]) -> object:
+    if len(fields) == 2:
+        return np.zeros(fields[1], fields[0])
     stored = np.ndarray(fields[1], fields[0], fields[2])
     if len(fields) == 3:  # formats 1 and 2
         return stored.copy()
@@ -70,7 +75,6 @@ class _Contexts(threading.local):
     """A thread reads up to a thousand logs at once, so they share zstd's buffers."""
 
     def __init__(self) -> None:
-        self.compressor = zstandard.ZstdCompressor(_STORING_LEVEL)
         self.decompressor = zstandard.ZstdDecompressor()
 
 
@@ -82,8 +86,7 @@ def decompress_frame(frame: bytes, compression: int, base: bytes) -> bytes:
     decompressor = _contexts.decompressor
     if compression == Compression.DICTIONARY:
         # The dictionary is passed as a preceding frame: a decompressor for each would cost 13 us.
-        base_frame = _contexts.compressor.compress(base)
-        return decompressor.decompress_content_dict_chain([base_frame, frame])
+        return decompressor.decompress_content_dict_chain([_build_raw_frame(base), frame])
     if compression == Compression.KEYFRAME:
         return decompressor.decompress(frame)
     planes = np.frombuffer(decompressor.decompress(frame), np.uint8)
@@ -94,6 +97,14 @@ def decompress_frame(frame: bytes, compression: int, base: bytes) -> bytes:
         start += len(plane)
     content += _align_base(base, len(content))
     return content.tobytes()
+
+
+def _build_raw_frame(content: bytes) -> bytes:
+    """Return an uncompressed frame (RFC 8878, section 3.1.1), which takes a compressor 4 us."""
+    if len(content) > zstandard.BLOCKSIZE_MAX:
+        return zstandard.compress(content, level=-zstandard.TARGETLENGTH_MAX)
+    frame_header = _RAW_FRAME_START.pack(zstandard.FRAME_HEADER, 0xA0, len(content))
+    return frame_header + (len(content) << 3 | 1).to_bytes(3, "little") + content
 
 
 def _align_base(base: bytes, length: int) -> np.ndarray[Any, Any]:

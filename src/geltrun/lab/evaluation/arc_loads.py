@@ -1,7 +1,8 @@
 """Each slice's load on each arc before drops, compared with its share and with the capacity.
 
 A cycle has thousands of forwarding changes, so the totals over the slices are kept up to date by
-differences, and a change visits only the (slice, arc) entries that it affects.
+differences, and a change visits only the (slice, arc) entries that it affects. Those are scattered,
+so the values of one entry are adjacent in memory, and so are those of one arc.
 """
 
 from typing import NamedTuple
@@ -14,27 +15,21 @@ from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.topology import compute_utilization
 from geltrun.solver.compilation import compile_in_place, compile_inline
 
-# The rows of a flow or a load: the admitted traffic, and the traffic that fills every rate limit.
-ADMITTED, LIMIT = 0, 1
-# The quantities that are summed over the slices, in Gbps.
-_COUNTED = 0  # the load that counts for promise 3
-_POLICED = 1  # the load after the policer
-_LIMIT = 2  # of healthy slices
-_EXCESS = 3  # of that limit over the budget
-
-
-class _ChangedEntries(NamedTuple):
-    is_listed: BoolArray  # [slice, arc]
-    entry: IntArray  # [row, (slice, arc)]
-    row_count: IntArray  # [1]
-
-
-class _Sums(NamedTuple):
-    term_gbps: FloatArray  # [slice, arc, quantity]
-    total_gbps: FloatArray  # [arc, quantity]
-    peak_slice_excess_gbps: FloatArray  # [arc]
-    is_policed: BoolArray  # [slice, arc]
-    policed_arc_count: IntArray  # [slice], of live arcs
+# The columns of an entry: the admitted Gbps, the Gbps that fill every rate limit, the share of the
+# policer, and the share that bounds the rate limits.
+ADMITTED, LIMIT, _SHARE, _HELD_SHARE = range(4)
+# The columns of an arc. The first five are sums over the slices.
+_COUNTED = 0  # the Gbps that count for promise 3
+_LIMIT = 1  # of healthy slices
+_EXCESS = 2  # of that limit over the budget
+_POLICED = 3  # the Gbps after the policer
+_POLICED_COUNT = 4  # of the slices that the policer limits
+_CAPACITY = 5
+_MIN_SHARE = 6  # 1 if the shares are unknown, and otherwise 0
+_IS_FIRST_SECOND = 7
+_SLICE_EXCESS = 3  # a peak has the first three columns of an arc, and then one slice's excess
+# The columns of a slice.
+_IS_ROGUE, _HAS_POLICER, _POLICED_ARC_COUNT = range(3)
 
 
 class Peaks(NamedTuple):
@@ -52,189 +47,181 @@ class Peaks(NamedTuple):
 
 class ArcLoads:
     def __init__(self, conditions: NetworkConditions, share: FloatArray, has_policer: bool) -> None:
-        self._conditions = conditions
-        self._has_policer = has_policer
         slice_count, arc_count = share.shape
-        # A change visits scattered entries, so the values of each entry are adjacent in memory.
-        entries, arcs = np.zeros((slice_count, arc_count, 8)), np.zeros((arc_count, 8))
-        self._load_gbps = entries[..., :2]
-        self.share = entries[..., 2]  # [slice, arc], of the policers
-        self.held_share = entries[..., 3]  # [slice, arc], which bounds the rate limits
-        self.share[:] = self.held_share[:] = share
-        self._sums = _Sums(
-            entries[..., 4:],
-            arcs[:, :4],
-            np.zeros(arc_count),
-            np.zeros(share.shape, bool),
-            np.zeros(slice_count, int),
-        )
-        self._changed = _ChangedEntries(
-            np.zeros(share.shape, bool), np.empty((share.size + 1, 2), np.uint32), np.zeros(1, int)
-        )
-        self._peak_gbps = arcs[:, 4:]  # since the arc's conditions last changed
-        self._peaks = Peaks(np.zeros(arc_count))
+        self._entries = np.zeros((slice_count, arc_count, 4))
+        self._arcs = np.zeros((arc_count, 8))
+        self._slices = np.zeros((slice_count, 3), np.int64)
+        self._slices[:, _HAS_POLICER] = has_policer
+        self.share = self._entries[..., _SHARE]  # [slice, arc]
+        self.share[:] = self._entries[..., _HELD_SHARE] = share
+        self.policed_arc_count = self._slices[:, _POLICED_ARC_COUNT]  # [slice], of live arcs
+        self._is_changed = np.zeros(arc_count, bool)  # since the last apply_changes
+        self._state = self._entries, self._arcs, self._slices, self._is_changed
+        self._peak_gbps = np.zeros((arc_count, 4))  # since the arc's conditions last changed
+        self._peaks = Peaks(np.zeros(arc_count))  # before that
         self._arc_excess_gbps = np.zeros(arc_count)
         self._is_arc_overloaded = np.zeros(arc_count, bool)
-        self.policed_arc_count = self._sums.policed_arc_count
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
         self.is_overloaded = False  # whether any arc drops traffic that its policer has passed
+        self.set_conditions(conditions)
 
     def add_load(
         self, slice_index: int, arcs: IntArray, load_gbps: FloatArray, sign: float
     ) -> None:
         """``load_gbps`` is [index into arcs, ADMITTED or LIMIT]."""
-        _add_load(slice_index, arcs, load_gbps, sign, self._load_gbps, self._changed)
+        _add_load(slice_index, arcs, load_gbps, sign, *self._state)
 
     def set_share(self, arcs: IntArray, share: FloatArray, held_share: FloatArray) -> None:
         shape = len(self.share), len(arcs)
         if not share.shape == held_share.shape == shape:
             raise ValueError(f"share has shape {share.shape}, expected {shape}")
-        _set_shares(arcs, share, self.share, self._changed)
-        _set_shares(arcs, held_share, self.held_share, self._changed)
+        _set_shares(arcs, share, held_share, *self._state)
 
     def set_conditions(self, conditions: NetworkConditions) -> None:
-        old, self._peaks = self._conditions, self.compute_peaks()
-        self._conditions = conditions
-        arcs = np.flatnonzero(
-            (old.capacity_gbps != conditions.capacity_gbps)
-            | (old.is_first_second != conditions.is_first_second)
-            | (old.is_share_unknown != conditions.is_share_unknown)
-            | (old.is_rogue != conditions.is_rogue).any()
-        )
-        self._peak_gbps[arcs] = self._sums.peak_slice_excess_gbps[arcs] = 0.0
-        _list_arcs(arcs, self._changed)
+        self._peaks = self.compute_peaks()
+        columns = conditions.capacity_gbps, conditions.is_share_unknown, conditions.is_first_second
+        is_changed = np.not_equal(self._arcs[:, _CAPACITY:].T, columns).any(axis=0)
+        is_changed |= (self._slices[:, _IS_ROGUE] != conditions.is_rogue).any()
+        self._arcs[:, _CAPACITY:].T[:], self._slices[:, _IS_ROGUE] = columns, conditions.is_rogue
+        self._peak_gbps[is_changed] = 0.0
+        self._is_changed |= is_changed
+        _sum_entries(*self._state[:3])
 
     def find_congested_arcs(self) -> BoolArray:
         """Return whether each arc would drop traffic if no other arc did."""
-        is_congested: BoolArray = self._sums.is_policed.any(axis=0) | self._is_arc_overloaded
+        is_congested: BoolArray = (self._arcs[:, _POLICED_COUNT] > 0) | self._is_arc_overloaded
         return is_congested
 
     def apply_changes(self) -> None:
-        """Update the totals, and record the peaks of the new state."""
-        conditions, capacity_gbps = self._conditions, self._conditions.capacity_gbps
-        _update_sums(
-            self._changed, self._load_gbps, self.share, self.held_share, capacity_gbps,
-            self._has_policer, conditions.is_rogue, conditions.is_share_unknown, self._sums,
-        )  # fmt: skip
-        has_overload_changed = _record_peaks(
-            self._changed, self._sums.total_gbps, capacity_gbps, conditions.is_first_second,
-            self._peak_gbps, self._arc_excess_gbps, self._is_arc_overloaded,
-        )  # fmt: skip
-        if has_overload_changed:
+        """Record the peaks of the new state."""
+        outputs = self._peak_gbps, self._arc_excess_gbps, self._is_arc_overloaded
+        if _record_peaks(self._is_changed.nonzero()[0], *self._state, *outputs):
             self.excess_gbps = float(self._arc_excess_gbps.sum())
             self.is_overloaded = bool(self._is_arc_overloaded.any())
 
     def compute_peaks(self) -> Peaks:
-        capacity_gbps, is_exempt = self._conditions.capacity_gbps, self._conditions.is_first_second
-        peak_gbps = self._peak_gbps.T
+        capacity_gbps, is_exempt = self._arcs[:, _CAPACITY], self._arcs[:, _IS_FIRST_SECOND] > 0
+        utilization, limit, excess, slice_excess = compute_utilization(
+            self._peak_gbps.T, capacity_gbps
+        )
         # Across a migration each slice is checked against its largest share, and those sum above 1.
-        total_excess_gbps = np.maximum(peak_gbps[_LIMIT] - capacity_gbps, peak_gbps[_EXCESS])
-        rates_gbps = peak_gbps[_COUNTED], self._sums.peak_slice_excess_gbps, total_excess_gbps
-        utilization, *excesses = compute_utilization(np.array(rates_gbps), capacity_gbps)
-        fractions = utilization[is_exempt], *(excess[~is_exempt] for excess in excesses)
+        total_excess = np.maximum(limit - 1, excess)
+        fractions = utilization[is_exempt], slice_excess[~is_exempt], total_excess[~is_exempt]
         peaks = Peaks(utilization * ~is_exempt, *(float(f.max(initial=0.0)) for f in fractions))
         return peaks.compute_maximum(self._peaks)
 
 
 @compile_inline
-def _list_entry(changed: _ChangedEntries, row_count: int, slice_index: int, arc: int) -> int:
-    """Return the new row count. The write is unconditional, because a branch would mispredict."""
-    row, is_new = np.uint64(row_count), not changed.is_listed[slice_index, arc]
-    changed.entry[row, 0], changed.entry[row, 1] = slice_index, arc
-    changed.is_listed[slice_index, arc] = True
-    return row_count + is_new
+def _compute_terms(
+    index: int, arc: int, entries: FloatArray, arcs: FloatArray, slices: IntArray
+) -> tuple[float, float, float, float, float]:
+    """Return what the slice ``index`` adds to the sums of ``arc``."""
+    capacity_gbps, min_share = arcs[arc, _CAPACITY], arcs[arc, _MIN_SHARE]
+    admitted_gbps, tolerance_gbps = entries[index, arc, ADMITTED], POLICER_TOLERANCE * capacity_gbps
+    if not slices[index, _HAS_POLICER]:
+        return admitted_gbps, 0.0, 0.0, admitted_gbps, 0.0
+    budget_gbps = max(entries[index, arc, _SHARE], min_share) * capacity_gbps
+    is_policed = admitted_gbps - budget_gbps > tolerance_gbps > 0
+    policed_gbps = budget_gbps if is_policed else admitted_gbps
+    if slices[index, _IS_ROGUE]:
+        return policed_gbps, 0.0, 0.0, policed_gbps, 1.0 * is_policed
+    limit_gbps = entries[index, arc, LIMIT]
+    excess_gbps = limit_gbps - max(entries[index, arc, _HELD_SHARE], min_share) * capacity_gbps
+    excess_gbps = excess_gbps if excess_gbps > tolerance_gbps else 0.0
+    return admitted_gbps, limit_gbps, excess_gbps, policed_gbps, 1.0 * is_policed
+
+
+@compile_inline
+def _set_columns(
+    index: int,
+    arc: int,
+    column: int,
+    values: tuple[float, float],
+    entries: FloatArray,
+    arcs: FloatArray,
+    slices: IntArray,
+) -> None:
+    """Set ``column`` of one entry and the column after it, and update the sums."""
+    old = _compute_terms(index, arc, entries, arcs, slices)
+    entries[index, arc, column], entries[index, arc, column + 1] = values
+    new = _compute_terms(index, arc, entries, arcs, slices)
+    for term in range(_CAPACITY):
+        arcs[arc, term] += new[term] - old[term]
+    if new[_POLICED_COUNT] != old[_POLICED_COUNT]:
+        slices[index, _POLICED_ARC_COUNT] += int(new[_POLICED_COUNT] - old[_POLICED_COUNT])
 
 
 @compile_in_place
 def _add_load(
-    slice_index: int,
-    arcs: IntArray,
-    added_gbps: FloatArray,
-    sign: float,
+    index: int,
+    loaded_arcs: IntArray,
     load_gbps: FloatArray,
-    changed: _ChangedEntries,
+    sign: float,
+    entries: FloatArray,
+    arcs: FloatArray,
+    slices: IntArray,
+    is_changed: BoolArray,
 ) -> None:
-    row_count = changed.row_count[0]
-    for index, arc in enumerate(arcs):
-        load_gbps[slice_index, arc, ADMITTED] += sign * added_gbps[index, ADMITTED]
-        load_gbps[slice_index, arc, LIMIT] += sign * added_gbps[index, LIMIT]
-        row_count = _list_entry(changed, row_count, slice_index, arc)
-    changed.row_count[0] = row_count
+    for row, arc in enumerate(loaded_arcs):
+        admitted_gbps = entries[index, arc, ADMITTED] + sign * load_gbps[row, ADMITTED]
+        limit_gbps = entries[index, arc, LIMIT] + sign * load_gbps[row, LIMIT]
+        _set_columns(index, arc, ADMITTED, (admitted_gbps, limit_gbps), entries, arcs, slices)
+        is_changed[arc] = True
 
 
 @compile_in_place
 def _set_shares(
-    arcs: IntArray, new_share: FloatArray, share: FloatArray, changed: _ChangedEntries
-) -> None:
-    for index in range(len(share)):
-        for column, arc in enumerate(arcs):
-            if share[index, arc] != new_share[index, column]:
-                share[index, arc] = new_share[index, column]
-                changed.row_count[0] = _list_entry(changed, changed.row_count[0], index, arc)
-
-
-@compile_in_place
-def _list_arcs(arcs: IntArray, changed: _ChangedEntries) -> None:
-    for index in range(len(changed.is_listed)):
-        for arc in arcs:
-            changed.row_count[0] = _list_entry(changed, changed.row_count[0], index, arc)
-
-
-@compile_in_place
-def _update_sums(
-    changed: _ChangedEntries,
-    load_gbps: FloatArray,
+    owned_arcs: IntArray,
     share: FloatArray,
     held_share: FloatArray,
-    capacity_gbps: FloatArray,
-    has_policer: bool,
-    is_rogue: BoolArray,
-    is_share_unknown: BoolArray,
-    sums: _Sums,
+    entries: FloatArray,
+    arcs: FloatArray,
+    slices: IntArray,
+    is_changed: BoolArray,
 ) -> None:
-    for row in range(changed.row_count[0]):
-        index, arc = changed.entry[row, 0], changed.entry[row, 1]
-        admitted_gbps = load_gbps[index, arc, ADMITTED]
-        min_share = 1.0 if is_share_unknown[arc] else 0.0
-        budget_gbps = max(share[index, arc], min_share) * capacity_gbps[arc]
-        tolerance_gbps = POLICER_TOLERANCE * capacity_gbps[arc]
-        exceeds_budget = has_policer and admitted_gbps - budget_gbps > tolerance_gbps > 0
-        sums.policed_arc_count[index] += int(exceeds_budget) - int(sums.is_policed[index, arc])
-        sums.is_policed[index, arc] = exceeds_budget
-        policed_gbps = budget_gbps if exceeds_budget else admitted_gbps
-        limit_gbps = load_gbps[index, arc, LIMIT] if has_policer and not is_rogue[index] else 0.0
-        excess_gbps = limit_gbps - max(held_share[index, arc], min_share) * capacity_gbps[arc]
-        excess_gbps = excess_gbps if excess_gbps > tolerance_gbps else 0.0
-        sums.peak_slice_excess_gbps[arc] = max(sums.peak_slice_excess_gbps[arc], excess_gbps)
-        counted_gbps = policed_gbps if is_rogue[index] else admitted_gbps
-        terms = counted_gbps, policed_gbps, limit_gbps, excess_gbps
-        for quantity in range(4):
-            sums.total_gbps[arc, quantity] += terms[quantity] - sums.term_gbps[index, arc, quantity]
-            sums.term_gbps[index, arc, quantity] = terms[quantity]
+    for index in range(len(slices)):
+        for column, arc in enumerate(owned_arcs):
+            shares = share[index, column], held_share[index, column]
+            _set_columns(index, arc, _SHARE, shares, entries, arcs, slices)
+            is_changed[arc] = True
+
+
+@compile_in_place
+def _sum_entries(entries: FloatArray, arcs: FloatArray, slices: IntArray) -> None:
+    for index in range(len(slices)):
+        slices[index, _POLICED_ARC_COUNT] = 0
+        for arc in range(len(arcs)):
+            terms = _compute_terms(index, arc, entries, arcs, slices)
+            for term in range(_CAPACITY):
+                arcs[arc, term] = terms[term] + (arcs[arc, term] if index else 0.0)
+            slices[index, _POLICED_ARC_COUNT] += int(terms[_POLICED_COUNT])
 
 
 @compile_in_place
 def _record_peaks(
-    changed: _ChangedEntries,
-    total_gbps: FloatArray,
-    capacity_gbps: FloatArray,
-    is_first_second: BoolArray,
+    changed_arcs: IntArray,
+    entries: FloatArray,
+    arcs: FloatArray,
+    slices: IntArray,
+    is_changed: BoolArray,
     peak_gbps: FloatArray,
     excess_gbps: FloatArray,
     is_overloaded: BoolArray,
 ) -> bool:
-    """Empty ``changed``. Return whether one of the last two arrays has a new value."""
+    """Clear ``is_changed``. Return whether one of the last two arrays has a new value."""
     has_new_value = False
-    for row in range(changed.row_count[0]):
-        arc = changed.entry[row, 1]
-        changed.is_listed[changed.entry[row, 0], arc] = False
-        for quantity in range(4):
-            peak_gbps[arc, quantity] = max(peak_gbps[arc, quantity], total_gbps[arc, quantity])
-        limit_gbps = capacity_gbps[arc] if capacity_gbps[arc] > 0 else np.inf  # a dead arc is loss
-        excess = total_gbps[arc, _COUNTED] - limit_gbps
-        excess = excess if excess > 0 and not is_first_second[arc] else 0.0
-        has_drops = total_gbps[arc, _POLICED] > limit_gbps * (1 + POLICER_TOLERANCE)
+    for row in range(len(changed_arcs)):
+        arc = int(np.uint32(changed_arcs[row]))
+        is_changed[arc] = False
+        for term in range(_SLICE_EXCESS):
+            peak_gbps[arc, term] = max(peak_gbps[arc, term], arcs[arc, term])
+        capacity_gbps = arcs[arc, _CAPACITY] or np.inf  # traffic on a dead arc is loss
+        if arcs[arc, _EXCESS] > POLICER_TOLERANCE * capacity_gbps:
+            for index in range(len(slices)):
+                excess = _compute_terms(index, arc, entries, arcs, slices)[_EXCESS]
+                peak_gbps[arc, _SLICE_EXCESS] = max(peak_gbps[arc, _SLICE_EXCESS], excess)
+        excess = 0.0 if arcs[arc, _IS_FIRST_SECOND] else max(arcs[arc, _COUNTED] - capacity_gbps, 0)
+        has_drops = arcs[arc, _POLICED] > capacity_gbps * (1 + POLICER_TOLERANCE)
         if excess != excess_gbps[arc] or has_drops != is_overloaded[arc]:
             excess_gbps[arc], is_overloaded[arc], has_new_value = excess, has_drops, True
-    changed.row_count[0] = 0
     return has_new_value

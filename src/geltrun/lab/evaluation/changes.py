@@ -4,10 +4,10 @@ import functools
 import heapq
 import itertools
 import math
+import operator
 from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable, Iterator, Sequence
-from operator import attrgetter
 from typing import NamedTuple
 
 import numpy as np
@@ -21,7 +21,7 @@ from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.run_directory import RunDirectory
 
-_get_time = attrgetter("time_s")
+_get_time = operator.attrgetter("time_s")
 
 
 class LogPosition(NamedTuple):
@@ -176,8 +176,10 @@ def _allow_for_skew(changes: Iterator[ShareChange], skew_s: float) -> Iterator[S
 
     def merge_candidates(time_s: float) -> ShareChange:
         _, arcs, shares, held_shares = zip(*candidates, strict=True)
-        maxima = (functools.reduce(np.maximum, each) for each in (shares, held_shares))
-        return ShareChange(time_s, arcs[0], *maxima)
+        share = held_share = functools.reduce(np.maximum, shares)
+        if any(map(operator.is_not, shares, held_shares)):
+            held_share = functools.reduce(np.maximum, held_shares)
+        return ShareChange(time_s, arcs[0], share, held_share)
 
     candidates: deque[ShareChange] = deque()
     for change in changes:

@@ -88,15 +88,15 @@ class MeasurementReader:
             0, duration_s[:, None]
         )
         is_rogue = self._find_rogue_slices(time_s)
-        load_gbps, rogue_drop_gbps = (
-            load_gbps.sum(axis=1),
-            np.einsum("ts,tsa->ta", is_rogue, drop_gbps),
-        )
+        load_gbps = np.einsum("tsa->ta", load_gbps, dtype=np.float64)
+        rogue_drop_gbps, healthy_drop_gbps = (
+            np.stack([is_rogue, 1 - is_rogue], 1) @ drop_gbps
+        ).swapaxes(0, 1)
         utilization = compute_utilization(
             load_gbps - replaced_gbps - rogue_drop_gbps, capacity_gbps
         )
         result.peak_utilization[arcs] = np.max(utilization * (counted_s > 0), axis=0)
-        healthy_gigabits = np.vdot(np.einsum("ts,tsa->ta", 1 - is_rogue, drop_gbps), counted_s)
+        healthy_gigabits = np.vdot(healthy_drop_gbps, counted_s)
         result.healthy_policer_drop_gbps += float(healthy_gigabits) / cycle_s
         sample_count = np.searchsorted(time_s, result.sample_time_s, "right")
         if sample_count and not any(each.covers_time(result.sample_time_s) for each in outages):
@@ -153,4 +153,4 @@ def _take_readings(readings: list[LinkLoadChanged], deleted_count: int) -> list[
 def _stack_arrays(arrays: list[FloatArray], arc_count: int) -> FloatArray:
     """Append the outgoing arcs that only a larger topology of the run has."""
     padded = [a if a.shape[-1] == arc_count else resize_with_zeros(a, arc_count) for a in arrays]
-    return np.array(padded, np.float64)
+    return np.concatenate(padded).reshape(len(padded), *padded[0].shape)

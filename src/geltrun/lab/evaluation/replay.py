@@ -79,7 +79,8 @@ class CycleReplay:
     above_bound_gbps: float = 0.0  # interactive traffic delivered above its latency bound
 
     def compute_mean_rates(self) -> Rates:
-        return Rates(*np.average(self.rates, axis=0, weights=np.diff(self.boundary_s)).tolist())
+        rates = np.fromiter(itertools.chain(*self.rates), float).reshape(len(self.rates), -1)
+        return Rates(*np.average(rates, axis=0, weights=np.diff(self.boundary_s)).tolist())
 
 
 class _ConditionChange(NamedTuple):
@@ -103,7 +104,7 @@ def replay_cycle(
     for demands, period_s in zip(traffic.rows, itertools.pairwise(traffic.boundary_s), strict=True):
         conditions = environment.compute_conditions(period_s[0])
         state = NetworkState(environment, conditions, demands, *configuration[:2])
-        state.loads.held_share[:] = configuration.held_share
+        state.loads.set_share(np.arange(arc_count), *configuration[1:])
         times_s = environment.list_change_times(*period_s)
         replay.site_drop_gbps |= dict.fromkeys(times_s, arc_gbps)
         times_s = sorted({*times_s[1:], *environment.list_unknown_boundaries(*period_s)})

@@ -1,5 +1,6 @@
 """Find and read the event logs of a run's directory."""
 
+import itertools
 import math
 import time
 from collections.abc import Collection, Iterator
@@ -60,7 +61,13 @@ def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path
 def read_history_events(
     path: Path, omitted_types: Collection[type[events.Event]] = ()
 ) -> Iterator[events.Event]:
-    return read_events(path, set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types})
+    """Yield only the last of consecutive heartbeats."""
+    records = read_events(
+        path, set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types}
+    )
+    for event, following in itertools.pairwise(itertools.chain(records, [events.Event(0.0)])):
+        if not type(event) is type(following) is events.Heartbeat:
+            yield event
 
 
 def read_corrected_events(
