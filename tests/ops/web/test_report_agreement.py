@@ -11,7 +11,6 @@ from playwright.sync_api import expect
 
 from geltrun.model.events import Heartbeat
 from geltrun.ops.formats.scenario import read_scenario
-from geltrun.ops.inspection.search import get_link_sites
 from geltrun.storage.run_directory import RunDirectory
 from tests.bottleneck_network import A, B, C, D, start_tls_cluster, write_bottleneck_scenario
 from tests.commands import read_process_ids, run_command, wait_until
@@ -87,7 +86,7 @@ def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, t
         )
     topology = read_scenario(tmp_path / "run" / "scenario").topology
     link = report["link_peak_utilization"].index(pytest.approx(report["max_utilization"]))
-    sites = get_link_sites(topology, link)
+    sites = topology.get_link_sites(link)
     expect(get_figure(page, "Worst link").locator("a")).to_have_text(" ↔ ".join(sites))
     assert ["fail link 74"] in [event["changes"] for event in report["network_events"]]
     for event in report["network_events"]:

@@ -35,11 +35,6 @@ def find_arc(topology: Topology, source_name: str, target_name: str) -> int:
     return int(is_selected.argmax())
 
 
-def get_link_sites(topology: Topology, link: int) -> tuple[str, str]:
-    names = topology.site_names
-    return names[topology.link_source[link]], names[topology.link_target[link]]
-
-
 def list_named_matches(network: Network) -> Iterator[Match]:
     """Yield one match for each name by which the commands, logs and alerts refer to something."""
     topology = network.topology
@@ -53,7 +48,7 @@ def list_named_matches(network: Network) -> Iterator[Match]:
     aliases += (topology.circuit_ids or {}).items()
     aliases += [(link, name) for name, links in topology.group_links.items() for link in links]
     yield from dict.fromkeys(
-        Match("link", get_link_sites(topology, link), alias) for link, alias in aliases
+        Match("link", topology.get_link_sites(link), alias) for link, alias in aliases
     )
 
 

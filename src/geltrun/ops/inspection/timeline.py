@@ -14,7 +14,6 @@ from geltrun.model import events
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent
 from geltrun.ops.inspection.recording import Recording
-from geltrun.ops.inspection.search import get_link_sites
 
 # A newer plan often replaces a rollout in progress, so a shorter delay is no fault.
 MAX_ROLLOUT_CYCLES = 0.5
@@ -181,7 +180,7 @@ def _build_entry(recording: Recording, interval: _Interval) -> TimelineEntry:
     if interval.subject == "site":
         slice_index, sites = int(network.site_slice[target]), (network.topology.site_names[target],)
     elif interval.subject == "link":
-        sites = get_link_sites(network.topology, target)
+        sites = network.topology.get_link_sites(target)
     start_s = max(interval.start_s, settings.epoch_s)
     has_ended = interval.end_s <= recording.history.end_s
     return TimelineEntry(

@@ -22,6 +22,7 @@ class MapLayout:
     is_geographic: bool
     arc_tail: list[int]
     link_bundle: list[int]
+    retired_links: list[int]
     named_matches: list[Match]
 
 
@@ -40,6 +41,7 @@ def build_layout(network: Network) -> MapLayout:
         bool(located_sites),
         topology.arc_tail.tolist(),
         topology.link_bundle.tolist(),
+        sorted(topology.retired_links),
         list(list_named_matches(network)),
     )
 

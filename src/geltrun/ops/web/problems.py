@@ -1,5 +1,6 @@
 """What needs an operator's attention in a snapshot."""
 
+from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass, replace
 from enum import StrEnum
@@ -130,10 +131,10 @@ def _list_link_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
         row = describe_arc(snapshot, arc)
         detail = f"{row.utilization:.1%} of its capacity"
         yield Problem(Severity.CRITICAL, "overload", detail, sites=(row.source, row.target))
-    link_bundle = snapshot.cluster.network.topology.link_bundle
-    member_count = np.bincount(link_bundle)
-    unusable_links = [member.link for member in status.unusable_links or ()]
-    up_count = np.bincount(np.delete(link_bundle, unusable_links), minlength=len(member_count))
+    topology = snapshot.cluster.network.topology
+    link_bundle = topology.link_bundle
+    member_count = Counter(np.delete(link_bundle, list(topology.retired_links)))
+    up_count = member_count - Counter(link_bundle[row.link] for row in status.unusable_links or ())
     for member in status.unusable_links or ():
         bundle = link_bundle[member.link]
         yield Problem(

@@ -12,6 +12,9 @@ function handleShortcut(event) {
 function describeCluster({ context: { layout }, overview: { status } }) {
   return [
     `mode ${status.mode}`,
+    ...Object.keys(status.mode === "budgeted" ? status.share_modes : {}).map(
+      (name) => `${name} shares`,
+    ),
     `${formatCount(layout.site_names.length)} sites`,
     `${formatCount(layout.link_bundle.length)} links`,
     `${status.slices.length} slices`,

@@ -48,6 +48,7 @@ function buildUtilizationLayer(
   const names = layout.site_names;
   const bundles = listBundleSites(layout).map(() => ({ members: [], memberCount: 0 }));
   for (const bundle of layout.link_bundle) bundles[bundle].memberCount += 1;
+  for (const link of layout.retired_links) bundles[layout.link_bundle[link]].memberCount -= 1;
   for (const row of status.unusable_links ?? [])
     bundles[layout.link_bundle[row.link]].members.push(row);
   const isDrained = (site) => status.drained_sites.includes(names[site]);

@@ -116,6 +116,7 @@ function SlicePanel({
   const columns = [
     ["slice", (row) => html`<${SliceLink} slice=${row.slice} />`],
     ["controller", (row) => html`<${Badge} status=${row.controller} />`],
+    ["leader", (row) => row.leader ?? UNKNOWN],
     ["routers", (row) => formatCounts(row.routers)],
     [
       "history",
