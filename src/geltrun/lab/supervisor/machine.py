@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import multiprocessing
 import time
 from collections import defaultdict
@@ -20,7 +21,7 @@ from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
-from geltrun.model.events import FaultChanged, NodesStopped
+from geltrun.model.events import FaultChanged, Heartbeat, NodesStopped
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.node.context import STORE_FILE_NAME
@@ -28,6 +29,7 @@ from geltrun.node.entry import NodeOptions, is_before_first_cycle
 from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.log_segments import Retention
 from geltrun.storage.run_directory import RunDirectory, write_json
 
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
@@ -205,6 +207,7 @@ class Supervisor:
         kind = EXIT_FAULTS.get(node.role)
         if kind:
             self._log_fault(kind, node, is_active=True, is_external=True)
+            _mark_log_complete(self._directory, node)
         interval_s = MIN_START_INTERVAL_S * 2 ** min(failed_start_count, MAX_FAILED_STARTS)
         await asyncio.sleep(interval_s - uptime_s)
         if kind:
@@ -297,9 +300,17 @@ def _kill_child(child: _Child, kind: FaultKind) -> None:
         child.process = None
     if kind is FaultKind.ROUTER_POWER_LOSS:
         HostFaults(child.options).discard_unsynced_writes()
-    elif kind is FaultKind.ROUTER_DISK_LOSS:
+    else:
+        _mark_log_complete(child.options.directory, child.options.node)
+    if kind is FaultKind.ROUTER_DISK_LOSS:
         for path in child.options.data_directory.glob(f"{STORE_FILE_NAME}*"):
             path.unlink()
+
+
+def _mark_log_complete(directory: RunDirectory, node: NodeId) -> None:
+    """The machine has outlived the node's process, so none of its records was lost."""
+    writer = EventLogWriter(directory.get_event_log_path(node), Retention(math.inf, 0))
+    writer.append(Heartbeat(node_clock.read_time()))
 
 
 def _set_paused(child: _Child, is_paused: bool) -> None:
