@@ -72,7 +72,7 @@ def measure_variant(
         if mode is not Mode.BUDGETED:
             return planner.solve_network(estimate.demands, capacity_gbps)
         result = planner.compute_routings(estimate, capacity_gbps, config.share, sites)
-        return result.allocation.solutions[-1]
+        return result.selection.allocation.solutions[-1]
 
     disagreement = [
         compute_disagreement(*map(solve_view, planners, cycle.estimates)) for cycle in cycles

@@ -80,7 +80,7 @@ class PlanningCycle:
         budget = self.capacity_gbps, config.share
         routing = route_slice(config.network, self.previous_estimate, model, *budget, self.sites)
         return self.build_network_problems() | {
-            "own slice": routing.allocation.solutions[-1].problem
+            "own slice": routing.selection.allocation.solutions[-1].problem
         }
 
 

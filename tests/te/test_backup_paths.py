@@ -71,3 +71,15 @@ def test_backup_is_disjoint_whenever_a_disjoint_path_exists(seed):
         weight = np.where(is_risky, np.inf, 1.0)
         (distance,) = compute_distances(topology, weight, source[demand], target[demand])
         assert is_risky[backup].any() == np.isinf(distance)
+
+
+def test_every_replan_on_steady_inputs_has_a_backup_outside_the_group():
+    estimate, offered_gbps = build_estimate(HISTORY.get_demands(0)), 20 * np.eye(FAN.site_count)[2]
+    config = build_config(FAN, estimate)
+    planner = Planner(config, Mode.BUDGETED)
+    for _ in range(10):
+        result = planner.compute_routings(estimate, FAN.compute_arc_capacity(), config.share, [0])
+        routing = result.routings[0]
+        budget_gbps = routing.allowance.to_dense(FAN.arc_count) * FAN.compute_arc_capacity(CONDUIT)
+        repaired = fit_policies(routing.policies, budget_gbps, offered_gbps)
+        assert repaired.compute_path_flow(offered_gbps).sum() == pytest.approx(20)

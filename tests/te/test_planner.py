@@ -157,7 +157,7 @@ def test_copied_planner_gives_equal_plans_whatever_the_original_computes(mode):
 
 def test_generated_paths_do_not_accumulate():
     config = build_config(DEMO.topology, build_estimate(DEMO.traffic.get_demands(0)))
-    rng, allocation, path_counts = np.random.default_rng(1), None, []
+    rng, selection, path_counts = np.random.default_rng(1), None, []
     for row in range(DEMO.traffic.row_count):
         result = route_slice(
             config.network,
@@ -166,10 +166,10 @@ def test_generated_paths_do_not_accumulate():
             DEMO.topology.compute_arc_capacity(),
             rng.uniform(0, 1, DEMO.topology.arc_count).round(1),
             DEMO_SITES,
-            previous=allocation,
+            previous=selection,
         )
-        allocation = result.allocation
-        path_counts.append(allocation.paths.path_count)
+        selection = result.selection
+        path_counts.append(selection.allocation.paths.path_count)
         for routing in result.routings.values():
             assert np.diff(routing.policies.paths.demand_offset).max() <= MAX_PATHS_PER_POLICY
     assert max(path_counts[-5:]) < 1.3 * max(path_counts[:5])

@@ -20,13 +20,13 @@ SETTINGS = PlannerSettings(network_solver=EXACT, slice_solver=EXACT)
 def solve_slice(config, demands, view):
     """Return the default mode's solution for ``view``, after it has settled on ``demands``."""
     inputs = config.planning_model, DEMO.topology.compute_arc_capacity(), config.share, DEMO_SITES
-    previous = route_slice(config.network, build_estimate(demands), *inputs).allocation
+    previous = route_slice(config.network, build_estimate(demands), *inputs).selection
     # The bounds compare solutions on equal paths, so this step keeps all paths and adds none.
     settings = replace(SETTINGS, path_rounds=0, idle_path_margin=1e30)
     result = route_slice(
         config.network, build_estimate(view), *inputs, previous=previous, settings=settings
     )
-    return result.allocation.solutions[0]
+    return result.selection.allocation.solutions[0]
 
 
 def solve_two_views(mode, load, seed):
@@ -88,7 +88,7 @@ def test_default_mode_penalizes_only_regularized_arcs():
         settings = replace(
             SETTINGS, link_penalty=link_penalty, budget_penalty=0.01, churn_penalty=0
         )
-        load_gbps = route_slice(*inputs, settings=settings).allocation.load_gbps
+        load_gbps = route_slice(*inputs, settings=settings).selection.allocation.load_gbps
         return load_gbps[2] / (load_gbps[2] + load_gbps[6])
 
     assert compute_regularized_fraction(0.0) == pytest.approx(1 / 2, abs=0.01)

@@ -38,7 +38,7 @@ _MAX_CONGESTION_COST = 0.7  # of a path, so that lower classes never move it abo
 # A second search multiplies latency by this, to find an alternative inside the bound.
 _BOUNDED_SEARCH_FACTOR = 30.0
 _MAX_PENALTY_FACTOR = 1000.0
-_MAX_SMALL_CHANGE = 0.06  # of the budget, summed over the arcs
+_MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
 
 
 @dataclass(frozen=True, eq=False)
@@ -48,6 +48,7 @@ class Allocation:
     solutions: tuple[FlowSolution, ...]  # by descending priority
     finder: PathFinder
     traffic: SliceTraffic
+    is_steady: bool  # the graph is that of the previous allocation, and the budget nearly so
 
     @property
     def budget_gbps(self) -> FloatArray:
@@ -74,12 +75,14 @@ def allocate_flows(
     settings: PlannerSettings,
 ) -> Allocation:
     """``previous`` is the warm start, and the anchor of the churn penalty."""
-    if previous is not None:
+    is_steady = False
+    if previous is not None and finder.has_same_graph(previous.finder):
         finder.reuse_shortest_paths(previous.finder)
+        change_gbps = np.abs(budget_gbps - previous.budget_gbps).sum()
+        is_steady = bool(change_gbps <= _MAX_STEADY_CHANGE * budget_gbps.sum())
     deviation = settings.deviation_factor * traffic.log_deviation
     is_warm = previous is not None and len(previous.class_flow_gbps) == len(traffic.class_gbps)
     old = previous.solutions if previous and is_warm else (None, None)
-    is_steady = previous is not None and is_warm and _is_small_change(previous, budget_gbps)
     # Moving an idle pair costs as much as moving the traffic with which it may resume.
     penalty = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
     penalty *= settings.churn_penalty * (settings.steady_churn_factor if is_steady else 1.0)
@@ -88,7 +91,9 @@ def allocate_flows(
         solution, flow_gbps = _Classless(
             *common, old[0], budget_gbps, traffic.class_gbps[0]
         ).solve()
-        return Allocation(solution.problem.paths, flow_gbps[None], (solution,), finder, traffic)
+        return Allocation(
+            solution.problem.paths, flow_gbps[None], (solution,), finder, traffic, is_steady
+        )
 
     interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
@@ -107,13 +112,7 @@ def allocate_flows(
     first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
     second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
     class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
-    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic)
-
-
-def _is_small_change(previous: Allocation, budget_gbps: FloatArray) -> bool:
-    change_gbps = np.abs(budget_gbps - previous.budget_gbps).sum()
-    has_same_arcs = np.array_equal(budget_gbps > 0, previous.budget_gbps > 0)
-    return has_same_arcs and bool(change_gbps <= _MAX_SMALL_CHANGE * budget_gbps.sum())
+    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic, is_steady)
 
 
 def _divide_classes(

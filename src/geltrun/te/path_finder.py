@@ -36,17 +36,20 @@ class PathFinder:
         """Each demand's path of the lowest latency."""
         return self.find_cheapest_paths(self.network.topology.arc_latency_ms)
 
-    def reuse_shortest_paths(self, other: "PathFinder") -> None:
-        """Fill the cache of ``shortest_paths`` from ``other`` if the search has equal inputs."""
-        if (
+    def has_same_graph(self, other: "PathFinder") -> bool:
+        """Return whether both have the same pairs, and the same usable paths for them."""
+        return (
             self.network.topology is other.network.topology
             and self.network.max_segment_depth == other.network.max_segment_depth
             and self.drained_sites == other.drained_sites
             and np.array_equal(self.capacity_gbps > 0, other.capacity_gbps > 0)
             and np.array_equal(self.demands.source, other.demands.source)
             and np.array_equal(self.demands.target, other.demands.target)
-        ):
-            vars(self)["shortest_paths"] = other.shortest_paths
+        )
+
+    def reuse_shortest_paths(self, other: "PathFinder") -> None:
+        """Fill the cache of ``shortest_paths`` from ``other``, which has the same graph."""
+        vars(self)["shortest_paths"] = other.shortest_paths
 
     def collect_paths(self, candidates: PathSet) -> PathSet:
         """Return each demand's path of least latency cost, and then its other usable candidates."""

@@ -15,7 +15,6 @@ from geltrun.solver.column_generation import finish_solve
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution
-from geltrun.te.allocation import Allocation
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import compute_curvature
 from geltrun.te.pairs import complete_estimate
@@ -23,6 +22,7 @@ from geltrun.te.path_finder import PathFinder
 from geltrun.te.plan_check import PlanningError, verify_paths
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.te.policies import build_policy_tables
+from geltrun.te.policy_paths import PolicyPaths
 from geltrun.te.slice_routing import SliceRouting, route_slice
 
 __all__ = ["Planner", "PlanningError", "SliceRouting"]
@@ -45,7 +45,7 @@ class Planner:
         self._settings = settings
         self._network_solution: FlowSolution | None = None
         self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
-        self._allocation: Allocation | None = None
+        self._selection: PolicyPaths | None = None
 
     def compute_routings(
         self,
@@ -79,10 +79,10 @@ class Planner:
             available_share,
             sites,
             drained_sites=drained_sites,
-            previous=self._allocation,
+            previous=self._selection,
             settings=self._settings,
         )
-        self._allocation = result.allocation
+        self._selection = result.selection
         return result
 
     def solve_network(

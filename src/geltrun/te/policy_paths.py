@@ -4,17 +4,25 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, build_offsets, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, sum_by_index
 from geltrun.model.packing import EPSILON_GBPS, compute_spare, limit_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compile_paths
-from geltrun.solver.paths import compute_demand_minimum, merge_paths
+from geltrun.solver.paths import compute_demand_minimum, concatenate_paths, match_paths, merge_paths
 from geltrun.te.allocation import Allocation
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
 
 MAX_PATHS_PER_POLICY = 16
+_BACKUP_LIFETIME = 8  # in plans; each plan searches for this part of the pairs again
+
+
+class BackupPaths(NamedTuple):
+    paths: PathSet
+    primaries: PathSet  # whose risks they avoid
+    requested_count: IntArray  # [pair]
+    generation: int  # plans since the last search for all pairs
 
 
 class PolicyPaths(NamedTuple):
@@ -23,12 +31,14 @@ class PolicyPaths(NamedTuple):
     repair_gbps: FloatArray  # [path], what a backup receives if the primary fails
     arc_cost: FloatArray  # [arc], of latency
     allocation: Allocation  # has the budget and its prices
+    backups: BackupPaths
 
 
 def select_policy_paths(
-    finder: PathFinder, allocation: Allocation, budget_gbps: FloatArray, settings: PlannerSettings
+    allocation: Allocation, previous: PolicyPaths | None, settings: PlannerSettings
 ) -> PolicyPaths:
     """Add the lowest-latency path, backups for failures, and paths for bursts."""
+    finder, budget_gbps = allocation.finder, allocation.budget_gbps
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
     arc_cost = settings.latency_cost * compute_relative_latency(finder.network.topology)
@@ -44,7 +54,9 @@ def select_policy_paths(
     expected_gbps = _compute_expected_flows(finder, allocation, settings.max_stretch)
     flow_gbps = expected_gbps.sum(axis=0)
     primaries, primary_gbps = _select_primaries(allocation.paths, flow_gbps)
-    backups = finder.find_backup_paths(arc_weight, primaries, backup_count.astype(np.int32))
+    reusable = previous.backups if previous and allocation.is_steady else None
+    search = _update_backups(finder, arc_weight, primaries, backup_count.astype(np.int32), reusable)
+    backups = search.paths
     # A burst is limited by the cut around its target, so each burst path has another last hop.
     bursts = finder.find_last_hop_paths(arc_weight, budget_gbps, burst_count.astype(np.int32))
 
@@ -57,7 +69,33 @@ def select_policy_paths(
     repair_gbps = sum_by_index(
         index[backup_index], backup_gbps.take(backups.path_demand), paths.path_count
     )
-    return _limit_path_count(PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation))
+    return _limit_path_count(
+        PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation, search)
+    )
+
+
+def _update_backups(
+    finder: PathFinder,
+    arc_weight: FloatArray,
+    primaries: PathSet,
+    path_count: IntArray,
+    previous: BackupPaths | None,
+) -> BackupPaths:
+    """Keep the ``previous`` backup paths of most pairs whose primary is unchanged."""
+    if previous is None:
+        paths = finder.find_backup_paths(arc_weight, primaries, path_count)
+        return BackupPaths(paths, primaries, path_count, 0)
+    generation = previous.generation + 1
+    is_kept = np.zeros(len(path_count), bool)
+    is_kept[primaries.path_demand] = match_paths(primaries, previous.primaries) >= 0
+    is_kept &= path_count == previous.requested_count
+    is_kept[generation % _BACKUP_LIFETIME :: _BACKUP_LIFETIME] = False
+    searched = primaries.select_paths(~is_kept.take(primaries.path_demand))
+    kept = previous.paths.select_paths(is_kept.take(previous.paths.path_demand))
+    paths = concatenate_paths(
+        kept, finder.find_backup_paths(arc_weight, searched, path_count)
+    ).paths
+    return BackupPaths(paths, primaries, path_count, generation)
 
 
 def _compute_expected_flows(

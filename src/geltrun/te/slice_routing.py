@@ -10,21 +10,21 @@ from geltrun.model.deployment import Network, PlanningModel
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.problem import SolverStatus
-from geltrun.te.allocation import Allocation, allocate_flows
+from geltrun.te.allocation import allocate_flows
 from geltrun.te.allowances import build_routings
 from geltrun.te.objective import compute_slice_curvature
 from geltrun.te.pairs import complete_estimate
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
-from geltrun.te.policy_paths import select_policy_paths
+from geltrun.te.policy_paths import PolicyPaths, select_policy_paths
 
 
 @dataclass(frozen=True, eq=False)
 class SliceRouting:
     routings: dict[int, Routing]  # by site
     diagnostics: dict[str, float]
-    allocation: Allocation | None = None  # has the arc prices; the next call's ``previous``
+    selection: PolicyPaths | None = None  # has the arc prices; the next call's ``previous``
 
 
 def route_slice(
@@ -36,7 +36,7 @@ def route_slice(
     sites: Sequence[int],
     *,
     drained_sites: frozenset[int] = frozenset(),
-    previous: Allocation | None = None,
+    previous: PolicyPaths | None = None,
     expected_share: FloatArray | None = None,
     settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
 ) -> SliceRouting:
@@ -45,16 +45,14 @@ def route_slice(
     ``estimate`` may cover any pairs. The allowances divide ``share`` in the proportions that are
     best at ``expected_share``, which by default is ``share``.
     """
-    if previous is None:
-        earlier = complete_estimate(model.build_estimate(), sites, network)
-    else:
-        earlier = previous.traffic
+    old = previous.allocation if previous else None
+    earlier = old.traffic if old else complete_estimate(model.build_estimate(), sites, network)
     traffic = complete_estimate(estimate, sites, network, earlier)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
-    allocation = allocate_flows(finder, traffic, budget_gbps, curvature, previous, settings)
-    selection = select_policy_paths(finder, allocation, budget_gbps, settings)
+    allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings)
+    selection = select_policy_paths(allocation, previous, settings)
     routings = build_routings(sites, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
     rate_gbps, solutions = traffic.demands.rate_gbps, allocation.solutions
@@ -68,5 +66,5 @@ def route_slice(
         "is_converged": all(solution.status is SolverStatus.SOLVED for solution in solutions),
     }
     return SliceRouting(
-        routings, {name: float(value) for name, value in diagnostics.items()}, allocation
+        routings, {name: float(value) for name, value in diagnostics.items()}, selection
     )
