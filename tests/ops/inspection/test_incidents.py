@@ -128,6 +128,27 @@ def test_a_fault_names_its_subject_and_the_nodes_that_it_stops(
     assert [row["node"] for row in rows] == expected_nodes
 
 
+def test_a_slice_has_a_controller_while_a_standby_runs(tmp_path, capsys):
+    run = RecordedRun(tmp_path, [[20, 20]] * 3)
+    run.log_controller(1, events.LeadershipChanged(0, is_standby=False))
+    run.events["controller-1-1"] = [events.LeadershipChanged(s, s == 0) for s in (0, 120)]
+    for instance, time_s in enumerate([110, 210]):
+        fault = events.FaultChanged(time_s, FaultKind.CONTROLLER_KILL, 1, True, instance=instance)
+        run.events["supervisor"].append(fault)
+    entries = read_view(capsys, "events", run.write_directory().root)["events"]
+    assert [each["detail"].rpartition(": ")[2] for each in entries] == [
+        "controller-1",
+        "controller-1-1 leads",
+        "controller-1-1",
+    ]
+    rows = [read_view(capsys, "status", tmp_path, "--cycle", c)["slices"][1] for c in range(3)]
+    assert [(row["controller"], row["leader"]) for row in rows] == [
+        ("up", "controller-1"),
+        ("up", "controller-1-1"),
+        ("unreachable", None),
+    ]
+
+
 def test_a_frozen_plan_ages_although_its_lease_is_renewed(tmp_path, capsys):
     run = RecordedRun(tmp_path, [[20, 20]] * 4)
     run.log_router(2, events.IntentChanged(110, (), (), (0,)))

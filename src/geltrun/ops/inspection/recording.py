@@ -15,6 +15,7 @@ from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.errors import InputError
 from geltrun.model.link_state import LinkState
+from geltrun.model.messages import ControllerState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.policer import police_load
@@ -22,17 +23,17 @@ from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import Demands
 from geltrun.ops.formats.scenario import read_scenario
+from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import find_intent
 from geltrun.ops.history.node_logs import get_lease_state
-from geltrun.ops.history.reading import get_read_time, read_control_logs
+from geltrun.ops.history.reading import get_read_time, read_control_logs, read_corrected_events
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.selection import DeploymentCatalog
 
 NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
-RESPONSIVE_FAULTS = FaultKind.CONTROLLER_ROGUE, FaultKind.CLOCK_STEP  # the node keeps running
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
 
 
@@ -133,10 +134,10 @@ class Recording:
         topology = cluster.network.topology
         faults = [fault for fault in history.faults if fault.covers_time(time_s)]
         node_errors = {
-            NodeId(fault.kind.role, fault.target): fault.kind.value
+            node: fault.kind.value
             for fault in faults
-            if fault.kind.role and fault.kind not in RESPONSIVE_FAULTS
-            if fault.kind.role is not Role.ROUTER or fault.target < topology.site_count
+            for node in self._list_stopped_nodes(fault)
+            if node.role is not Role.ROUTER or node.index < topology.site_count
         }
         down_sites = [node.index for node in node_errors if node.role is Role.ROUTER]
         is_down = np.isin([topology.link_source, topology.link_target], down_sites).any(axis=0)
@@ -147,6 +148,8 @@ class Recording:
         for site in range(topology.site_count):
             if any(gap.since_s < time_s < gap.time_s for gap in self._list_gaps(site)):
                 node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
+        controllers = self._find_controllers(cluster, time_s, node_errors)
+        leaders = {node.index: node for node, state in controllers.items() if not state.is_standby}
         return Snapshot(
             cluster,
             time_s,
@@ -170,8 +173,35 @@ class Recording:
                 if new.since_s <= time_s
             },
             calendar=self.calendar,
-            read_estimate=partial(self._read_demands, Role.CONTROLLER, time_s),
+            controllers=controllers,
+            read_estimate=lambda index: self._read_demands(
+                leaders.get(index, NodeId(Role.CONTROLLER, index)), time_s
+            ),
         )
+
+    def _list_stopped_nodes(self, fault: FaultInterval) -> list[NodeId]:
+        if fault.kind in CONTROLLER_FAULTS - {FaultKind.CONTROLLER_ROGUE}:
+            controllers = self.history.logs.list_controllers(fault.target)
+            return [node for node in controllers if fault.instance in (node.instance, None)]
+        return [NodeId(Role.ROUTER, fault.target)] if fault.kind in ROUTER_FAULTS else []
+
+    def _find_controllers(
+        self, cluster: Cluster, time_s: float, node_errors: dict[NodeId, str]
+    ) -> dict[NodeId, ControllerState]:
+        """The logs hold no software version."""
+        frozen_slices = find_intent(self.history.intent_changes, time_s).frozen_slices
+        return {
+            node: ControllerState(
+                index in frozen_slices, "", cluster.deployment_id, self._is_standby(node, time_s)
+            )
+            for index in range(cluster.network.slice_count)
+            for node in self.history.logs.list_controllers(index)
+            if node not in node_errors
+        }
+
+    def _is_standby(self, node: NodeId, time_s: float) -> bool:
+        changes = self.history.logs.get_log(node).select_events(events.LeadershipChanged)
+        return next((each.is_standby for each in reversed(changes) if each.time_s <= time_s), False)
 
     def _list_gaps(self, site: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""
@@ -192,7 +222,7 @@ class Recording:
         since_s = max((e.time_s for e in causes if e.time_s <= times_s[0]), default=-np.inf)
         types = events.ForwardingChanged, events.SharesChanged, events.LinkLoadChanged
         sample, index = _RouterSample(), 0
-        for event in read_events(path, types, since_s):
+        for event in read_corrected_events(path, types, since_s, log.clock_corrections):
             while event.time_s > times_s[index]:
                 yield sample
                 if (index := index + 1) == len(times_s):
@@ -238,14 +268,15 @@ class Recording:
             offset_s = self.settings.get_offset(snapshot.cycle, snapshot.time_s)
             return self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
         network = snapshot.cluster.network
-        demands = self._read_demands(Role.REPLAYER, snapshot.time_s, int(network.site_slice[site]))
+        replayer = NodeId(Role.REPLAYER, int(network.site_slice[site]))
+        demands = self._read_demands(replayer, snapshot.time_s)
         if demands is None:
             return np.zeros(network.topology.site_count)
         own_demands = demands.select_pairs(demands.source == site)
         return own_demands.to_offered_rates(network.topology.site_count)
 
-    def _read_last_demands(self, role: Role, time_s: float, slice_index: int) -> Demands | None:
-        path = self.cluster.directory.get_event_log_path(NodeId(role, slice_index))
+    def _read_last_demands(self, node: NodeId, time_s: float) -> Demands | None:
+        path = self.cluster.directory.get_event_log_path(node)
         demands = None
         for event in read_events(path, [events.DemandEstimated, events.TrafficPolled], time_s):
             if event.time_s > time_s:

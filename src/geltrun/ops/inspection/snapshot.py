@@ -112,7 +112,7 @@ class Snapshot:
     frozen_slices: frozenset[int] = frozenset()
     frozen_at_s: dict[int, float] = field(default_factory=dict)  # by slice, where known
     software_versions: dict[NodeId, str] = field(default_factory=dict)  # only a poll has them
-    controllers: dict[NodeId, ControllerState] = field(default_factory=dict)  # likewise
+    controllers: dict[NodeId, ControllerState] = field(default_factory=dict)
     calendar: Calendar = field(default_factory=Calendar)
     # Returns the last estimate of a slice's controller. Only the logs have it.
     read_estimate: Callable[[int], Demands | None] = lambda _: None

@@ -23,7 +23,7 @@ MemberState = Literal["up", "drained", "down", "retired"]
 class SliceRow:
     slice: int
     controller: str  # "up", "frozen" or "unreachable"
-    leader: str | None  # the controller that is no standby; only a poll has it
+    leader: str | None  # the controller that is no standby
     routers: dict[str, int]  # by lease state, or "unreachable"
     plan_age_cycles: int | None  # of the oldest plan in force; a freeze renews only its lease
     lease_remaining_s: float | None  # until the first router falls back

@@ -11,6 +11,8 @@ from dataclasses import dataclass
 from typing import Literal, NamedTuple
 
 from geltrun.model import events
+from geltrun.model.node import NodeId, Role
+from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent
 from geltrun.ops.inspection.recording import Recording
@@ -56,12 +58,15 @@ def list_timeline(
     """Return the entries that overlap the period, ascending in start time."""
     history = recording.history
     intervals = [
-        _Interval(f.start_s, f.end_s, f.kind, f.kind.target_key, f.target, FAULT_ORIGINS[f.origin])
+        _Interval(
+            f.start_s, f.end_s, f.kind, f.kind.target_key, f.target, _describe_fault(f, history)
+        )
         for f in history.faults
     ]
     intervals += _list_intent(history)
     for index in range(history.network.slice_count):
         intervals += _merge_intervals(_list_slice_intervals(history, index), recording)
+        intervals += _list_controller_decisions(history, index)
     intervals += [
         _Interval(gap.since_s, gap.time_s, "log_gap", "log", 0, f"{writer} lost records")
         for writer, log in history.logs.by_writer.items()
@@ -73,6 +78,29 @@ def list_timeline(
         for each in sorted(intervals)
         if each.start_s < until_s and (each.end_s > since_s or each.start_s >= since_s)
     ]
+
+
+def _describe_fault(fault: FaultInterval, history: History) -> str:
+    is_instance = fault.kind in CONTROLLER_FAULTS and fault.instance is not None
+    if is_instance and len(history.logs.list_controllers(fault.target)) > 1:
+        node = NodeId(Role.CONTROLLER, fault.target, fault.instance or 0)
+        return f"{FAULT_ORIGINS[fault.origin]}: {node}"
+    return FAULT_ORIGINS[fault.origin]
+
+
+def _list_controller_decisions(history: History, slice_index: int) -> Iterator[_Interval]:
+    """The first leader of a slice is no takeover."""
+    takeovers = sorted(
+        _Interval(each.time_s, each.time_s, "takeover", "slice", slice_index, f"{node} leads")
+        for node in history.logs.list_controllers(slice_index)
+        for each in history.logs.get_log(node).select_events(events.LeadershipChanged)
+        if not each.is_standby
+    )
+    yield from takeovers[1:]
+    for each in history.logs.get_controller_log(slice_index).select_events(events.RoutersRevoked):
+        for site in each.sites:
+            detail = "its allowance went to the slice's other routers"
+            yield _Interval(each.time_s, each.time_s, "revocation", "site", site, detail)
 
 
 def _list_intent(history: History) -> Iterator[_Interval]:
