@@ -6,14 +6,18 @@ import numpy as np
 import pytest
 
 from geltrun.model import events
+from geltrun.model.classes import TrafficClass
 from geltrun.model.deployment import Network
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.search import find_arc, find_matches
 from geltrun.ops.inspection.snapshot import Cluster
+from tests.bottleneck_network import write_bottleneck_scenario
 from tests.commands import read_view, run_command
 from tests.recorded_runs import TOPOLOGY, RecordedRun, build_table
 
@@ -87,6 +91,17 @@ def test_drops_by_a_policer_and_on_a_failed_link_agree_with_the_report(tmp_path,
         ("s0", 0, 10),
     ]
     assert status["delivered_gbps"] == pytest.approx(expected_gbps)
+
+
+def test_an_overloaded_link_drops_the_lowest_class_first(tmp_path, capsys):
+    scenario = read_scenario(write_bottleneck_scenario(tmp_path / "scenario", 1))
+    source, target = np.array([[0, 0], [2, 2]], np.int32)
+    classes = np.array([TrafficClass.INTERACTIVE, TrafficClass.BULK], np.int8)
+    traffic = TrafficSeries(source, target, np.array([[60.0, 90.0]]), 0.0, 300.0, classes)
+    write_scenario(replace(scenario, traffic=traffic, history=traffic), tmp_path / "classes")
+    run_command("simulate", tmp_path / "classes", "--mode", "lp", "--output", tmp_path / "run")
+    [row] = read_view(capsys, "status", tmp_path / "run")["most_limited_demands"]
+    assert (row["traffic_class"], row["dropped_gbps"]) == ("bulk", pytest.approx(50))
 
 
 def test_only_a_lasting_delay_is_an_incomplete_rollout(tmp_path, capsys):

@@ -66,7 +66,7 @@ def list_timeline(
     intervals += _list_intent(history)
     for index in range(history.network.slice_count):
         intervals += _merge_intervals(_list_slice_intervals(history, index), recording)
-        intervals += _list_controller_decisions(history, index)
+        intervals += _list_takeovers(history, index)
     intervals += [
         _Interval(gap.since_s, gap.time_s, "log_gap", "log", 0, f"{writer} lost records")
         for writer, log in history.logs.by_writer.items()
@@ -88,7 +88,7 @@ def _describe_fault(fault: FaultInterval, history: History) -> str:
     return FAULT_ORIGINS[fault.origin]
 
 
-def _list_controller_decisions(history: History, slice_index: int) -> Iterator[_Interval]:
+def _list_takeovers(history: History, slice_index: int) -> list[_Interval]:
     """The first leader of a slice is no takeover."""
     takeovers = sorted(
         _Interval(each.time_s, each.time_s, "takeover", "slice", slice_index, f"{node} leads")
@@ -96,11 +96,7 @@ def _list_controller_decisions(history: History, slice_index: int) -> Iterator[_
         for each in history.logs.get_log(node).select_events(events.LeadershipChanged)
         if not each.is_standby
     )
-    yield from takeovers[1:]
-    for each in history.logs.get_controller_log(slice_index).select_events(events.RoutersRevoked):
-        for site in each.sites:
-            detail = "its allowance went to the slice's other routers"
-            yield _Interval(each.time_s, each.time_s, "revocation", "site", site, detail)
+    return takeovers[1:]
 
 
 def _list_intent(history: History) -> Iterator[_Interval]:
@@ -124,7 +120,8 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
         return build_interval(kind, detail, event.time_s, event.time_s)
 
     outages = history.find_telemetry_outages(slice_index)
-    rollouts = history.logs.get_controller_log(slice_index).select_events(events.RolloutFinished)
+    controller_log = history.logs.get_controller_log(slice_index)
+    rollouts = controller_log.select_events(events.RolloutFinished)
     for site in history.network.find_slice_sites(slice_index):
         log = history.logs.get_router_log(site)
         plans = log.select_events(events.PlanAccepted)
@@ -136,6 +133,9 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 yield build_interval("fallback", "lease expired", plan.safe_at_s, end_s), site
         for start_s, end_s in outages:
             yield build_interval("telemetry_outage", "no counter reads", start_s, end_s), site
+        for revocation in controller_log.select_events(events.RoutersRevoked):
+            if site in revocation.sites:
+                yield build_instant("revocation", "allowance released", revocation), site
         for refusal in log.select_events(events.PlanRefused):
             yield build_instant("plan_refused", refusal.refusal, refusal), site
         for step in log.select_events(events.MigrationStepApplied):
