@@ -37,6 +37,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 ## Rollout and recovery
 
 - [The rollout protocol](rollout-protocol.md)
+- [Continuing without a router or a controller](revocation-and-takeover.md)
 - [Checking the protocol by simulation](fault-simulation.md)
 - [Stores that are rolled back or cloned](rolled-back-stores.md)
 - [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md)

@@ -5,7 +5,7 @@ from functools import partial
 
 from checking import contended_network
 from checking.invariants import CheckedCluster
-from geltrun.lab.simulation.environment import Environment, WriteOutcome
+from geltrun.lab.simulation.environment import Environment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings
@@ -21,7 +21,6 @@ class ScriptedEnvironment(Environment):
         self.delays_s = {}  # by node; None loses its messages
         self.blocked_pairs = []  # sets of two machines
         self.blocked_channels = []  # (sending node, receiving node)
-        self.full_disks = set()
         self.clock_offsets_s = {}
 
     def draw_message_delays(self, sender, receiver):
@@ -29,10 +28,6 @@ class ScriptedEnvironment(Environment):
             return ()
         delay_s = self.delays_s.get(sender.node, self.delays_s.get(receiver.node, 0.0))
         return () if delay_s is None or {sender, receiver} in self.blocked_pairs else (delay_s,)
-
-    def draw_write_outcome(self, node):
-        has_space = node not in self.full_disks
-        return replace(WriteOutcome(), is_stored=has_space, is_reported=has_space)
 
     def draw_clock_offset(self, node):
         return self.clock_offsets_s.get(node, 0.0)

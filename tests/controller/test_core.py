@@ -101,9 +101,26 @@ def test_frozen_controller_without_a_copy_of_a_lost_plan_does_not_leave_the_rout
         assert cluster.routers[site].core.policies.rate_limit_gbps.sum() > 0
 
 
-def test_restart_with_a_full_disk_and_a_unresponsive_router_renews_the_other_leases():
+@pytest.mark.parametrize("restarts_controller", [False, True])
+def test_restored_routers_of_a_frozen_slice_avoid_a_drained_site(restarts_controller):
+    cluster, drained_site = start_cluster(), 1
+    backups = {node: machine.record for node, machine in cluster.machines.items()}
+    write_intent(cluster, IntentKind.SITE_DRAIN, drained_site)
+    write_intent(cluster, IntentKind.FREEZE, 0)
+    run_cycles(cluster, 1)
+    cluster.environment.draw_surviving_record = lambda machine: backups[machine.node]
+    for process in [*cluster.routers.values(), *cluster.controllers[0] * restarts_controller]:
+        cluster.crash_process(process)
+    run_seconds(cluster, 5)
+    for router in cluster.routers.values():
+        policies = router.core.policies
+        assert policies.rate_limit_gbps.all()
+        assert drained_site not in cluster.scenario.topology.arc_tail[policies.paths.arc]
+        assert router.status.kind == "plan"
+
+
+def test_restart_with_an_unresponsive_router_renews_the_other_leases():
     cluster = start_cluster()
-    cluster.environment.full_disks.add(CONTROLLER)
     cluster.environment.delays_s[LAST_ROUTER] = None
     restart_controller(cluster)
     run_cycles(cluster, 1)

@@ -116,7 +116,7 @@ class RouterSession:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
         self._refusal_count += is_counted
         self.request, self.fenced_sequence, self._send_at_s = None, None, -math.inf
-        if self._refusal_count > 1:
+        if is_counted and self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
         self.is_unresponsive |= self._refusal_count >= REFUSAL_LIMIT
 

@@ -13,7 +13,14 @@ from geltrun.controller.service import serve_controller
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.machine import MAX_FAILED_STARTS
 from geltrun.model.errors import InputError
-from geltrun.model.events import ControllerStarted, FaultChanged, PlanAccepted, RouterStarted
+from geltrun.model.events import (
+    ControllerStarted,
+    FaultChanged,
+    LeadershipChanged,
+    PlanAccepted,
+    PlanAcknowledged,
+    RouterStarted,
+)
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import Connector
@@ -23,17 +30,19 @@ from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_process_ids, run_command, start_command, wait_until
 
 NODES = [NodeId(role, index) for role in Role for index in range(6 if role is Role.ROUTER else 2)]
+STANDBY = NodeId(Role.CONTROLLER, 0, 1)
 HEADER = "node,host,port,data_directory\n"
 
 
 @pytest.fixture
 def configure_cluster(write_ring_scenario, tmp_path):
-    with reserve_loopback_ports(NODES) as reserved:
+    with reserve_loopback_ports([*NODES, STANDBY]) as reserved:
 
-        def configure_hosts(hosts, start_delay_s=6):
+        def configure_hosts(hosts, start_delay_s=6, nodes=NODES):
             rows = [
-                f"{node},{hosts[node.index % 2]},{reserved.get_entry(node).port},data/{node}\n"
-                for node in NODES
+                f"{node},{hosts[(node.index + node.instance) % 2]},"
+                f"{reserved.get_entry(node).port},data/{node}\n"
+                for node in nodes
             ]
             (tmp_path / "inventory.csv").write_text(HEADER + "".join(rows))
             arguments = ["configure", write_ring_scenario(300), "--output", tmp_path / "cluster"]
@@ -74,6 +83,35 @@ def test_logs_collected_from_two_machines_give_a_report(configure_cluster, tmp_p
     assert min(cycle["delivered_gbps"] for cycle in planned_cycles) > 150
     assert planned_cycles[-1]["delivered_gbps"] == pytest.approx(300, rel=0.05)
     assert report["cycle_latency_s"]["p50"] > 0
+
+
+def test_standby_on_another_machine_takes_over_with_its_own_certificate(
+    configure_cluster, tmp_path
+):
+    cluster = configure_cluster(["127.0.0.2", "127.0.0.3"], nodes=[*NODES, STANDBY])
+    assert main(["certify", str(cluster), str(tmp_path / "authority")]) == 0
+    directories = {
+        name: shutil.copytree(cluster, tmp_path / name)
+        for name in ("controller-0", "controller-0-1")
+    }
+
+    def list_senders():
+        return [
+            name for name, each in directories.items() if list_events(each, name, PlanAcknowledged)
+        ]
+
+    with (
+        start_command("start", directories["controller-0"], "--host", "127.0.0.2"),
+        start_command("start", directories["controller-0-1"], "--host", "127.0.0.3"),
+    ):
+        leader = wait_until(list_senders)[0]
+        process = psutil.Process(wait_until(lambda: read_process_ids(directories[leader]))[leader])
+        process.suspend()
+        wait_until(lambda: len(list_senders()) == 2)
+        process.resume()
+        wait_until(
+            lambda: list_events(directories[leader], leader, LeadershipChanged)[-1].is_standby
+        )
 
 
 def test_node_that_cannot_restart_stops_no_other_node(configure_cluster):

@@ -81,6 +81,29 @@ def run_scenario(scenario, output, cycle_s):
     return report
 
 
+def test_routers_survive_a_power_loss_a_clock_step_and_a_pause(write_ring_scenario, tmp_path):
+    faults = [
+        Fault(FaultKind.CLOCK_STEP, 3, 1, 6, step_s=-5000.0),
+        Fault(FaultKind.ROUTER_POWER_LOSS, 1, 2, 3),
+        Fault(FaultKind.ROUTER_PAUSE, 5, 4, 6, offset_s=250),
+    ]
+    output = tmp_path / "output"
+    run_scenario(write_ring_scenario(10, faults), output, cycle_s=2)
+    cycles = {
+        site: {event.cycle for event in list_events(output, f"router-{site}", PlanAccepted)}
+        for site in (1, 3, 5)
+    }
+    assert all(max(each) > 6 for each in cycles.values())
+    assert cycles[3] & {2, 3, 4, 5}
+    assert "-5000.0" in (output / "nodes/router-3/node.log").read_text()
+    settings = RunDirectory(output).read_manifest().settings
+    assert 5 not in {
+        settings.get_cycle(e.time_s) for e in list_events(output, "router-5", PlanAccepted)
+    }
+    first_start, second_start = list_events(output, "router-1", RouterStarted)
+    assert second_start.version > first_start.version
+
+
 def test_standby_repairs_a_cut_while_the_first_controller_is_out(write_ring_scenario, tmp_path):
     faults = [
         Fault(FaultKind.CONTROLLER_KILL, 0, 1),
