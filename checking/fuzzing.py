@@ -218,7 +218,7 @@ class FaultSchedule:
         """Its timers are late, by a fraction of a second or by more than a lease."""
         if not (routers := [each for each in self.cluster.routers.values() if not each.is_paused]):
             return None
-        set_paused = partial(self.cluster.set_router_paused, self._generator.choice(routers))
+        set_paused = partial(self.cluster.set_process_paused, self._generator.choice(routers))
         set_paused(True)
         return partial(set_paused, False)
 

@@ -14,9 +14,8 @@ quiescence  A router is sent a bounded number of plans per cycle.
 liveness    Once the faults have ended, every router soon holds a full lease of the current cycle.
 
 No router and no schedule is exempt. A paused router's last policies count until they expire in its
-data plane, and its second for a repair starts when it resumes. A router with a wrong clock or an
-unverified store may fall back late, but only while it holds no more than its bridge.
-A failure that only paused routers could flood counts from one second after their hold time.
+data plane, or until its neighbours take its links down. A router that is paused or has a wrong
+clock may fall back late, but only while it sends no more than its bridge allows.
 """
 
 import math
@@ -44,16 +43,13 @@ from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
-from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S
 
 # Enables the checks and faults that the system does not pass yet.
 IS_STRICT = "GELTRUN_STRICT" in os.environ
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
-PAUSE_DETECTION_S = PAUSE_DETECTION_DELAY_S
 MAX_PLANS_PER_CYCLE = 60
-_NO_PAUSE = (-math.inf, -math.inf)
 
 
 class InvariantError(Exception):
@@ -69,13 +65,6 @@ class _RouterFacts:
     election_id: int = 0
     accepted_version: int = 0
     acknowledged_version: int = 0
-
-
-@dataclass
-class _Pause:
-    site: int
-    start_s: float
-    end_s: float = math.inf
 
 
 class CheckedCluster(SimulatedCluster):
@@ -100,8 +89,7 @@ class CheckedCluster(SimulatedCluster):
         self._plan_count: Counter[tuple[int, int]] = Counter()  # by (site, cycle)
         self._accepted_plans: dict[int, list[events.PlanAccepted]] = defaultdict(list)  # by site
         self._acknowledged_indexes: dict[int, int] = {}  # by site, into its accepted plans
-        self._pauses_s: dict[int, tuple[float, float]] = {}  # by site, the last (start, end)
-        self._pause_history: list[_Pause] = []
+        self._paused_until_s: dict[Process, float] = {}
         # By site, each plan on disk at its writer's crash, after how many accepted plans.
         self._stored_plans: dict[int, list[tuple[Plan, int]]] = defaultdict(list)
         self._checked_steps: dict[RouterProcess, tuple[int, float]] = {}
@@ -141,27 +129,16 @@ class CheckedCluster(SimulatedCluster):
         detail = f"routers {stale_sites} have no full lease {max_cycle_count} cycles after healing"
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
-    def set_router_paused(self, router: RouterProcess, is_paused: bool) -> None:
-        if not router.is_alive:
-            return
-        now_s, site = self.scheduler.now_s, router.node.index
-        start_s, end_s = self._pauses_s.get(site, (now_s, now_s))
-        start_s = now_s if end_s + REPAIR_DEADLINE_S <= now_s else start_s
-        self._pauses_s[site] = start_s, math.inf if is_paused else now_s
-        self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_paused)
-        self.link_layer.set_paused(site, is_paused)
-        delay_s = PAUSE_DETECTION_S * is_paused
-        self.scheduler.call_later(delay_s + REPAIR_DEADLINE_S, self._checked_states.clear)
-
     def set_process_paused(self, process: Process, is_paused: bool) -> None:
-        if isinstance(process, RouterProcess):
-            self.set_router_paused(process, is_paused)
-        else:
-            node = process.node
-            self.log_external_fault(
-                FaultKind.CONTROLLER_PAUSE, node.index, is_paused, node.instance
-            )
-            process.set_paused(is_paused)
+        node = process.node
+        if process.is_alive and process.is_paused != is_paused:
+            kind = FaultKind(f"{node.role}_pause")
+            self.log_external_fault(kind, node.index, is_paused, node.instance)
+            self._paused_until_s[process] = math.inf if is_paused else self.scheduler.now_s
+            if node.role is Role.ROUTER:
+                self.link_layer.set_paused(node.index, is_paused)
+            else:
+                process.set_paused(is_paused)
 
     def crash_process(self, process: Process, delay_s: float | None = None) -> None:
         """A router can crash after a plan has reached its disk, and before it logs that plan."""
@@ -172,7 +149,7 @@ class CheckedCluster(SimulatedCluster):
         super().crash_process(process, delay_s)
 
     def stop_router(self, site: int) -> None:
-        if self._pauses_s.pop(site, _NO_PAUSE)[1] == math.inf:
+        if site in self.link_layer.paused_at_s:
             self.log_external_fault(FaultKind.ROUTER_PAUSE, site, is_active=False)
         super().stop_router(site)
 
@@ -214,8 +191,12 @@ class CheckedCluster(SimulatedCluster):
         return "\n".join(f"{time_s:9.3f} {text}" for time_s, text in lines)
 
     def _find_down_links(self) -> frozenset[int]:
-        speakers = self.link_layer.speakers.values()
-        return frozenset().union(*(each.synchronizer.down_links for each in speakers))
+        """Return the links that either end has down, or that lead to a stopped router."""
+        speakers, links = self.link_layer.speakers, set()
+        for synchronizer in (each.synchronizer for each in speakers.values()):
+            stopped_sites = synchronizer.bundles.keys() - speakers.keys()
+            links.update(synchronizer.down_links, *map(synchronizer.bundles.get, stopped_sites))
+        return frozenset(links)
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
         if not condition:
@@ -247,20 +228,11 @@ class CheckedCluster(SimulatedCluster):
             case events.FaultChanged() if event.kind.role is not Role.CONTROLLER:
                 if event.kind is FaultKind.ROUTER_DISK_LOSS:
                     self._facts.pop(event.target, None)
-                if event.kind is FaultKind.ROUTER_PAUSE:
-                    self._record_pause(event.target, event.is_active)
                 if event.kind is FaultKind.LINK_DOWN:
                     self._failed_at_s[event.target] = self.scheduler.now_s
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
             case events.RouterStarted() | events.PlanAccepted() | events.FenceAccepted():
                 self._check_router_event(NodeId.from_name(writer), event)
-
-    def _record_pause(self, site: int, is_paused: bool) -> None:
-        for pause in self._pause_history:
-            if pause.site == site:
-                pause.end_s = min(pause.end_s, self.scheduler.now_s)
-        if is_paused:
-            self._pause_history.append(_Pause(site, self.scheduler.now_s))
 
     def _check_router_event(
         self, node: NodeId, event: events.RouterStarted | events.PlanAccepted | events.FenceAccepted
@@ -332,7 +304,7 @@ class CheckedCluster(SimulatedCluster):
             is_sending = self.compute_usable_allowance(router)[is_live].any()
             is_confined = status.kind is ForwardingKind.BRIDGE or not is_sending
             is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
-            is_paused = self._pauses_s.get(router.node.index, _NO_PAUSE)[1] >= now_s
+            is_paused = self._paused_until_s.get(router, -math.inf) >= now_s
             is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
             self._check_invariant(is_confined and is_excused, "lease", status)
         return status.safe_at_s
@@ -348,24 +320,13 @@ class CheckedCluster(SimulatedCluster):
             detail = f"{holders} hold {total[arc]:.4f} of arc {arc}; the share is {share[arc]:.4f}"
             raise InvariantError("share", self.scheduler.now_s, detail)
 
-    def _is_flooding_blocked(self, router: RouterProcess, link: int, since_s: float) -> bool:
-        """Return whether pauses, one undetected at ``since_s``, hide the failure of ``link``."""
-        site = router.node.index
-        pauses = [pause for pause in self._pause_history if pause.end_s > since_s]
-        is_undetected = any(
-            -REPAIR_DEADLINE_S <= since_s - pause.start_s < PAUSE_DETECTION_S - TOLERANCE
-            for pause in pauses
-            if pause.site != site
-        )
-        if not is_undetected or link in router.synchronizer.database.link_state.down_links:
-            return False
-        topology, paused_sites = self._topology, {pause.site for pause in pauses}
-        is_adjacent = np.array(self.link_layer.find_adjacent_arcs())
-        reachable_sites = list({site} - paused_sites)
-        for each in reachable_sites:
-            neighbours = set(topology.arc_head[is_adjacent & (topology.arc_tail == each)].tolist())
-            reachable_sites.extend(neighbours.difference(paused_sites, reachable_sites))
-        return {topology.link_source[link], topology.link_target[link]}.isdisjoint(reachable_sites)
+    def _find_accepted_arcs(self) -> BoolArray:
+        """Return for each arc whether it has a live link on which its head accepts traffic."""
+        is_accepted, topology = np.array(self.link_layer.find_adjacent_arcs()), self._topology
+        for arc in np.flatnonzero(is_accepted):
+            head = self.link_layer.speakers[topology.arc_head[arc]].synchronizer
+            is_accepted[arc] = not head.bundles[topology.arc_tail[arc]] <= head.down_links
+        return is_accepted
 
     def _check_limits(self, router: RouterProcess) -> None:
         policies, allowance = router.core.policies, router.core.allowance
@@ -376,20 +337,14 @@ class CheckedCluster(SimulatedCluster):
         if policies.paths.path_count == 0:
             return
         settled_at_s = self.scheduler.now_s - REPAIR_DEADLINE_S
-        pause_start_s, pause_end_s = self._pauses_s.get(router.node.index, _NO_PAUSE)
-        if pause_end_s > settled_at_s:
-            settled_at_s = pause_start_s - REPAIR_DEADLINE_S
         failed_links = [
-            link
-            for link in self.link_layer.failed_links
-            if self._failed_at_s[link] <= settled_at_s
-            and (IS_STRICT or not self._is_flooding_blocked(router, link, settled_at_s))
+            link for link in self.link_layer.failed_links if self._failed_at_s[link] <= settled_at_s
         ]
         capacity_gbps = self._topology.compute_arc_capacity(failed_links)
         flow_gbps = _compute_flow(policies)
         if failed_links:
             # A router that is cut off cannot learn of a failure, and its traffic cannot reach it.
-            is_live = capacity_gbps * self.link_layer.find_adjacent_arcs()
+            is_live = capacity_gbps * self._find_accepted_arcs()
             flow_gbps *= policies.paths.compute_path_minimum(is_live) > 0
         load_gbps = policies.paths.compute_arc_load(flow_gbps, len(capacity_gbps))
         excess_gbps = (load_gbps - allowance.to_dense(len(capacity_gbps)) * capacity_gbps).max()

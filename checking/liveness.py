@@ -153,7 +153,7 @@ class LivenessChecker:
                     self._check_router(reach.get(nonce) == len(routers), "takeover", router)
 
     def _is_admitting(self, router: RouterProcess) -> bool:
-        return bool(self._cluster.get_allowance(router).fraction.any())
+        return bool(router.core.allowance.fraction.any())
 
     def _is_active(self, controller: ControllerProcess) -> bool:
         return not (

@@ -47,7 +47,7 @@ def start_cluster(cluster_type=CheckedCluster, settings=SETTINGS, **options):
 def fail_hub_link(paused_sites):
     cluster = start_cluster()
     for site in paused_sites:
-        cluster.set_router_paused(cluster.routers[site], True)
+        cluster.set_process_paused(cluster.routers[site], True)
     cluster.log_external_fault(FaultKind.LINK_DOWN, 1, is_active=True)
     cluster.link_layer.set_link_failure(1, True)
     return cluster
@@ -77,7 +77,7 @@ def migrate_without_paused_router():
     cluster = start_cluster(DynamicShareCluster)
     cluster.start_command(set_flag(3, IntentKey(IntentKind.SITE_DRAIN, SITE), True, Version(1)), {})
     cluster.finish_commands()
-    cluster.set_router_paused(cluster.routers[SITE], True)
+    cluster.set_process_paused(cluster.routers[SITE], True)
     cluster.run_until(15)
     for sequence, step in enumerate([Step.PREPARE, Step.COMMIT], start=2):
         command = migrate_slices(cluster.deployment, [step], "reversed", [0, 1], Version(sequence))
@@ -85,7 +85,7 @@ def migrate_without_paused_router():
         cluster.finish_commands()
         assert outcomes == [None]
     cluster.run_until(30)
-    cluster.set_router_paused(cluster.routers[SITE], False)
+    cluster.set_process_paused(cluster.routers[SITE], False)
     return cluster
 
 
