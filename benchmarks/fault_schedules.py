@@ -88,9 +88,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--migrations", action="store_true", help="--operator with short faults")
     parser.add_argument("--machines", action="store_true", help="only faults with deadlines")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
-    parser.add_argument(
-        "--mixed", action="store_true", help="plain, --operator and --shares by seed"
-    )
+    parser.add_argument("--mixed", action="store_true", help="the five kinds in turn, by seed")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument(
         "--shard",
@@ -107,6 +105,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
     else:
         types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
+        types += [MigrationSchedule, MachineSchedule]
         if arguments.migrations:
             types = [MigrationSchedule]
         elif arguments.machines:

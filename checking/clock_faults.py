@@ -11,8 +11,8 @@ from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.node import NodeId, Role
 
 STEP_SCALES_S = (1.0, 5.0, 100.0, 1e4, 1e8)
-# Seconds per second: of a poor oscillator, and of a time daemon that slews away a large error.
-DRIFT_RATES = (200e-6, 0.01, 0.083)
+OSCILLATOR_ERROR = 200e-6  # seconds per second, of both clocks
+SLEW_RATES = (500e-6, 0.01, 0.083)  # of the wall clock, by a time daemon
 DRIFT_INTERVAL_S = 1.0
 
 
@@ -37,14 +37,19 @@ class ClockFaults:
         return partial(self._correct_wall_clocks, nodes)
 
     def start_drift(self) -> Action:
-        """The boot clock and the wall clock run at the same wrong rate."""
+        """The oscillator runs at a wrong rate, or a time daemon slews the wall clock."""
 
         def advance_clocks() -> None:
             if nodes:
                 self._cluster.scheduler.call_later(DRIFT_INTERVAL_S, advance_clocks)
-                self._shift_clocks(nodes, rate * DRIFT_INTERVAL_S)
+            for node in nodes:
+                if abs(rate) == OSCILLATOR_ERROR and (process := self._cluster.find_process(node)):
+                    process.boot_offset_s += rate * DRIFT_INTERVAL_S
+                self._cluster.step_wall_clock(node, rate * DRIFT_INTERVAL_S)
 
-        rate = self._generator.choice([-1, 1]) * self._generator.choice(DRIFT_RATES)
+        rate = self._generator.choice([-1, 1]) * self._generator.choice(
+            [OSCILLATOR_ERROR, *SLEW_RATES]
+        )
         nodes = self._choose_nodes()
         self._cluster.record_note(f"the clocks drift at the rate {rate:.0e}")
         advance_clocks()
@@ -78,12 +83,6 @@ class ClockFaults:
                 nodes.append(node)
         self._cluster.record_note(f"clock fault of {', '.join(map(str, nodes))}")
         return nodes
-
-    def _shift_clocks(self, nodes: list[NodeId], step_s: float) -> None:
-        for node in nodes:
-            if process := self._cluster.find_process(node):
-                process.boot_offset_s += step_s
-            self._cluster.step_wall_clock(node, step_s)
 
     def _correct_wall_clocks(self, nodes: list[NodeId]) -> None:
         while nodes:

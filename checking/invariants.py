@@ -304,7 +304,7 @@ class CheckedCluster(SimulatedCluster):
             is_sending = self.compute_usable_allowance(router)[is_live].any()
             is_confined = status.kind is ForwardingKind.BRIDGE or not is_sending
             is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
-            is_paused = self._paused_until_s.get(router, -math.inf) >= now_s
+            is_paused = self._is_paused(router)
             is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
             self._check_invariant(is_confined and is_excused, "lease", status)
         return status.safe_at_s
@@ -320,13 +320,22 @@ class CheckedCluster(SimulatedCluster):
             detail = f"{holders} hold {total[arc]:.4f} of arc {arc}; the share is {share[arc]:.4f}"
             raise InvariantError("share", self.scheduler.now_s, detail)
 
-    def _find_accepted_arcs(self) -> BoolArray:
-        """Return for each arc whether it has a live link on which its head accepts traffic."""
+    def _find_accepted_arcs(self, headend: RouterProcess) -> BoolArray:
+        """Return for each arc whether it has a live link on which its head accepts traffic.
+
+        Between a paused ``headend`` and a paused neighbour, no router could repair anything.
+        """
         is_accepted, topology = np.array(self.link_layer.find_adjacent_arcs()), self._topology
         for arc in np.flatnonzero(is_accepted):
             head = self.link_layer.speakers[topology.arc_head[arc]].synchronizer
             is_accepted[arc] = not head.bundles[topology.arc_tail[arc]] <= head.down_links
+            if topology.arc_tail[arc] == headend.node.index and self._is_paused(headend):
+                is_accepted[arc] &= not self._is_paused(self.routers.get(topology.arc_head[arc]))
         return is_accepted
+
+    def _is_paused(self, process: Process | None) -> bool:
+        """At the instant of its resumption, a process has yet to read its inputs."""
+        return self._paused_until_s.get(process, -math.inf) >= self.scheduler.now_s
 
     def _check_limits(self, router: RouterProcess) -> None:
         policies, allowance = router.core.policies, router.core.allowance
@@ -344,7 +353,7 @@ class CheckedCluster(SimulatedCluster):
         flow_gbps = _compute_flow(policies)
         if failed_links:
             # A router that is cut off cannot learn of a failure, and its traffic cannot reach it.
-            is_live = capacity_gbps * self._find_accepted_arcs()
+            is_live = capacity_gbps * self._find_accepted_arcs(router)
             flow_gbps *= policies.paths.compute_path_minimum(is_live) > 0
         load_gbps = policies.paths.compute_arc_load(flow_gbps, len(capacity_gbps))
         excess_gbps = (load_gbps - allowance.to_dense(len(capacity_gbps)) * capacity_gbps).max()

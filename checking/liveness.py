@@ -9,13 +9,14 @@ resumption  Without controllers, a router that restarts with its disk admits tra
             it is connected to all of its neighbours but one.
 
 A router is *connected* to a neighbour if both run and a link between them is up and not damped.
-No deadline holds for one cycle after a lost or late message, write, read or solve.
+No deadline holds for one cycle after a lost or late message, write, read or solve. Nor does one
+hold next to a wrong clock, unless some router there has right clocks at most of its neighbours.
 """
 
 import math
 from collections import Counter, defaultdict
 
-from checking.invariants import CheckedCluster, InvariantError
+from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
 from checking.random_environment import RandomEnvironment
 from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.session import MAX_RETRY_DELAY_S
@@ -164,10 +165,25 @@ class LivenessChecker:
         channel = controller.machine, router.machine
         return self._states["channels"].isdisjoint([channel, channel[::-1]])
 
+    def _lacks_time_source(self, site: int) -> bool:
+        """Return whether a router sees a wrong clock, and no neighbour knows which one is right."""
+
+        def has_right_clock(other: int) -> bool:
+            error_s = speakers[other].read_clock() - self._cluster.scheduler.now_s
+            return abs(error_s) <= self._cluster.settings.clock_error_s + TIMER_TOLERANCE_S
+
+        def is_confirmed(other: int) -> bool:
+            right_count = sum(map(has_right_clock, self._neighbours[other]))
+            neighbour_count = len(speakers[other].synchronizer.bundles)
+            return has_right_clock(other) and 2 * right_count > neighbour_count
+
+        speakers, sites = self._cluster.link_layer.speakers, [site, *self._neighbours[site]]
+        return not (all(map(has_right_clock, sites)) or any(map(is_confirmed, sites)))
+
     def _check_router(self, condition: bool, invariant: str, router: RouterProcess) -> None:
         deadline_s = max(self._router_deadline_s, self._controller_deadline_s)
         self._checked_cases.add((invariant, router.node.index, deadline_s))
-        if not condition:
+        if not (condition or self._lacks_time_source(router.node.index)):
             status, admission = (
                 router.status,
                 "traffic" if self._is_admitting(router) else "nothing",

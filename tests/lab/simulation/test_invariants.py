@@ -59,10 +59,10 @@ def test_a_failure_between_paused_routers_is_repaired_after_the_hold_time():
     assert not cluster.routers[SITE].core.policies.rate_limit_gbps.any()
 
 
-def test_pauses_extend_the_repair_deadline_only_by_the_hold_time():
+def test_pauses_do_not_extend_the_repair_deadline():
     cluster = fail_hub_link(HUBS)
     cluster.link_layer.set_unresponsive = lambda *_: None
-    with pytest.raises(InvariantError, match=r"limits violated at 11\.700"):
+    with pytest.raises(InvariantError, match=r"limits violated at 11\.000"):
         cluster.run_until(15)
 
 
