@@ -46,6 +46,7 @@ BENCHMARKS = {
     "prediction": Arguments(
         "{scenario} {deployment}", "{scenario} {deployment} --count 2 --workers 1"
     ),
+    "process_recovery": Arguments("", "--seconds 4"),
     "provisioning": Arguments("", "--tables deployments --workloads demo --workers 1"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),

@@ -40,7 +40,9 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Continuing without a router or a controller](revocation-and-takeover.md)
 - [Checking the protocol by simulation](fault-simulation.md)
 - [Stores that are rolled back or cloned](rolled-back-stores.md)
-- [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md)
+- [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md) (reversed for the store and the clock)
+- [Verifying a store after everything has rebooted](durable-write-marker.md)
+- [A clock that does not step](node-clock.md)
 - [A first start after cycle 0 has begun](late-first-start.md)
 - [Detecting a silent neighbour, and surviving the flood](failure-detection.md)
 

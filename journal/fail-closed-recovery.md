@@ -1,5 +1,7 @@
 # Failing closed on a doubtful store, clock or timer
 
+**Reversed** for the store by [a durable write marker](durable-write-marker.md), and for the clock by [the node clock](node-clock.md).
+
 ## Problem
 
 A restarted router [trusted its store unless a neighbour contradicted it](rolled-back-stores.md). Of 225 schedules in which

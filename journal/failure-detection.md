@@ -58,3 +58,17 @@ neighbour that stalls for 3 s from a dead one. A cluster on one host sends none,
 
 A `growth` router's policy table takes 20.7 kB in the log at zstd level 3, 19.2 kB at level 9 for twice
 the CPU time, and 18.4 kB at level 13 for thirteen times. We kept level 3.
+
+## Later: a hold time under one second
+
+A paused router floods nothing while its data plane forwards. With both ends of a bundle paused, a member's failure overloaded the bundle
+until the hold time of 3 s had passed, and the `limits` invariant had been relaxed to 4.5 s for it.
+
+| Option | Result |
+| --- | --- |
+| Acknowledge floods of partial failures, and cut off a neighbour that does not | Not built: with both ends paused, nobody floods. |
+| Headends assume the smallest member of each bundle behind a suspect router | Not built: it needs the same fast hellos, and a new kind of advertisement. |
+| **Hellos every 0.2 s, and a hold time of three hellos or twice the longest recent silence** | No violation of `limits` at 1 s in 700 schedules. Processes detect a pause in 0.6 s. |
+
+Hellos now cost five times the CPU: about 3% of a core with ten neighbours, by the 0.6 ms above. The hold time grows with a neighbour's
+lateness before any timeout, and not only after a false one. Routers on one host keep their hellos at 1 s.
