@@ -84,6 +84,7 @@ class LivenessChecker:
         intent = [each.synchronizer.database.intent for each in cluster.routers.values()]
         router_states = {
             "routers": ((speakers, down_links, set(environment.full_disks)), PLAN_DEADLINE_S),
+            "clocks": (list(map(self._has_right_clock, cluster.routers)), PLAN_DEADLINE_S),
             "intent": (intent, PLAN_DEADLINE_S),
             "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + PAUSE_DETECTION_DELAY_S),
         }
@@ -91,7 +92,9 @@ class LivenessChecker:
             self._router_deadline_s = max(self._router_deadline_s, deadline_s)
             self._admitting_sites.clear()
             self._find_neighbours(down_links)
-        active = [p for each in cluster.controllers.values() for p in each if self._is_active(p)]
+        active = [
+            p.instance for each in cluster.controllers.values() for p in each if self._is_active(p)
+        ]
         nodes = [process.node for each in cluster.controllers.values() for process in each]
         self._has_duplicate |= len(set(nodes)) < len(nodes)
         is_unlisted = self._has_duplicate and cluster.scenario.controllers_per_slice == 1
@@ -165,20 +168,21 @@ class LivenessChecker:
         channel = controller.machine, router.machine
         return self._states["channels"].isdisjoint([channel, channel[::-1]])
 
+    def _has_right_clock(self, site: int) -> bool:
+        cluster = self._cluster
+        error_s = cluster.link_layer.speakers[site].read_clock() - cluster.scheduler.now_s
+        return abs(error_s) <= cluster.settings.clock_error_s + TIMER_TOLERANCE_S
+
     def _lacks_time_source(self, site: int) -> bool:
         """Return whether a router sees a wrong clock, and no neighbour knows which one is right."""
 
-        def has_right_clock(other: int) -> bool:
-            error_s = speakers[other].read_clock() - self._cluster.scheduler.now_s
-            return abs(error_s) <= self._cluster.settings.clock_error_s + TIMER_TOLERANCE_S
-
         def is_confirmed(other: int) -> bool:
-            right_count = sum(map(has_right_clock, self._neighbours[other]))
+            right_count = sum(map(self._has_right_clock, self._neighbours[other]))
             neighbour_count = len(speakers[other].synchronizer.bundles)
-            return has_right_clock(other) and 2 * right_count > neighbour_count
+            return self._has_right_clock(other) and 2 * right_count > neighbour_count
 
         speakers, sites = self._cluster.link_layer.speakers, [site, *self._neighbours[site]]
-        return not (all(map(has_right_clock, sites)) or any(map(is_confirmed, sites)))
+        return not (all(map(self._has_right_clock, sites)) or any(map(is_confirmed, sites)))
 
     def _check_router(self, condition: bool, invariant: str, router: RouterProcess) -> None:
         deadline_s = max(self._router_deadline_s, self._controller_deadline_s)
