@@ -195,9 +195,8 @@ class Controller:
             self._take_over(now_s)
         has_telemetry = self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
         polls = monitor.advance(self._election.election_id, has_telemetry, now_s)
-        for site, session in self._sessions.items():
-            if session.is_isolated != (site in monitor.disconnected_sites):
-                session.is_isolated, self._timer_at_s = not session.is_isolated, now_s
+        if self._election.disconnected_sites != monitor.disconnected_sites:
+            self._election.disconnected_sites, self._timer_at_s = monitor.disconnected_sites, now_s
         is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
         return [*polls, *(self._advance_sessions(now_s) if is_due else ())]
 
@@ -324,9 +323,9 @@ class Controller:
 
     def _update_unresponsive_sites(self, now_s: float) -> None:
         sessions = self._sessions.items()
-        sites = frozenset(
-            site for site, each in sessions if each.is_isolated or each.is_unresponsive
-        )
+        sites = self._monitor.disconnected_sites | {
+            s for s, each in sessions if each.is_unresponsive
+        }
         self._awaited_sites = {site for site, each in sessions if each.request} - sites
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
         has_quorum = self._monitor.is_quorum(self._sessions.keys() - sites)

@@ -1,6 +1,6 @@
 """Which instance of a slice's controller may send plans, and when it must rebuild its reservations.
 
-Invariants, among the instances of one generation (docs/design/rollout.md has the argument):
+Invariants, among the instances of one generation (docs/design/elections.md has the argument):
 
 1. An instance sends a router plans only after a quorum has acknowledged requests that were sent
    after that router was fenced. Any two quorums intersect in a router that has kept its store.
@@ -14,7 +14,7 @@ Invariants, among the instances of one generation (docs/design/rollout.md has th
 
 The states::
 
-    CAMPAIGNING --a quorum is fenced, and the others are revoked or unresponsive--> LEADING
+    CAMPAIGNING --a quorum is fenced, and the others are revoked or time out--> LEADING
     CAMPAIGNING, LEADING --a known router reports a higher ID--> STANDBY
     CAMPAIGNING, LEADING --a report contradicts the table, or a revocation is due--> CAMPAIGNING
     STANDBY --``controller.monitor`` decides to take over--> CAMPAIGNING
@@ -75,6 +75,7 @@ class Election:
         self._fenced_sites: set[int] = set()  # in this term
         self._generation: Generation | None = None  # the highest known
         self._announced = Stamp()  # when this instance last announced one
+        self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
         self._revoking_sites: set[int] = set()
         self._revoked_sites: set[int] = set()  # in this election, and disconnected since
 
@@ -91,10 +92,9 @@ class Election:
 
     def find_revocable_sites(self) -> set[int]:
         """Return the disconnected sites, if all the others can join a generation."""
-        members = [each for each in self.sessions.values() if not each.is_isolated]
-        if not members or any(each.is_unresponsive for each in members):
-            return set()
-        return {site for site, each in self.sessions.items() if each.is_isolated}
+        members = self.sessions.keys() - self.disconnected_sites
+        can_join = members and not any(self.sessions[site].is_unresponsive for site in members)
+        return set(self.disconnected_sites if can_join else ())
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Check a reply for another instance. Return whether the election continues."""
@@ -134,9 +134,8 @@ class Election:
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
             return
-        disconnected_sites = {site for site, each in self.sessions.items() if each.is_isolated}
-        self._revoked_sites &= disconnected_sites
-        if not self._revoking_sites <= disconnected_sites:
+        self._revoked_sites &= self.disconnected_sites
+        if not self._revoking_sites <= self.disconnected_sites:
             self._revoking_sites = set()  # One of them may now be sent a plan of this election.
         if self._adopt_generation():
             self.start_term(now_s)
@@ -249,10 +248,9 @@ class Election:
     def _contradicts_reservations(
         self, status: RouterStatus, previous: RouterStatus | None
     ) -> bool:
-        is_own = status.election_id % 2**NONCE_BITS == self._nonce
-        if not status.election_id or (
-            is_own and self.term <= status.election_id <= self.election_id
-        ):
+        has_own_nonce = status.election_id % 2**NONCE_BITS == self._nonce
+        is_own = has_own_nonce and self.term <= status.election_id <= self.election_id
+        if is_own or not status.election_id:
             return False
         if status.election_id > self.election_id or status.site in self._fenced_sites:
             return True

@@ -10,7 +10,7 @@ depend on this module.
 
 import math
 from collections.abc import Set
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from geltrun.model.clock import PeerClocks
 from geltrun.model.deployment import ControllerConfig
@@ -24,7 +24,7 @@ MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # The reason for a takeover must last this long, which lets a leader reach a restarted router.
-# By instance: each has time to see an earlier one's fences. Further instances use the last value.
+# By instance: each has time to see an earlier one's takeover. Further ones use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
 
 
@@ -35,8 +35,7 @@ class _Contact:
     request_id: int = 0
     active_id: int = 0  # of the last poll; 0 unless it was a heartbeat
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
-    has_heartbeats: bool = True  # these two by the last reply
-    election_id: int = 0
+    has_heartbeats: bool = True  # by the last reply
 
 
 class RouterMonitor:
@@ -55,9 +54,8 @@ class RouterMonitor:
     def is_quorum(self, sites: Set[int]) -> bool:
         """Return whether ``sites`` are a majority, or include all that are connected."""
         is_majority = 2 * len(sites) + (min(self._contacts) in sites) > len(self._contacts)
-        return is_majority or (
-            bool(sites) and self._contacts.keys() - sites <= self.disconnected_sites
-        )
+        has_connected_sites = self._contacts.keys() - sites <= self.disconnected_sites
+        return is_majority or (bool(sites) and has_connected_sites)
 
     def set_down_links(self, down_links: frozenset[int]) -> None:
         """If links split the slice, find out at once which part still answers."""
@@ -85,12 +83,8 @@ class RouterMonitor:
         contact.timeout_at_s, contact.has_heartbeats = math.inf, remaining_s > 0
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
             return -math.inf
-        self.clocks.record_response(
-            reply.status.site, reply.status.clock_s - now_s, now_s - contact.polled_at_s
-        )
-        if reply.status.election_id > contact.election_id:
-            self.takeover_at_s = math.inf
-        contact.election_id = reply.status.election_id
+        offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
+        self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
         if is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
@@ -118,15 +112,9 @@ class RouterMonitor:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
+                poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
                 polls.append(
-                    Fence(
-                        config.deployment_id,
-                        config.slice_index,
-                        site,
-                        0,
-                        request_id=contact.request_id,
-                        active_election_id=active_id,
-                    )
+                    replace(poll, request_id=contact.request_id, active_election_id=active_id)
                 )
         return polls
 
@@ -157,6 +145,5 @@ class RouterMonitor:
     def _outreaches_leader(self) -> bool:
         reached_count = len(self._reached_sites)
         missed_count = sum(not self._contacts[site].has_heartbeats for site in self._reached_sites)
-        return (
-            missed_count == reached_count or reached_count > len(self._linked_sites) - missed_count
-        )
+        max_leader_count = len(self._linked_sites) - missed_count
+        return missed_count == reached_count or reached_count > max_leader_count

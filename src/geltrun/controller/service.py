@@ -89,13 +89,9 @@ async def _serve_deployment(
         count=len(context.connector.inventory.list_controllers(config.slice_index)),
         was_leader=operations.core is not None and not operations.core.is_standby,
     )
-    log = context.event_log.append
-    core = operations.core = build_controller(
-        config, context.settings, log, node_clock.read_time(), instance
-    )
-    core.receive_stored_intent(
-        read_stored_freeze(context.store_path, config), node_clock.read_time()
-    )
+    log, now_s = context.event_log.append, node_clock.read_time()
+    core = operations.core = build_controller(config, context.settings, log, now_s, instance)
+    core.receive_stored_intent(read_stored_freeze(context.store_path, config), now_s)
     async with AsyncExitStack() as stack:
 
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
@@ -116,9 +112,8 @@ async def _serve_deployment(
             feed = TelemetryClient(feed_channel, site_count)
         identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
-        stack.callback(
-            asyncio.create_task(context.event_log.log_heartbeats(context.settings)).cancel
-        )
+        heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
+        stack.callback(heartbeat_task.cancel)
         await runtime.run()
     return core.find_next_deployment() or config.deployment_id
 
@@ -206,15 +201,12 @@ class ControllerRuntime:
         """Without this record, a controller with nothing to send would look paused or killed."""
         settings = self._settings
         while True:
-            cycle = max(settings.get_cycle(node_clock.read_time() + settings.cycle_s * 0.6), 0)
-            await asyncio.sleep(
-                settings.get_time(cycle, settings.interval_s / 2) - node_clock.read_time()
-            )
+            now_s = node_clock.read_time()
+            cycle = max(settings.get_cycle(now_s + settings.cycle_s * 0.6), 0)
+            await asyncio.sleep(settings.get_time(cycle, settings.interval_s / 2) - now_s)
             active_cycle = min(self._last_read_cycle, self._last_plan_cycle)
-            if (
-                active_cycle < cycle == settings.get_cycle(node_clock.read_time())
-                and not self._core.is_standby
-            ):
+            is_idle = active_cycle < cycle == settings.get_cycle(node_clock.read_time())
+            if is_idle and not self._core.is_standby:
                 # A connection outlives a partition for a while, so only a reply is evidence.
                 timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
                 calls = (router.get_state(timeout_s) for router in self._routers.values())

@@ -30,7 +30,6 @@ class RouterSession:
         self._settings = settings
         self.status: RouterStatus | None = None  # of the last accepted reply
         self.installed: Plan | None = None  # acknowledged, with no plan sent since
-        self.is_isolated = False  # disconnected, in the sense of ``controller.monitor``
         self.is_unresponsive = False
         self._timeout_at_s, self._exempt_until_s = math.inf, -math.inf
         self._retry_count = self._refusal_count = 0
@@ -45,9 +44,6 @@ class RouterSession:
         self.is_voter = False  # the router trusted its store at that acknowledgment
         self.sent = Stamp()  # of the last opened request
         self._send_at_s = -math.inf
-
-    def record_missing(self) -> None:
-        self.fenced_sequence, self.is_unresponsive = None, True
 
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
@@ -74,10 +70,8 @@ class RouterSession:
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Take a status that may be out of date. Return whether it prompts a request."""
         has_restarted = self.status is None or self.status.boot_nonce != status.boot_nonce
-        needs_fence = has_restarted or (
-            status.clock_s > now_s and self.has_clock_fault(status, now_s)
-        )
-        if needs_fence:
+        is_clock_ahead = status.clock_s > now_s and self.has_clock_fault(status, now_s)
+        if needs_fence := has_restarted or is_clock_ahead:
             self.fenced_sequence = None
         if has_restarted or (self.request and self.is_unresponsive):
             self._send_at_s, self._retry_count = -math.inf, 0
