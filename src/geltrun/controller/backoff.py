@@ -5,35 +5,24 @@ belong to the same failure and wait a little; later ones show an unstable networ
 """
 
 import math
-from dataclasses import dataclass
 
-
-@dataclass(frozen=True)
-class BackoffSettings:
-    """In scenario seconds. The time to learn covers both share updates that follow a failure."""
-
-    initial_delay_s: float = 0.1
-    short_delay_s: float = 0.3
-    long_delay_s: float = 3.0
-    time_to_learn_s: float = 7.0
-    holddown_s: float = 8.0
-
-
-DEFAULT_BACKOFF = BackoffSettings()
+# In scenario seconds. The time to learn covers both share updates that follow a failure.
+INITIAL_DELAY_S = 0.1
+SHORT_DELAY_S = 0.3
+LONG_DELAY_S = 3.0
+TIME_TO_LEARN_S = 7.0
+HOLDDOWN_S = 8.0
 
 
 class Backoff:
-    def __init__(self, settings: BackoffSettings = DEFAULT_BACKOFF) -> None:
-        self._settings = settings
+    def __init__(self) -> None:
         self._first_event_at_s = self._last_event_at_s = -math.inf
 
     def record_event(self, time_s: float) -> float:
         """Return how long to wait, unless an earlier event's timer is still running."""
-        settings = self._settings
-        is_quiet = time_s - self._last_event_at_s >= settings.holddown_s
+        is_quiet = time_s - self._last_event_at_s >= HOLDDOWN_S
         self._last_event_at_s = time_s
         if is_quiet:
             self._first_event_at_s = time_s
-            return settings.initial_delay_s
-        is_learning = time_s - self._first_event_at_s < settings.time_to_learn_s
-        return settings.short_delay_s if is_learning else settings.long_delay_s
+            return INITIAL_DELAY_S
+        return SHORT_DELAY_S if time_s - self._first_event_at_s < TIME_TO_LEARN_S else LONG_DELAY_S
