@@ -1,0 +1,103 @@
+"""Remove each measure against churn in turn, or add a rejected one, and simulate the workloads."""
+
+import argparse
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
+from unittest.mock import patch
+
+import numpy as np
+from joblib import Parallel, delayed
+from tabulate import tabulate
+
+from benchmarks.designs import Design
+from benchmarks.throughput import describe_costs, run_window
+from benchmarks.workloads import build_workload, get_provisioning_workload
+from geltrun.model.packing import compute_spare
+from geltrun.te import planner_settings
+from geltrun.te.traffic_change import has_traffic_changed
+
+
+def compare_inputs(scheduler):
+    """Replace the estimated gain by fixed deadbands around the last plan's demand and shares."""
+    if scheduler._result is None:
+        return 0.0
+    site_count, diagnostics = (
+        len(scheduler._config.network.site_slice),
+        scheduler._result.diagnostics,
+    )
+    estimates = scheduler._job.estimate, scheduler._estimate
+    rates_gbps = [each.demands.to_dense(site_count)[scheduler._sites] for each in estimates]
+    deadband = 5e-4 if diagnostics["planned_gbps"] < 0.999 * diagnostics["estimated_gbps"] else 5e-3
+    excess = (
+        np.abs(scheduler._share - scheduler._planned_share) - deadband * scheduler._planned_share
+    )
+    return float(has_traffic_changed(*rates_gbps) or excess @ scheduler._capacity_gbps > 0)
+
+
+def accept_partial_grant(rollout, plan):
+    """Send no second plan to a router that got 96% of its allowance in the first."""
+    target = rollout.result.routings[plan.headend].allowance
+    is_granted = plan.routing.allowance.fraction.sum() >= 0.96 * target.fraction.sum()
+    return is_granted and plan.bridge_at_s == rollout._bridge_at_s
+
+
+def compute_spare_with_margin(paths, flow_gbps, budget_gbps):
+    return compute_spare(paths, flow_gbps, 0.8 * budget_gbps)
+
+
+SCHEDULER = "controller.scheduler"
+# Name: (changes to the planner's settings, replaced attributes under geltrun).
+VARIANTS = {
+    "default": ({}, {}),
+    "fixed deadbands": ({}, {f"{SCHEDULER}.PlanningScheduler._estimate_gain": compare_inputs}),
+    "plan from the first read": ({}, {f"{SCHEDULER}.MAX_DEFERRED_FRACTION": 0.0}),
+    "weak proximal term": ({"steady_churn_factor": 1.0}, {}),
+    "no proximal term": ({"churn_penalty": 0.0}, {}),
+    "no memory of idle pairs": ({}, {"te.pairs._IDLE_FRACTION": 0.0}),
+    "new backup paths in every plan": ({}, {"te.policy_paths._BACKUP_LIFETIME": 1}),
+    "replan cost 0.06 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 0.06}),
+    "replan cost 1 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 1.0}),
+    "partial grants": ({}, {"controller.rollout.Rollout._is_final": accept_partial_grant}),
+    "detours fill 80%": ({}, {"te.policy_paths.compute_spare": compute_spare_with_margin}),
+}
+
+
+def apply_variant(name: str, stack: ExitStack) -> None:
+    settings, attributes = VARIANTS[name]
+    stack.enter_context(patch.dict(vars(planner_settings.DEFAULT_PLANNER_SETTINGS), settings))
+    for target, value in attributes.items():
+        stack.enter_context(patch(f"geltrun.{target}", value))
+
+
+def measure_variant(name: str, workload: str, seed: int, design: Design, deployment: Path) -> dict:
+    with ExitStack() as stack:
+        apply_variant(name, stack)
+        result = run_window(workload, seed, (0, None), design, deployment)
+    throughput = f"{result.compute_throughput('offered'):.3%}"
+    return {"workload": workload, "variant": name, "of offered": throughput} | describe_costs(
+        result
+    )
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("workload", nargs="?", default="peak")
+    parser.add_argument("--seed", type=int, default=1)
+    Design.add_arguments(parser)
+    arguments = parser.parse_args()
+    if arguments.workers > 1 or arguments.release:
+        parser.error("a variant applies only inside one process; use --jobs")
+    workload, seed, design = arguments.workload, arguments.seed, Design.from_arguments(arguments)
+    with tempfile.TemporaryDirectory(prefix="geltrun-experiment-") as root:
+        network = get_provisioning_workload(workload)
+        deployment = Path(arguments.deployments or root, f"{network}-{seed}")
+        design.provision_scenario(build_workload(network, seed), deployment)
+        rows = Parallel(arguments.jobs)(
+            delayed(measure_variant)(name, workload, seed, design, deployment) for name in VARIANTS
+        )
+    print(tabulate(rows, "keys", "github", disable_numparse=True))
+
+
+if __name__ == "__main__":
+    main()
