@@ -252,6 +252,19 @@ def test_restarted_controller_reserves_the_plan_of_a_wrong_clock(cycle_count):
     assert list_bridge_cycles(cluster)[:2] == [cycle_count + 13] * 2
 
 
+def test_router_that_has_just_gone_safe_keeps_its_allowance_beside_a_missing_one():
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    for site in 2, 3:
+        restart_router_without_store(cluster, site)
+    restart_controller(cluster)
+    run_cycles(cluster, LEASE_CYCLES)
+    share = cluster.deployment.share[0]
+    held = sum(router.core.allowance.to_dense(len(share)) for router in cluster.routers.values())
+    assert [cluster.routers[site].status.kind for site in (2, 3)] == ["plan", "plan"]
+    assert np.all(held > 0.9 * share)  # the missing router alone holds a third
+
+
 def test_late_routers_bring_their_allowances_while_another_stays_missing():
     cluster = build_cluster(5)
     late_router, missing_router = NodeId(Role.ROUTER, 5), NodeId(Role.ROUTER, 6)

@@ -131,7 +131,8 @@ class ReservationTable:
         status, allowance = reply.status, NO_ALLOWANCE
         if reply.routing and status.kind is not ForwardingKind.EMPTY:
             allowance = reply.routing.allowance
-        reservation = Reservation(allowance, status.bridge_at_s, status.safe_at_s or -math.inf)
+        safe_at_s = -math.inf if status.kind is ForwardingKind.SAFE else status.safe_at_s
+        reservation = Reservation(allowance, status.bridge_at_s, safe_at_s)
         if has_plan_in_flight:
             reservation = reservation.merge(self._get_reservation(status.site))
         self._record_report(status.site, reservation, reply.safe_allowance, now_s)
@@ -205,7 +206,9 @@ class ReservationTable:
         missing = self._missing
         if missing is None or missing.bridge_at_s <= now_s - self._margin_s:
             return self._config.share
-        share: FloatArray = missing.reported_share.min(axis=0)
+        cycle_start_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s))
+        is_ahead = np.array(missing.times_s) >= cycle_start_s
+        share: FloatArray = missing.reported_share[is_ahead].min(axis=0)
         for site in sorted(missing.sites):
             safe_allowance = self._config.safe_allowances[site]
             share[safe_allowance.arc] += safe_allowance.fraction

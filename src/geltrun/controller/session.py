@@ -73,9 +73,9 @@ class RouterSession:
         is_clock_ahead = status.clock_s > now_s and self.has_clock_fault(status, now_s)
         if needs_fence := has_restarted or is_clock_ahead:
             self.fenced_sequence = None
-        if has_restarted or (self.request and self.is_unresponsive):
+        if is_retry_due := has_restarted or (self.request is not None and self._retry_count > 1):
             self._send_at_s, self._retry_count = -math.inf, 0
-        return needs_fence or self.is_unresponsive
+        return needs_fence or is_retry_due
 
     def is_awaited_reply(self, reply: RouterReply) -> bool:
         request = self.request
