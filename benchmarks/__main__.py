@@ -56,6 +56,7 @@ BENCHMARKS = {
         "--scenario {scenario} --deployment {deployment}",
         "--duration-seconds 2 --scrape-ms 500 --cycle-seconds 2",
     ),
+    "share_guarantee": Arguments("", "--tables isolation --cases everything"),
     "share_protocol": Arguments("{deployment}", "{deployment} --workloads demo --depth 3"),
     "simulated_day": Arguments("", "--workload demo --workers 1"),
     "solver_peers": Arguments("", "--workload demo --repeats 1 --methods clarabel"),

@@ -1,7 +1,10 @@
 """Figures that the report lacks, from the policies in a simulated run's logs."""
 
+import itertools
+
 import numpy as np
 
+from geltrun.model.arrays import FloatArray
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.scenario import Scenario
 from geltrun.solver.paths import search_paths
@@ -16,6 +19,25 @@ MIN_DETOURED_FRACTION = 0.01  # of a pair's traffic
 
 def read_changes(directory: RunDirectory, site: int) -> list[ForwardingChanged]:
     return list(read_events(directory.get_event_log_path(f"router-{site}"), [ForwardingChanged]))
+
+
+def compute_admitted_rates(
+    scenario: Scenario, directory: RunDirectory, start_s: float
+) -> FloatArray:
+    """Return each pair's mean admitted Gbps from ``start_s`` on. No router may be down."""
+    traffic, end_s = scenario.traffic, scenario.cycle_count * scenario.cycle_s
+    admitted_gigabits = np.zeros(len(traffic.source))
+    for site in range(scenario.topology.site_count):
+        changes = read_changes(directory, site)
+        changed_at_s = [change.time_s for change in changes]
+        times_s = np.append(changed_at_s, np.arange(traffic.row_count + 1) * traffic.interval_s)
+        pair_index = scenario.select_site_rates(site, np.arange(len(traffic.source), dtype=float))
+        for since_s, until_s in itertools.pairwise(np.unique(times_s.clip(start_s, end_s))):
+            table = changes[np.searchsorted(changed_at_s, since_s, "right") - 1].policies
+            flow_gbps = table.compute_path_flow(scenario.get_offered_rates(site, 0, since_s))
+            pair = table.select_rates(pair_index).astype(int)[table.paths.path_demand]
+            np.add.at(admitted_gigabits, pair, flow_gbps * (until_s - since_s))
+    return admitted_gigabits / (end_s - start_s)
 
 
 def measure_step_response(scenario: Scenario, directory: RunDirectory, step_s: float) -> float:

@@ -3,24 +3,33 @@
 import asyncio
 import math
 import time
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
 
+from geltrun.model.arrays import BoolArray
 from geltrun.model.deployment import Network
-from geltrun.model.link_state import LinkState
-from geltrun.model.shares import Grants, MemberReport, RelayReport, ShareMessage, SliceClaims
+from geltrun.model.shares import (
+    MemberReport,
+    Records,
+    RelayReport,
+    ShareMessage,
+    SliceClaims,
+    quantize_shares,
+)
 from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.share_streams import ShareSender, ShareService
-from geltrun.router.shares.grants import quantize_shares
-from geltrun.router.shares.view import build_view
+from geltrun.router.shares.records import OwnerSet, RecordChecksum
+from geltrun.router.shares.view import sort_relay_candidates
 
 REPORT_INTERVAL_S = 0.25
+LEASE_S = 30.0
 
 
 def list_relays(network: Network) -> list[int]:
-    view = build_view(network, LinkState())
-    return [view.find_relay_candidates(0, index)[0] for index in range(network.slice_count)]
+    sites = sort_relay_candidates(network)
+    return sites[np.unique(network.site_slice[sites], return_index=True)[1]].tolist()
 
 
 class RelayPeer:
@@ -49,22 +58,28 @@ class RelayPeer:
         self._causal_context = causal_context or self._causal_context
         if isinstance(message, SliceClaims):
             self.round_index = message.round_index
-            claim_root = np.roll(message.claim_root, self._site, axis=1)
-            claims = msgspec.structs.replace(message, sender=self._site, claim_root=claim_root)
+            load_root = np.roll(message.load_root, self._site, axis=1)
+            claims = msgspec.structs.replace(message, sender=self._site, load_root=load_root)
             self._sender.send_message(self._relay_site, claims, b"")
 
     def _build_report(self, now_s: float) -> MemberReport | RelayReport:
-        network, topology = self._network, self._network.topology
-        is_member = network.site_slice[self._site] == network.site_slice[self._relay_site]
-        owner = np.array([self._site], np.int32)
-        if not is_member:
-            owner = np.array(network.find_slice_sites(network.site_slice[self._site]), np.int32)
-        arc = np.flatnonzero(np.isin(topology.arc_tail, owner)).astype(np.int32)
-        shape = network.slice_count if is_member else 1, len(arc)
-        units = quantize_shares(self._generator.random(shape) / network.slice_count)
-        grants = Grants(owner, np.full(len(owner), now_s), np.full(len(owner), now_s), arc, units)
-        acknowledged_at_s = np.full(topology.site_count, now_s)
-        if not is_member:
-            return RelayReport(self._site, now_s, grants, acknowledged_at_s, -math.inf)
-        rate_gbps = self._generator.uniform(0, 5, (self._class_count, topology.site_count))
-        return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_at_s, -math.inf)
+        network, site_count = self._network, self._network.topology.site_count
+        own_slice, relay_slice = network.site_slice[[self._site, self._relay_site]]
+        if own_slice != relay_slice:
+            grants = self._draw_records(network.site_slice == own_slice, [relay_slice], now_s)
+            records = self._draw_records(network.site_slice == relay_slice, [own_slice], now_s)
+            return RelayReport(self._site, now_s, grants, records, -math.inf, True)
+        is_owner = np.arange(site_count) == self._site
+        grants = self._draw_records(is_owner, range(network.slice_count), now_s)
+        rate_gbps = self._generator.uniform(0, 5, (self._class_count, site_count))
+        acknowledged_s = grants.time_s[1:, 0].repeat(site_count, axis=1)
+        return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, -math.inf, True)
+
+    def _draw_records(self, is_owner: BoolArray, slices: Sequence[int], now_s: float) -> Records:
+        owners = OwnerSet.from_sites(self._network.topology, np.flatnonzero(is_owner))
+        share = self._generator.random((len(slices), len(owners.arcs))) / self._network.slice_count
+        time_s = np.full((3, len(slices), len(owners.sites)), now_s)
+        time_s[2] += LEASE_S
+        return RecordChecksum(owners, np.array(slices)).build_records(
+            time_s, quantize_shares(share)
+        )

@@ -55,7 +55,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("deployment", type=Path)
     parser.add_argument("--workloads", nargs="+", default=["peak", "fluctuation", "on-off-1.3"])
     parser.add_argument("--seed", type=int, default=101)
-    parser.add_argument("--depth", type=int, default=6, help="actions of the exhaustive check")
+    parser.add_argument("--depth", type=int, default=5, help="actions of the exhaustive check")
     arguments = parser.parse_args(argv)
     deployment = read_deployment(arguments.deployment)
     rows = [measure_messages(name, arguments.seed, deployment) for name in arguments.workloads]

@@ -200,6 +200,22 @@ class RingWorkload:
 
 
 @dataclass(frozen=True)
+class SharedLinkWorkload:
+    """Two slices send about 45 Gbps each across one link of 100 Gbps."""
+
+    cycle_count: int = 4
+
+    def build_scenario(self, seed: int, site_slice: IntArray | None) -> Scenario:
+        unknown, (source, target) = np.full(4, np.nan), np.array([[0, 1, 2], [2, 2, 3]], np.int32)
+        capacity_gbps, latency_ms = np.array([[4000.0, 4000.0, 100.0], [4.0, 4.0, 40.0]])
+        names = "a", "b", "hub", "sink"
+        topology = Topology(names, unknown, unknown, source, target, capacity_gbps, latency_ms)
+        rate_gbps = np.tile(np.random.default_rng(seed).uniform(42, 48, 2), (self.cycle_count, 1))
+        traffic = TrafficSeries(source[:2], np.full(2, 3, np.int32), rate_gbps, 0.0, 300.0)
+        return Scenario(topology, traffic, traffic, slice_count=2, seed=seed)
+
+
+@dataclass(frozen=True)
 class StoredWorkload:
     """A scenario in the directory ``cases`` beside the public data."""
 
@@ -228,7 +244,14 @@ def _draw_slice_factors(rng: np.random.Generator, site_slice: IntArray | None) -
     return np.where(np.isin(site_slice, slices), 1.6, 0.8)
 
 
-Workload = SyntheticWorkload | PublicWorkload | DynamicWorkload | RingWorkload | StoredWorkload
+Workload = (
+    SyntheticWorkload
+    | PublicWorkload
+    | DynamicWorkload
+    | RingWorkload
+    | SharedLinkWorkload
+    | StoredWorkload
+)
 LOAD_SUFFIXES = {"": 1.0, "-1.15": 1.15, "-1.3": 1.3}
 WORKLOADS: dict[str, Workload] = {
     "ordinary-day": SyntheticWorkload(hold_peak=False, cycle_count=288),
@@ -253,6 +276,7 @@ WORKLOADS: dict[str, Workload] = {
     **{f"abilene-{level}": PublicWorkload("abilene", level, 2016) for level in (0.3, 0.6, 0.9)},
     **{network: PublicWorkload(network) for network in (*REPETITA_FILES, *ZOO_FILES)},
     "ring": RingWorkload(),
+    "shared-link": SharedLinkWorkload(),
     "conduit-cut": StoredWorkload("conduit-cut"),
     **{
         f"{change or 'fluctuation'}{suffix}": DynamicWorkload(f"peak{suffix}", change)

@@ -58,7 +58,7 @@ class CommandRunner:
     def _deliver_call(self, site: int, current: Round, states: dict[int, OperationalState]) -> None:
         def process_call(now_s: float) -> None:
             router.core.receive_intent(current.writes[site], now_s)
-            state = router.sequencer.get_operational_state()
+            state = router.core.get_operational_state()
             self._send_message(site, lambda: states.update({site: state}))
 
         if site in self._cluster.routers:

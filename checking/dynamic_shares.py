@@ -2,13 +2,14 @@
 
 These invariants add to those of ``checking.operator``, or replace them:
 
-division  On each arc, the largest unexpired grants that the slices' routers hold sum to at most 1.
-capacity  On each arc, the allowances of the routers whose traffic can reach it sum to at most 1.
-policer   Outside mode static, the shares of an arc's policer sum to at most 1.
+division  Among the routers that can reach an arc, the slices' largest shares sum to at most 1.
+capacity  On each arc, the allowances of those routers sum to at most 1.
+policer   Outside a migration, the shares of an arc's policer sum to at most 1.
 grants    Once the faults have ended, every router soon holds a grant of every arc.
 """
 
 import random
+from collections.abc import Callable, Sequence
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -22,12 +23,16 @@ from checking.contended_network import (
 )
 from checking.fuzzing import SETTINGS, StartFault
 from checking.invariants import TOLERANCE, CheckedCluster
-from checking.operator import MigratingDeployment, OperatedCluster, OperatorSchedule, select_trusted
+from checking.operator import MigratingDeployment, OperatedCluster, OperatorSchedule
+from checking.relay_bugs import RELAY_BUGS
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.scheduler import Action
-from geltrun.model.arrays import FloatArray
-from geltrun.model.scenario import Scenario
-from geltrun.model.shares import ShareMode, decode_granted_share
+from geltrun.lab.simulation.share_network import ShareNetwork
+from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.link_state import select_own_links
+from geltrun.model.scenario import FaultKind, Scenario
+from geltrun.model.shares import Envelope, RouterShares, ShareMode, decode_granted_share
+from geltrun.router.migration import compute_usable_share
 
 # An epoch of the share protocol lasts 5 s, and its lease one cycle.
 SHARE_SETTINGS = replace(SETTINGS, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
@@ -39,7 +44,7 @@ class SwingingReadings(RouterReadings):
 
     def __init__(self, scenario: Scenario, generator: random.Random) -> None:
         super().__init__(scenario)
-        self._period = generator.choice([2, 5, 12])  # in readings
+        self._period = generator.choice([2, 8, 12])  # in readings
 
     def read_site(self, site: int, index: int) -> FloatArray:
         is_busy = (site < HUB_COUNT) == (index // self._period % 2 == 0)
@@ -47,39 +52,44 @@ class SwingingReadings(RouterReadings):
 
 
 class DynamicShareCluster(OperatedCluster):
+    draw_target: Callable[..., FloatArray] | None = None  # replaces the owners' rule
+    _checked_shares: Sequence[RouterShares] = ()
+
     def run_until_recovered(self, max_cycle_count: int) -> int:
         cycle_count = super().run_until_recovered(max_cycle_count)
         for router in self.routers.values():
-            if router.core.get_share_conditions().mode is not ShareMode.STATIC:
-                units = router.core.shares.granted_units
-                share = decode_granted_share(units, self._topology.arc_count)
-                self._check_invariant(bool(share.all()), "grants", router.node, "holds", share)
+            count = router.core.shares.ungranted_arc_count
+            self._check_invariant(not count, "grants", router.node, "lacks", count)
         return cycle_count
 
-    def _check_division(self) -> None:
-        held = np.zeros(self.deployment.share.shape)
-        for router in self.routers.values():
-            if self.scheduler.now_s < router.expires_at_s and router.core.admits_traffic:
-                share = decode_granted_share(router.core.shares.granted_units, held.shape[1])
-                held[router.slice_index] = np.maximum(held[router.slice_index], share)
-        self._check_invariant(held.sum(axis=0).max() <= 1 + TOLERANCE, "division", held)
+    def _check_state(self) -> None:
+        shares = [router.core.shares for router in self.routers.values()]
+        if shares != self._checked_shares:
+            self._checked_shares = shares
+            self._check_share(0)
+            for router in self.routers.values() if self.draw_target else ():
+                if agent := router.sequencer.share_agent:
+                    agent._owner._compute_target = partial(self.draw_target, agent._owner._arcs)
+        super()._check_state()
 
     def _check_share(self, slice_index: int) -> None:
-        self._check_division()
         for site, owner in self.routers.items():
             arcs = self._topology.find_outgoing_arcs(site)
-            total = np.zeros(self._topology.arc_count)
-            for sender in self._find_senders(site):
-                allowance = self.get_allowance(self.routers[sender])
-                total[allowance.arc] += allowance.fraction
-            self._check_invariant(total[arcs].max() <= 1 + TOLERANCE, "capacity", site, total[arcs])
-            mode = owner.core.get_share_conditions().mode
-            if mode is not ShareMode.STATIC:
+            total, held = np.zeros(self._topology.arc_count), np.zeros(self.deployment.share.shape)
+            for router in map(self.routers.get, self._find_senders(site)):
+                allowance, core = self.compute_usable_allowance(router), router.core
+                total += allowance
+                if allowance.any():
+                    share = decode_granted_share(core.shares.granted_units, len(total))
+                    share = (
+                        share if core.shares.granted_units else compute_usable_share(core.config)
+                    )
+                    held[router.slice_index] = np.maximum(held[router.slice_index], share)
+            for name, used in ("capacity", total[arcs]), ("division", held.sum(axis=0)[arcs]):
+                self._check_invariant(used.max() <= 1 + TOLERANCE, name, site, used)
+            if not owner.core.config.other:
                 policed = owner.core.shares.policer_share.sum(axis=0)
                 self._check_invariant(policed.max() <= 1 + TOLERANCE, "policer", site, policed)
-        routers = select_trusted(self._list_forwarding_routers())
-        modes = {each.core.get_share_conditions().mode for each in routers}
-        self._check_invariant(not {ShareMode.STATIC, ShareMode.DYNAMIC} <= modes, "mode", modes)
 
     def _find_senders(self, site: int) -> list[int]:
         """Return the routers with a path to ``site`` over links that both ends have up."""
@@ -112,13 +122,22 @@ class DynamicShareSchedule(OperatorSchedule):
         )
         assert cluster.share_network
         cluster.share_network.readings = SwingingReadings(scenario, generator)
+        if generator.random() < 0.7:
+            cluster.draw_target = partial(self._draw_target, generator.choice([0.7, 4.0, 25.0]))
         return cluster
+
+    def _draw_target(self, period_s: float, arcs: IntArray, *_: object) -> FloatArray:
+        """Safety must hold for any rule. This one gives each arc to each slice in turn."""
+        phase = int(self.cluster.scheduler.now_s / period_s) + arcs // 2
+        return np.where((phase + np.array([[0], [1]])) % 2, 1.0, 0.001)
 
     def _list_faults(self) -> dict[str, StartFault]:
         return super()._list_faults() | {
             "share_partition": self._block_random_channels,
             "share_isolation": lambda: self._isolate_router(self._choose_site()),
             "share_owner_restart": self._restart_owner,
+            "share_site_cut": self._cut_site,
+            "relay_bug": self._plant_relay_bug,
             "share_replay": self._replay_after_restart,
         }
 
@@ -137,10 +156,32 @@ class DynamicShareSchedule(OperatorSchedule):
         senders = range(self.cluster.scenario.topology.site_count)
         return self._block_share_channels({(sender, site) for sender in senders})
 
+    def _plant_relay_bug(self) -> Action:
+        def send_messages(envelopes: list[Envelope]) -> None:
+            is_faulty = envelopes and (envelopes[0][1].sender < HUB_COUNT) == is_hub_slice
+            ShareNetwork.send_messages(network, bug(envelopes) if is_faulty else envelopes)
+
+        network, is_hub_slice = self.cluster.share_network, self._generator.random() < 0.5
+        bug = self._generator.choice(list(RELAY_BUGS.values()))
+        network.send_messages = send_messages
+        return partial(vars(network).pop, "send_messages", None)
+
+    def _cut_site(self) -> Action:
+        """A running router loses all links for a few seconds, and receives no share message."""
+
+        def set_failures(is_failed: bool) -> None:
+            for link in select_own_links(topology, site, range(topology.link_count)):
+                cluster.link_layer.set_link_failure(link, is_failed)
+                cluster.log_external_fault(FaultKind.LINK_DOWN, link, is_failed)
+
+        cluster, topology, site = self.cluster, self.cluster.scenario.topology, self._choose_site()
+        set_failures(True)
+        cluster.scheduler.call_later(self._generator.uniform(1, 12), partial(set_failures, False))
+        return self._isolate_router(site)
+
     def _restart_at_once(self, site: int) -> None:
         if site in self.cluster.routers:
             self.cluster.stop_router(site)
-            self.cluster.share_network.checkpoints.pop(site, None)
             self.cluster.start_router(site)
 
     def _restart_owner(self) -> Action:

@@ -143,8 +143,6 @@ class OperatedCluster(CheckedCluster):
             starts_s = [each.started_at_s for each in operations if each.confirmed_at_s < inf]
             since_s = max(starts_s, default=inf) - 2 * self.settings.clock_error_s
             allowed = {each.value for each in operations if each.confirmed_at_s >= since_s}
-            if key == SHARE_MODE_KEY and len(starts_s) < len(operations):
-                allowed.add(ShareMode.TRANSITION)
             values = self._collect_values(key)
             is_followed = len(values) == 1 and (values <= allowed or not starts_s)
             self._check_invariant(is_followed, "confirmed", key, "is", values, "after", operations)
@@ -156,14 +154,10 @@ class OperatedCluster(CheckedCluster):
 
         def finish_changes() -> Command[None]:
             version = Version(int(self.scheduler.now_s * 1000))
-            if is_in_transition:
-                site_slice = self.deployment.network.site_slice.tolist()
-                yield from ballot.change_share_mode(site_slice, self.settings.share_mode, version)
             yield from migrate_slices(self.deployment, Step, "reversed", (), version)
 
         states = [router.core.get_operational_state() for router in self.routers.values()]
-        is_in_transition = any(state.share_mode is ShareMode.TRANSITION for state in states)
-        if not (is_in_transition or any(state.selection.other_id for state in states)):
+        if not any(state.selection.other_id for state in states):
             return False
         for _ in range(LEASE_CYCLES + 1):
             outcomes = self.start_command(finish_changes(), {})
@@ -250,18 +244,11 @@ class OperatedCluster(CheckedCluster):
             self._check_invariant(excess.max() <= TOLERANCE, "policer", router.node, excess)
 
     def _check_state(self) -> None:
-        def has_distant_modes(routers: Iterable[RouterProcess]) -> bool:
-            modes = {router.core.get_share_conditions().mode for router in routers}
-            return modes >= {ShareMode.STATIC, ShareMode.DYNAMIC}
-
         super()._check_state()
         down_links = [router.synchronizer.down_links for router in self.routers.values()]
         if down_links != self._checked_down_links:
             self._checked_down_links = down_links
             self._check_share(0)
-        if has_distant_modes(self.routers.values()):
-            routers = select_trusted(self._list_forwarding_routers())
-            self._check_invariant(not has_distant_modes(routers), "mode")
 
 
 def select_trusted(routers: Iterable[RouterProcess]) -> list[RouterProcess]:
@@ -353,8 +340,8 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_mode_change(self, version: Version) -> None:
         mode = self._generator.choice([ShareMode.STATIC, ShareMode.DYNAMIC])
-        site_slice = self.cluster.deployment.network.site_slice.tolist()
-        command = ballot.change_share_mode(site_slice, mode, version)
+        sites = range(self.cluster.scenario.topology.site_count)
+        command = commands.change_share_mode(sites, mode, version)
         self.cluster.start_command(command, {SHARE_MODE_KEY: mode})
 
 

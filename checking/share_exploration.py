@@ -1,7 +1,8 @@
-"""Exhaustive check of the share transfer: one arc, its real owner, and two slices' grant tables.
+"""Exhaustive check of loans: one arc, its real owner, three real headends and both slices' relays.
 
-The network is arbitrary: any grant ever issued can reach any headend at any time. Each node's clock
-is at one end of the tolerated error, and moves to the other end when the node restarts.
+The network is arbitrary: any grant ever issued can reach any headend at any time. The owner's relay
+may also misdirect or alter the records of the other slice. Each node's clock is at one end of the
+tolerated error, and moves to the other end when the node restarts.
 """
 
 import copy
@@ -11,48 +12,62 @@ from collections.abc import Iterator
 from dataclasses import dataclass, replace
 
 import numpy as np
+from msgspec import structs
 
-from geltrun.model.shares import Grants, decode_granted_share
+from checking.relay_bugs import RELAY_BUGS, RelayBug
+from geltrun.model.deployment import Network
+from geltrun.model.link_state import LinkState
+from geltrun.model.shares import SHARE_UNIT_COUNT, MemberReport, Records, RelayUpdate
 from geltrun.model.topology import Topology
-from geltrun.router.shares.grants import GrantTable, quantize_shares
-from geltrun.router.shares.owner import Grant, ShareOwner
+from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.owner import ShareOwner
+from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import ShareConfig, build_view
 
 CLOCK_ERROR_S = 1.0
-TIMING = ShareTiming(epoch_s=10.0, lease_s=40.0, clock_margin_s=2.25 * CLOCK_ERROR_S)
+TIMING = ShareTiming(reading_interval_s=10.0, lease_s=40.0, clock_margin_s=2.25 * CLOCK_ERROR_S)
 ISSUE_DURATION_S = 2.0**-10
-TARGETS = np.array([[0.9], [0.1]]), np.array([[0.1], [0.9]])
-TOPOLOGY = Topology(("a", "b"), *np.zeros((2, 2)), np.array([0]), np.array([1]), *np.ones((2, 1)))
+OWNER = -1  # the index of the owner's clock. It runs on site 0, but restarts apart from its headend
+SITE_SLICE = np.array([0, 1, 1])
+_ENDS = np.array([[0, 1], [1, 2]])
+_TOPOLOGY = Topology(("a", "b", "c"), *np.zeros((2, 3)), *_ENDS, *np.ones((2, 2)))
+_NETWORK, _SHARE = Network(_TOPOLOGY, 2, SITE_SLICE, 2, 2), np.full((2, 4), 0.5)
+CONFIGS = [
+    ShareConfig(_NETWORK, *each, _SHARE[0], _SHARE, _SHARE, np.ones(3, int))
+    for each in enumerate(SITE_SLICE)
+]
+VIEW = build_view(CONFIGS[0], LinkState(), {})
 
 
 @dataclass(frozen=True, eq=False)
 class State:
     now_s: float
     owner: ShareOwner
-    tables: tuple[GrantTable, ...]  # by slice
-    clock_offsets_s: tuple[float, ...]  # by slice, and last the owner's
-    grants: tuple[Grant, ...]
-    acknowledged_at_s: tuple[float, ...]  # by slice, the highest that it ever reported
+    headends: tuple[HeldGrants, ...]  # by site
+    acknowledged_s: tuple[np.ndarray, ...]  # by site, in its last report
+    clock_offsets_s: tuple[float, ...]  # by site, and last the owner's
+    grants: tuple[Records, ...] = ()
+    revoked_until_s: float = -math.inf  # heard by all headends, as after the flooding bound
 
     def build_key(self) -> bytes:
-        tables = [(table.required_at_s, table.issued_at_s[0]) for table in self.tables]
-        grants = [
-            (grant.issued_at_s, grant.revised_at_s, *grant.share.flat) for grant in self.grants
-        ]
-        values = self.now_s, tables, grants, self.clock_offsets_s, self.acknowledged_at_s
-        return repr(values).encode() + pickle.dumps(self.owner)
+        headends = [(each._time_s[:, 0], each._share_units[0]) for each in self.headends]
+        reservations = vars(self.owner.reservations)
+        return pickle.dumps(vars(self) | {"owner": reservations, "headends": headends})
 
     def compute_held_total(self) -> float:
-        return sum(
-            decode_granted_share(table.compute_leased_units(self.now_s + offset_s)[0], 1)[0]
-            for table, offset_s in zip(self.tables, self.clock_offsets_s, strict=False)
+        until_s = self.revoked_until_s
+        owner_slice_share, *shares = (
+            headend.compute_units(self.now_s + offset_s, until_s, until_s)[0][0] / SHARE_UNIT_COUNT
+            for headend, offset_s in zip(self.headends, self.clock_offsets_s, strict=False)
         )
+        return owner_slice_share + max(shares)
 
 
 def explore_transfers(max_depth: int) -> tuple[int, tuple[str, ...] | None]:
     """Return the number of states, and the shortest actions that exceed the capacity, if any."""
     frontier: list[tuple[State, tuple[str, ...]]] = [
-        (_build_initial_state(sign * CLOCK_ERROR_S), ()) for sign in (1, -1)
+        (_build_initial_state(offsets), ()) for offsets in [(1, -1, -1, 1), (1, -1, -1, -1)]
     ]
     visited: set[int] = set()
     for _ in range(max_depth):
@@ -67,63 +82,102 @@ def explore_transfers(max_depth: int) -> tuple[int, tuple[str, ...] | None]:
     return len(visited), None
 
 
-def _build_initial_state(owner_offset_s: float) -> State:
-    grant = Grant(owner_offset_s, owner_offset_s, TARGETS[0])
-    tables = tuple(GrantTable(TOPOLOGY, 1, TIMING) for _ in range(2))
-    offsets_s = -owner_offset_s, -owner_offset_s, owner_offset_s
-    state = State(0.0, ShareOwner(grant, TIMING), tables, offsets_s, (grant,), (-math.inf,) * 2)
-    return _deliver_grant(_deliver_grant(state, grant, 0), grant, 1)
+def _build_initial_state(offsets: tuple[int, ...]) -> State:
+    """Slice 1 has just borrowed all that slice 0 can lend. An earlier grant is still in transit."""
+    headends = tuple(HeldGrants(config, TIMING, 0.0) for config in CONFIGS)
+    owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=True)
+    acknowledged_s = tuple(headend.renew_leases(0.0) for headend in headends)
+    state = State(2.0, owner, headends, acknowledged_s, tuple(CLOCK_ERROR_S * s for s in offsets))
+    for slice_index in 0, 1, 1:
+        state = _issue_grant(state, slice_index, list)
+        for site in range(len(headends)):
+            state = _report_grant(_deliver_grant(state, state.grants[-1], site, list), site)
+    return replace(state, grants=state.grants[::2])
 
 
 def _list_successors(state: State) -> Iterator[tuple[str, State]]:
-    for index, table in enumerate(state.tables):
-        yield f"issue for slice {index}", _issue_grant(state, index, has_acknowledgments=False)
-        yield f"acknowledge, issue for slice {index}", _issue_grant(state, index, True)
+    for index in 0, 1:
+        yield f"issue for slice {index}", _issue_grant(state, index, list)
+    yield "issue, forged", _issue_grant(state, 0, RELAY_BUGS["forges others' acknowledgments"])
+    for sites in (0,), (1,), (1, 2):
         for number, grant in enumerate(state.grants):
-            if grant.issued_at_s != table.issued_at_s[0]:
-                yield f"deliver {number} to slice {index}", _deliver_grant(state, grant, index)
-    for index in range(len(state.clock_offsets_s)):
+            successor = state
+            for site in sites:
+                successor = _report_grant(_deliver_grant(successor, grant, site, list), site)
+            yield f"deliver {number} to {sites}, and report", successor
+    for name in "forwards another slice's grants", "raises grants":
+        yield name, _deliver_grant(state, state.grants[-1], 1, RELAY_BUGS[name])
+    for index in 0, 1, OWNER:
         yield f"restart node {index}", _restart_node(state, index)
-    if last_grant := state.owner.last_grant:
-        yield "step the owner's clock", _restart_node(state, len(state.tables), last_grant)
-    for delay_s in 2 * TIMING.clock_margin_s, TIMING.lease_s:
+    until_s = max(headend.required_at_s for headend in state.headends) + TIMING.lease_s
+    if until_s > state.revoked_until_s:
+        yield "revoke", replace(state, revoked_until_s=until_s)
+    for delay_s in 2 * TIMING.clock_margin_s, TIMING.lease_s - 5, TIMING.lease_s:
         yield f"wait {delay_s} s", replace(state, now_s=state.now_s + delay_s)
 
 
-def _issue_grant(state: State, slice_index: int, has_acknowledgments: bool) -> State:
+def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> RelayUpdate:
+    """Return the update to ``site``. New relays are the worst case, since they remember nothing."""
+    relays = {site: RelayTables(CONFIGS[site]) for site in VIEW.relays.values()}
+    no_grants = structs.replace(grants, time_s=np.full_like(grants.time_s, -math.inf))
+    for sender, acknowledged_s in enumerate(state.acknowledged_s):
+        fields = no_grants if sender else grants, acknowledged_s, -math.inf, False
+        report = MemberReport(sender, state.now_s, None, *fields)
+        relays[VIEW.relays[SITE_SLICE[sender]]].merge_member_report(report, math.inf)
+    for sender, relay in relays.items():
+        reports = relay.build_reports(VIEW, 0 * _SHARE[0], -math.inf, False, state.now_s)
+        for receiver, report in reports if sender else bug(reports):
+            relays[receiver].merge_relay_report(SITE_SLICE[sender], report, math.inf)
+    relay = relays[VIEW.relays[SITE_SLICE[site]]]
+    return dict(bug(relay.build_updates(VIEW, None, -math.inf, state.now_s)))[site]
+
+
+def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     now_s = state.now_s + ISSUE_DURATION_S
-    clock_s = now_s + state.clock_offsets_s[-1]
-    if clock_s <= state.owner.grant.issued_at_s:
+    clock_s = now_s + state.clock_offsets_s[OWNER]
+    if clock_s <= state.owner.reservations.grant.issued_at_s:
         return state
-    owner = copy.deepcopy(state.owner)
-    if has_acknowledgments:
-        owner.record_acknowledgments(np.array(state.acknowledged_at_s))
-    owner.issue_grant(TARGETS[slice_index], clock_s)
-    return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, owner.grant))
+    owner = copy.copy(state.owner)
+    owner.reservations = copy.deepcopy(owner.reservations)
+    update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(), 0, bug)
+    owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]))
+    owner.issue_grant(VIEW, frozenset(), -math.inf, clock_s)
+    return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, owner.build_grants()))
 
 
-def _deliver_grant(state: State, grant: Grant, index: int) -> State:
-    table = copy.deepcopy(state.tables[index])
-    times_s = np.array([[grant.issued_at_s], [grant.revised_at_s]])
-    grants = Grants(np.array([0]), *times_s, np.array([0]), quantize_shares(grant.share[[index]]))
-    table.merge_grants(grants, state.now_s + state.clock_offsets_s[index])
-    acknowledged_at_s = max(state.acknowledged_at_s[index], float(table.revised_at_s[0]))
-    return replace(
-        state,
-        tables=_replace_item(state.tables, index, table),
-        acknowledged_at_s=_replace_item(state.acknowledged_at_s, index, acknowledged_at_s),
+def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
+    """Return a state with a copy of the headend, that copy, and its clock."""
+    headend = copy.copy(state.headends[site])
+    headend._time_s = headend._time_s.copy()
+    state = replace(state, headends=_replace_item(state.headends, site, headend))
+    return state, headend, state.now_s + state.clock_offsets_s[site]
+
+
+def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
+    state, headend, clock_s = _change_headend(state, site)
+    headend.merge_grants(_relay_records(state, grants, site, bug).grants, clock_s)
+    return state
+
+
+def _report_grant(state: State, site: int) -> State:
+    state, headend, clock_s = _change_headend(state, site)
+    acknowledged_s = _replace_item(state.acknowledged_s, site, headend.renew_leases(clock_s))
+    return replace(state, acknowledged_s=acknowledged_s)
+
+
+def _restart_node(state: State, index: int) -> State:
+    offsets_s = list(state.clock_offsets_s)
+    offsets_s[index] *= -1
+    state, clock_s = (
+        replace(state, clock_offsets_s=tuple(offsets_s)),
+        state.now_s + offsets_s[index],
     )
-
-
-def _restart_node(state: State, index: int, last_grant: Grant | None = None) -> State:
-    offset_s = -state.clock_offsets_s[index]
-    state = replace(state, clock_offsets_s=_replace_item(state.clock_offsets_s, index, offset_s))
-    bound_at_s = TIMING.compute_restart_bound(state.now_s + offset_s)
-    if index == len(state.tables):
-        unknown = Grant.build_unknown((2, 1), bound_at_s)
-        return replace(state, owner=ShareOwner(unknown, TIMING, last_grant))
-    table = GrantTable(TOPOLOGY, 1, TIMING, bound_at_s)
-    return replace(state, tables=_replace_item(state.tables, index, table))
+    if index == OWNER:
+        return replace(state, owner=ShareOwner(CONFIGS[0], TIMING, clock_s, is_first_start=False))
+    headend = HeldGrants(CONFIGS[index], TIMING, clock_s)
+    headend.reset_grants(np.ones(len(CONFIGS), bool), clock_s)
+    state = replace(state, headends=_replace_item(state.headends, index, headend))
+    return _report_grant(state, index)
 
 
 def _replace_item(items: tuple, index: int, item: object) -> tuple:

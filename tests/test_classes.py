@@ -74,21 +74,24 @@ def test_capacity_goes_to_the_classes_in_order(tmp_path, mode):
     assert report["classes"]["interactive"]["throughput_vs_optimum"] > 0.9999
 
 
+@pytest.mark.parametrize(
+    ("forecast_gbps", "expected_gbps"), [(85, approx(85, rel=1e-4)), (5, approx(6, abs=1))]
+)
 @pytest.mark.parametrize("are_controllers_down", [False, True])
-def test_bulk_yields_below_its_floor_to_the_interactive_traffic_of_another_slice(
-    tmp_path, are_controllers_down
+def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(
+    tmp_path, are_controllers_down, forecast_gbps, expected_gbps
 ):
-    history = build_series({(0, BULK): 200, (1, INTERACTIVE): 5}, 3)
+    history = build_series({(0, BULK): 200, (1, INTERACTIVE): forecast_gbps}, 3)
     faults = [Fault(FaultKind.CONTROLLER_KILL, index, 0) for index in range(4)]
     scenario = build_scenario(
-        {(0, BULK): 200, (1, INTERACTIVE): 90},
+        {(0, BULK): 200, (1, INTERACTIVE): 85},
         history=history,
         faults=tuple(faults * are_controllers_down),
     )
     report = run_scenario(tmp_path, scenario)
     interactive_gbps, bulk_gbps = get_last_rates(report)
-    assert interactive_gbps == approx(90, rel=1e-4)
-    assert 2 < bulk_gbps <= 10
+    assert interactive_gbps == expected_gbps
+    assert interactive_gbps + bulk_gbps > 93
     assert report["max_utilization"] <= 1
 
 

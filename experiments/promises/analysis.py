@@ -14,7 +14,7 @@ from scipy import optimize, sparse
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import read_deployment
-from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 LEASE_CYCLES = 4
 TOLERANCE = 1e-6
@@ -146,7 +146,7 @@ def decode_share(granted_units):
 def apply_grants(provisioned_share, granted_units):
     if not granted_units:
         return provisioned_share
-    return np.maximum(decode_share(granted_units), FLOOR_FRACTION * provisioned_share)
+    return np.maximum(decode_share(granted_units), MIN_SHARE_FRACTION * provisioned_share)
 
 
 def find_down_links(state):

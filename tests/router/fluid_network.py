@@ -41,7 +41,7 @@ def build_router_config(topology, site_slice, site):
         "test",
         Network(topology, slice_count, np.array(site_slice, np.int32), 16, 100),
         site,
-        share[0],
+        share,
         share[:, topology.find_outgoing_arcs(site)],
         Routing(NO_POLICIES, Allowance.from_dense(np.zeros(0))),
     )

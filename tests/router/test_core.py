@@ -14,7 +14,6 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import PendingWrite, Router, build_initial_record
-from geltrun.router.intent import FLOODING_TIME_S
 from geltrun.router.lease import RouterRecord
 from tests.intent_writes import build_write
 
@@ -300,10 +299,8 @@ def test_healed_bundle_is_used_only_with_the_link_state_behind_it():
     assert 0 < compute_hub_limit(router) <= 0.9 * 30
 
 
-@pytest.mark.parametrize("mode", [ShareMode.TRANSITION, ShareMode.DYNAMIC])
-def test_router_that_skips_a_step_waits_until_the_others_have_heard_of_it(mode):
+@pytest.mark.parametrize("mode", ShareMode)
+def test_a_change_of_the_share_mode_stops_no_traffic(mode):
     router = start_planned_router()
     router.receive_advertisements([IntentRecord(SHARE_MODE_KEY, Version(1), share_mode=mode)], 1.0)
-    assert router.policies.rate_limit_gbps.any() == (mode is ShareMode.TRANSITION)
-    router.advance(1.0 + FLOODING_TIME_S)
     assert router.policies.rate_limit_gbps.any()

@@ -4,8 +4,8 @@ import argparse
 
 from geltrun.cli.operation_options import add_cluster_arguments, run_operation
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.ballot import change_share_mode
 from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.commands import change_share_mode
 from geltrun.storage.deployment import read_network
 
 
@@ -17,8 +17,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> int:
     async def switch_mode(client: OperatorClient) -> None:
         network = read_network(client.find_active_directory(await client.fetch_quorum()))
-        site_slice, mode = network.site_slice.tolist(), ShareMode(arguments.mode)
-        await client.run_command(change_share_mode(site_slice, mode, create_version()))
+        sites, mode = range(network.topology.site_count), ShareMode(arguments.mode)
+        await client.run_command(change_share_mode(sites, mode, create_version()))
         print(f"The shares are {mode}.")
 
     return run_operation(arguments, switch_mode)

@@ -30,7 +30,7 @@ from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.shares import decode_granted_share
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate
 from geltrun.te.replan_gain import InstalledRoutings
-from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 from geltrun.te.traffic_change import has_traffic_changed
 
 # How long after a cycle's start a replan waits for that cycle's telemetry.
@@ -107,11 +107,11 @@ class PlanningScheduler:
         if granted_units == self._granted_units or not is_followed:
             return
         self._granted_units, self._followed_site = granted_units, site
-        self._follow_until_s = now_s + self._settings.share_epoch_s / 4
+        self._follow_until_s = now_s + self._settings.share_reading_interval_s / 4
         share = decode_granted_share(granted_units, len(self._share))
         if 2 * np.count_nonzero(share) > len(share):
             # The fault is then with the other arcs' owners, and not with this router.
-            share = np.maximum(share, FLOOR_FRACTION * np.minimum(self._config.share, 1.0))
+            share = np.maximum(share, MIN_SHARE_FRACTION * np.minimum(self._config.share, 1.0))
         self._share = (
             np.where(share > 0, share, self._share) if granted_units else self._config.share
         )

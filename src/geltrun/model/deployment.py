@@ -1,6 +1,7 @@
 """The static configuration that provisioning computes, and each node's part of it."""
 
 from dataclasses import dataclass
+from functools import cached_property
 
 import numpy as np
 from msgspec import UNSET, UnsetType
@@ -72,7 +73,7 @@ class RouterConfig:
     deployment_id: str
     network: Network
     site: int
-    share: FloatArray  # [arc], the fraction of this router's slice
+    slice_share: FloatArray  # [slice, arc], as provisioned
     policer_share: FloatArray  # [slice, outgoing arc], in the order of find_outgoing_arcs
     safe_routing: Routing
     # During a migration: the second loaded deployment, and whether the router is prepared for it.
@@ -82,6 +83,12 @@ class RouterConfig:
     @property
     def slice_index(self) -> int:
         return int(self.network.site_slice[self.site])
+
+    @cached_property
+    def share(self) -> FloatArray:
+        """[arc], of this router's slice."""
+        share: FloatArray = self.slice_share[self.slice_index]
+        return share
 
 
 @dataclass(frozen=True, eq=False)
@@ -108,7 +115,7 @@ class Deployment:
             self.deployment_id,
             self.network,
             site,
-            self.share[self.network.site_slice[site]],
+            self.share,
             self.share[:, self.network.topology.find_outgoing_arcs(site)],
             self.safe_routings[site],
         )

@@ -73,6 +73,7 @@ class SiteConditions:
     down_links: tuple[int, ...]  # the router's own links that have no signal
     # The latest at effective_at_s, then those that arrive before the next conditions.
     readings: tuple[TrafficReading, ...] = ()
+    share_faults: tuple[str, ...] = ()  # the kinds of the events that affect its slice
 
     def get_reading(self, now_s: float) -> TrafficReading | None:
         """Return the latest reading that has arrived."""

@@ -24,7 +24,7 @@ class IntentKind(StrEnum):
     # Set while a command prepares to remove the link or site. Only other commands read them.
     LINK_PROPOSAL = "link_proposal"
     SITE_PROPOSAL = "site_proposal"
-    BALLOT = "ballot"  # its version names the only command that may write the next two kinds
+    BALLOT = "ballot"  # its version names the only command that may write the next kind
     DEPLOYMENT = "deployment"
     SHARE_MODE = "share_mode"
 
@@ -122,7 +122,6 @@ class OperationalState:
     boot_nonce: int = 0
     live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
     share_mode: ShareMode = ShareMode.STATIC  # in force
-    are_shares_settled: bool = True  # it grants what headends assume after the next step
     software_version: str = ""
 
 

@@ -10,7 +10,7 @@ from collections.abc import Hashable, Iterable
 from dataclasses import astuple, dataclass
 
 from geltrun.model.intent import Intent, IntentRecord
-from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement
+from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement, LoanRevocation
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -53,6 +53,11 @@ class LinkStateDatabase:
             self.link_state = self._compute_link_state()
         return merged
 
+    @property
+    def revoked_until_s(self) -> float:
+        entry = self.advertisements.get(LoanRevocation.key)
+        return entry.until_s if isinstance(entry, LoanRevocation) else -math.inf
+
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
         return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
@@ -63,6 +68,8 @@ class LinkStateDatabase:
             return False
         if isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
+        elif isinstance(advertisement, LoanRevocation):
+            is_valid = math.isfinite(advertisement.until_s)
         elif isinstance(advertisement, Generation):
             is_valid = (
                 0 <= advertisement.slice_index < self.topology.site_count

@@ -3,6 +3,7 @@
 import math
 from dataclasses import dataclass
 from enum import StrEnum
+from typing import ClassVar
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.intent import IntentRecord
@@ -38,7 +39,15 @@ class Generation:
         return "generation", self.slice_index
 
 
-Advertisement = LinkAdvertisement | IntentRecord | Generation
+@dataclass(frozen=True)
+class LoanRevocation:
+    """Ends every loan of shares that relies on a lease until ``until_s`` or earlier."""
+
+    until_s: float
+    key: ClassVar[str] = "loan_revocation"
+
+
+Advertisement = LinkAdvertisement | IntentRecord | Generation | LoanRevocation
 
 
 # The sequence of a router's first record.

@@ -21,8 +21,8 @@ LEASE_CYCLES = 4
 MAX_CLOCK_ERROR_FRACTION = 0.05
 # How late a router may leave an expired plan, as a fraction of the tolerated clock error.
 TIMER_LATENESS = 0.25
-SHARE_EPOCH_SCENARIO_S = 10.0
-SHARE_LEASE_EPOCHS = 4
+SHARE_READING_SCENARIO_S = 10.0
+SHARE_LEASE_READINGS = 4
 # Also in a run whose cycles are compressed, the lease outlasts a stall of a busy machine.
 MIN_SHARE_LEASE_S = 30.0
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
@@ -66,13 +66,13 @@ class ClusterSettings:
         return max(self.cycle_s / self.interval_s, MIN_REACTION_SCALE)
 
     @property
-    def share_epoch_s(self) -> float:
-        return SHARE_EPOCH_SCENARIO_S * self.reaction_scale
+    def share_reading_interval_s(self) -> float:
+        return SHARE_READING_SCENARIO_S * self.reaction_scale
 
     @property
     def share_lease_s(self) -> float:
         """How long a headend may use a granted share without a renewal."""
-        return max(SHARE_LEASE_EPOCHS * self.share_epoch_s, MIN_SHARE_LEASE_S)
+        return max(SHARE_LEASE_READINGS * self.share_reading_interval_s, MIN_SHARE_LEASE_S)
 
     def get_cycle(self, time_s: float) -> int:
         return math.floor(self.to_cycles(time_s))

@@ -1,7 +1,6 @@
-"""The values with which routers divide each arc among the slices. See ``router.shares``.
+"""The values with which slices lend each other their shares. See ``router.shares``.
 
 Every message carries state and not a delta, so it may be lost, repeated, reordered or superseded.
-During a migration, the sender's topology may have more or fewer sites and arcs than the receiver's.
 """
 
 import math
@@ -18,36 +17,49 @@ SHARE_UNIT_COUNT = 2**16 - 1
 
 
 class ShareMode(StrEnum):
-    """Routers in adjacent modes can coexist, so a cluster changes its mode one step at a time."""
+    STATIC = "static"  # every slice uses its provisioned shares, and routers send no share message
+    DYNAMIC = "dynamic"
 
-    STATIC = "static"  # headends use the provisioned shares, and ignore grants
-    TRANSITION = "transition"  # headends use grants, and owners grant the provisioned shares
-    DYNAMIC = "dynamic"  # headends use grants, and owners grant by the claims
+    @classmethod
+    def _missing_(cls, value: object) -> "ShareMode | None":
+        """Stores and logs of 0.3.0 can name a third mode, which had the provisioned shares."""
+        return cls.STATIC if value == "transition" else None
 
 
 @dataclass(frozen=True, eq=False)
 class RouterShares:
     """The shares in force at one router."""
 
-    # Its slice's share of each arc as uint16 units, 0 without a grant. Empty in mode STATIC.
+    # Its slice's share of each arc as uint16 units, 0 for the floor. Empty for static shares.
     granted_units: bytes
     policer_share: FloatArray  # [slice, outgoing arc]
-    expires_at_s: float = math.inf  # no later than the end of any grant's lease
-    has_unknown_grants: bool = False  # headends may hold grants from before a restart or clock step
+    expires_at_s: float = math.inf  # of the first loan that the router uses
+    has_unknown_grants: bool = False  # headends may still use loans from before its restart
+    ungranted_arc_count: int = 0  # the usable arcs for which it has no current grant
+
+
+def quantize_shares(share: FloatArray) -> IntArray:
+    return (np.minimum(share, 1.0) * SHARE_UNIT_COUNT).astype("<u2")
 
 
 def decode_granted_share(granted_units: bytes, arc_count: int) -> FloatArray:
     return resize_with_zeros(np.frombuffer(granted_units, "<u2") / SHARE_UNIT_COUNT, arc_count)
 
 
-class Grants(msgspec.Struct, frozen=True):
-    """The newest known grant of some owners. Both times are on the owner's clock."""
+class Records(msgspec.Struct, frozen=True):
+    """One grant or acknowledgment for each of some slices and owners. The message implies which.
 
-    owner: IntArray  # [owner], site index
-    issued_at_s: FloatArray  # [owner], the start of the lease
-    revised_at_s: FloatArray  # [owner], when the owner last reduced any share
-    arc: IntArray | None  # [entry], the owners' outgoing arcs; None for all arcs
-    share_units: IntArray  # [slice, entry], uint16; from a relay, only the receiver's slice
+    ============== ========= ================================ ============== ==============
+    kind           time_s[0] time_s[1]                        time_s[2]      share_units
+    ============== ========= ================================ ============== ==============
+    grant          issued    the owner's last reduction       the loan's end granted share
+    acknowledgment issued    no headend holds an older grant  the lease's end retained share
+    ============== ========= ================================ ============== ==============
+    """
+
+    time_s: FloatArray  # [3, slice, owner]
+    share_units: IntArray  # [slice, arc], uint16, of the owners' outgoing arcs
+    checksum: IntArray  # [slice, owner], uint64
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -58,38 +70,40 @@ class Message(msgspec.Struct, frozen=True, tag=True):
 class MemberReport(Message, frozen=True):
     """From a router to its slice's relay."""
 
-    rate_gbps: FloatArray | None  # [class, site], smoothed readings; None before the first
-    grants: Grants  # the sender's own
-    acknowledged_at_s: FloatArray  # [site], revised_at_s of the grant held from each owner
-    required_at_s: float  # the sender accepts only grants that were issued later
+    rate_gbps: FloatArray | None  # [class, site], smoothed readings; None without a recent one
+    grants: Records  # the sender's, to all slices
+    acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
+    required_at_s: float  # the sender waits for grants that are issued later
+    is_urgent: bool  # False for a renewal
 
 
 class RelayReport(Message, frozen=True):
     """From a relay to each relay."""
 
-    grants: Grants  # of the sender's members
-    acknowledged_at_s: FloatArray  # [site], the minimum over all routers of the sender's slice
+    grants: Records  # of the sender's members, to the receiver's slice
+    acknowledgments: Records  # of the sender's slice, to the receiver's members
     required_at_s: float  # the latest known
+    is_urgent: bool
 
 
 class SliceClaims(Message, frozen=True):
     """From a relay to each relay: one round of the price iteration."""
 
     round_index: int
-    claim_root: FloatArray  # [class, arc], the square root of Gbps, which fits float16
+    # [class + 1, arc]: the claims, then the retained load. The square root of Gbps fits float16.
+    load_root: FloatArray
     price: FloatArray  # [arc], float32; empty in most rounds
-    claimant_count: int  # the routers whose traffic the prices reflect
-    member_count: int  # the routers whose traffic the claims cover
     publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
 
 
 class RelayUpdate(Message, frozen=True):
     """From a relay to each of its members."""
 
-    grants: Grants  # of all owners
-    acknowledged_at_s: FloatArray  # [slice], of the receiver's grants
+    grants: Records  # of all owners, to the receiver's slice
+    acknowledgments: Records  # of all slices, to the receiver
     required_at_s: float
     claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
 
 
 ShareMessage = MemberReport | RelayReport | SliceClaims | RelayUpdate
+Envelope = tuple[int, ShareMessage]  # with the receiver's site

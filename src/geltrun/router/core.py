@@ -16,7 +16,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 
 from geltrun.model import events
-from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import IntentWrite, OperationalState
@@ -45,8 +45,7 @@ from geltrun.router.forwarding import Forwarding
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery, StoreState
-from geltrun.router.shares.agent import ShareConditions
-from geltrun.router.shares.monitor import GrantMonitor
+from geltrun.router.shares.agent import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_plan
 
@@ -92,7 +91,7 @@ class Router:
         self.forwarding_config = migration.build_forwarding_config(config)
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_policer_share: FloatArray = np.zeros(0)
-        self._grant_monitor = GrantMonitor(log)
+        self._logged_grants: tuple[ShareMode, int] | None = None
         self._logged_down_links: frozenset[int] = frozenset()
         self._must_erase = False
         self._awaits_shares = False
@@ -110,9 +109,7 @@ class Router:
             filter(None, [*self._record.intent, self._record.generation])
         )
         self._database = self.synchronizer.database
-        self._intent = IntentReplica(
-            config, self._database, self._record.intent, load_config, log, settings.share_mode
-        )
+        self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
         self._follow_intent()
         self._advance_recovery()
         self.forwarding = Forwarding(self.config, settings, log, self._database.link_state)
@@ -196,7 +193,10 @@ class Router:
 
     def clear_shares(self) -> None:
         """Admit nothing until the next ``set_shares``, and police at the provisioned shares."""
-        self.shares, self._awaits_shares = RouterShares(b"", self._get_policer_share()), True
+        self.shares, self._awaits_shares = (
+            RouterShares(b"", self.forwarding_config.policer_share),
+            True,
+        )
 
     def set_shares(self, shares: RouterShares, now_s: float) -> None:
         if shares is not self.shares:
@@ -211,13 +211,17 @@ class Router:
         if self._awaits_shares:
             self._awaits_shares = False
             self._merge_link_state()
-        self._grant_monitor.log_changes(self.get_share_conditions(), shares.granted_units, now_s)
+        if (grants := (self.share_mode, shares.ungranted_arc_count)) != self._logged_grants:
+            self._logged_grants = grants
+            self._log(events.GrantsChanged(now_s, *grants))
 
-    def get_share_conditions(self) -> ShareConditions:
-        database, intent = self._database, self._database.intent
-        mode = intent.share_mode or self._settings.share_mode
-        return ShareConditions(
-            self.config, database.link_state, mode, self.is_caught_up, intent.frozen_slices
+    @property
+    def share_mode(self) -> ShareMode:
+        return self._database.intent.share_mode or self._settings.share_mode
+
+    def get_share_inputs(self) -> ShareInputs:
+        return ShareInputs.from_database(
+            self.config, self._settings, self._database, self.is_caught_up
         )
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
@@ -319,7 +323,7 @@ class Router:
             live_neighbours=frozenset(
                 site for site, links in bundles if links - synchronizer.down_links
             ),
-            share_mode=self.get_share_conditions().mode,
+            share_mode=self.share_mode,
             software_version=SOFTWARE_VERSION,
         )
 
@@ -331,13 +335,6 @@ class Router:
             generation=self._generation,
         )
         return PendingWrite(request, record, encode_value(record))
-
-    def _get_policer_share(self) -> FloatArray:
-        """Only static shares can police at the larger share of a migration's two deployments."""
-        share = self.forwarding_config.policer_share
-        if self.get_share_conditions().mode is ShareMode.STATIC:
-            return share
-        return resize_with_zeros(self.config.policer_share, share.shape[1])
 
     def _follow_intent(self) -> bool:
         """Return whether the configuration has changed."""

@@ -9,6 +9,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
+from geltrun.model.shares import ShareMessage
 from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.streams import ForwardingClient
 
@@ -58,6 +59,10 @@ class DataPlane:
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Take links that have just failed anywhere in the network, in bundles that remain up."""
+
+    def filter_share_message(self, message: ShareMessage) -> ShareMessage | None:
+        """Return what passes of a share message to or from this router."""
+        return message
 
     def get_causal_context(self, sites: Sequence[int] | None = None) -> bytes:
         """Return a token to send with a message that lets other traffic replace that of ``sites``.

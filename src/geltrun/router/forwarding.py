@@ -24,7 +24,7 @@ from geltrun.model.shares import decode_granted_share
 from geltrun.router import migration
 from geltrun.router.headend import fit_policies
 from geltrun.router.lease import RouterRecord
-from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 # A headend needs this long to measure a change of its offered rates and to reprogram its policers.
 METERING_DELAY_SCENARIO_S = 1.0
@@ -159,7 +159,7 @@ class Forwarding:
         if self._granted_units:
             granted_share = decode_granted_share(self._granted_units, len(share))
             granted_share *= self._now_s < self._grants_expire_at_s
-            share = np.maximum(granted_share, FLOOR_FRACTION * share)
+            share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
         self.allowance = migration.rescale_allowance(routing.allowance, self._config.share, share)
         if not self._admits_traffic:
             self.allowance = NO_ALLOWANCE

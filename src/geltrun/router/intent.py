@@ -16,13 +16,11 @@ from geltrun.model.errors import InputError
 from geltrun.model.intent import (
     BALLOT_KEY,
     DEPLOYMENT_KEY,
-    SHARE_MODE_KEY,
     IntentRecord,
     IntentWrite,
 )
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.migration import Selection, Step
-from geltrun.model.shares import ShareMode
 
 RETRY_DELAY_S = 1.0  # after a failed write or a failed load
 # For a record to reach every router, or for the links of one that is paused to go down.
@@ -46,7 +44,6 @@ class IntentReplica:
         saved_records: tuple[IntentRecord, ...],
         load_config: LoadConfig,
         log: events.EventSink,
-        share_mode: ShareMode,
     ) -> None:
         self._database = database
         self._load_config = load_config
@@ -56,8 +53,7 @@ class IntentReplica:
         self.selection = Selection(config.deployment_id, other_id, config.is_prepared)  # loaded
         self.load_at_s = math.inf  # finite while the selected deployments fail to load
         self.settle_at_s = math.inf
-        self._default_share_mode = share_mode
-        self._followed: tuple[Selection, ShareMode] | None = None
+        self._followed: Selection | None = None
         self._save_at_s = math.inf
         self._logged_flags: tuple[frozenset[int], ...] = (frozenset(),) * 3
 
@@ -79,8 +75,7 @@ class IntentReplica:
             is_current = ballot == IntentRecord(BALLOT_KEY, record.version._replace(step=0))
             return is_current and write.boot_nonce == boot_nonce
 
-        fenced_keys = DEPLOYMENT_KEY, SHARE_MODE_KEY
-        return [each for each in write.records if each.key not in fenced_keys or has_ballot(each)]
+        return [each for each in write.records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
 
     def follow_selection(self, config: RouterConfig, now_s: float) -> RouterConfig:
         """Return the configuration that the records select, or ``config`` if that fails to load."""
@@ -105,11 +100,8 @@ class IntentReplica:
 
         Only routers that are one step apart can coexist, and others may have missed the same one.
         """
-        mode = self._database.intent.share_mode or self._default_share_mode
-        previous_selection, previous_mode = self._followed or (self.selection, mode)
-        self._followed = self.selection, mode
-        has_skipped_mode = {previous_mode, mode} == {ShareMode.STATIC, ShareMode.DYNAMIC}
-        if has_skipped_mode or not _is_within_one_step(previous_selection, self.selection):
+        previous_selection, self._followed = self._followed or self.selection, self.selection
+        if not _is_within_one_step(previous_selection, self.selection):
             self.settle_at_s = now_s + FLOODING_TIME_S
         elif now_s >= self.settle_at_s:
             self.settle_at_s = math.inf

@@ -132,7 +132,7 @@ class RouterRuntime:
         await self._is_synchronized.wait()
 
     def get_operational_state(self) -> OperationalState:
-        return self._sequencer.get_operational_state()
+        return self._core.get_operational_state()
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
@@ -151,8 +151,9 @@ class RouterRuntime:
         """The timer task acts on it, so that messages which arrive together cost one refit."""
         if causal_context:
             self.data_plane.merge_causal_context(causal_context)
-        self._share_messages.append(message)
-        self._deadline_moved.set()
+        if self.data_plane.filter_share_message(message):
+            self._share_messages.append(message)
+            self._deadline_moved.set()
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
@@ -309,7 +310,8 @@ class RouterRuntime:
             causal_context = self.data_plane.get_causal_context()
             for receiver, message in output.envelopes:
                 moves_capacity = not isinstance(message, SliceClaims)
-                self._send_share_message(receiver, message, causal_context * moves_capacity)
+                if passed := self.data_plane.filter_share_message(message):
+                    self._send_share_message(receiver, passed, causal_context * moves_capacity)
         if output.status:
             self._push_status(output.status, now_s)
         self._reschedule_timers()

@@ -13,20 +13,18 @@ import math
 import operator
 from collections import deque
 from collections.abc import Callable
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
-from geltrun.model.intent import OperationalState
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import ShareMessage
+from geltrun.model.shares import Envelope, ShareMessage
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
-from geltrun.router.shares.agent import ShareAgent, ShareCheckpoint
-from geltrun.router.shares.relay import Envelope
+from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
@@ -48,7 +46,6 @@ class Output:
     record: bytes | None  # to save; the adapter then calls ``finish_write``
     status: RouterStatus | None  # to push to the watchers
     envelopes: list[Envelope]  # to send once the data plane has the router's state
-    share_checkpoint: ShareCheckpoint | None  # to keep before the envelopes are sent
 
 
 @dataclass(frozen=True)
@@ -66,11 +63,8 @@ class Sequencer:
         log: events.EventSink,
         clock: NodeClock,
         has_share_agent: bool = True,
-        share_checkpoint: ShareCheckpoint | None = None,
     ) -> None:
         """Without a share agent, the adapter sets the router's shares."""
-        self._envelopes: list[Envelope] = []
-        self._share_checkpoint = share_checkpoint
         self._router = router
         self._settings = settings
         self._log = log
@@ -128,10 +122,6 @@ class Sequencer:
         if self.share_agent:
             self.share_agent.record_reading(reading_gbps, now_s)
 
-    def get_operational_state(self) -> OperationalState:
-        is_settled = self.share_agent is None or self.share_agent.is_settled
-        return replace(self._router.get_operational_state(), are_shares_settled=is_settled)
-
     def finish_write(self, is_durable: bool, now_s: float) -> None:
         assert self._write, "advance has returned a record"
         (pending, send_reply), self._write = self._write, None
@@ -150,42 +140,35 @@ class Sequencer:
             record = self._write[0].record if self._write else None
         self._release_replies(now_s)
         self._advance_shares(now_s)
-        envelopes, self._envelopes = self._envelopes, []
-        return Output(record, self._take_status(), envelopes, self._share_checkpoint)
+        envelopes: list[Envelope] = []
+        if agent := self.share_agent:
+            envelopes = agent.run_protocol(now_s)
+            self._router.set_shares(agent.shares, now_s)
+        return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
         deadlines_s = [-math.inf if self._router.synchronizer.correction_s else self._overdue_at_s]
         if self.share_agent:
-            deadlines_s.append(
-                -math.inf if self._envelopes else self.share_agent.get_next_deadline()
-            )
+            deadlines_s.append(self.share_agent.get_next_deadline())
         return min([self._router.get_next_deadline(), *deadlines_s])
 
     def _start_share_agent(self, now_s: float) -> None:
-        self.share_agent = ShareAgent(
-            self._router.get_share_conditions(),
-            self._settings,
-            now_s,
-            self._router.is_first_start,
-            self._router.shares.policer_share,
-            self._share_checkpoint,
-        )
+        inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
+        self.share_agent = ShareAgent(inputs, self._settings, now_s, is_first_start)
         if self._reading_gbps is not None:
             self.share_agent.record_reading(self._reading_gbps, now_s)
 
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""
         if self._has_share_agent and self._router.synchronizer.is_starting:
-            if self.share_agent:
-                self._share_checkpoint = None  # its leases were timed on a wrong clock
             self.share_agent = None
             self._router.clear_shares()
         elif self._has_share_agent and not self.share_agent:
             self._start_share_agent(now_s)
         if agent := self.share_agent:
-            if envelopes := agent.advance(self._router.get_share_conditions(), now_s):
-                self._envelopes += envelopes
-                self._share_checkpoint = agent.checkpoint
+            if revocations := agent.take_revocations(now_s):
+                self._router.receive_advertisements(revocations, now_s)
+            agent.update_inputs(self._router.get_share_inputs(), now_s)
             self._router.set_shares(agent.shares, now_s)
 
     def _begin_write(self, now_s: float) -> tuple[PendingWrite, SendReply | None] | None:

@@ -57,7 +57,9 @@ class LiveTraffic:
     def build_conditions(self, site: int) -> SiteConditions:
         """A router reads its traffic once per share epoch, so it gets one poll several times."""
         reading_gbps = np.where(self._is_held[site], np.nan, self.offered_gbps[site])
-        count = min(math.ceil(self._poll_s / self._settings.share_epoch_s), MAX_READINGS_PER_POLL)
+        count = min(
+            math.ceil(self._poll_s / self._settings.share_reading_interval_s), MAX_READINGS_PER_POLL
+        )
         readings = tuple(
             TrafficReading(self.polled_at_s + self._poll_s * index / count, reading_gbps)
             for index in range(count)

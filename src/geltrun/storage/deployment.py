@@ -111,7 +111,7 @@ def read_router_config(directory: Path, site: int) -> RouterConfig:
         reader.manifest.deployment_id,
         network,
         site,
-        reader.read_part(f"share-{network.site_slice[site]}", FloatArray),
+        np.array([reader.read_part(f"share-{i}", FloatArray) for i in range(network.slice_count)]),
         router_part.policer_share,
         router_part.safe_routing,
     )

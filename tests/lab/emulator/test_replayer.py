@@ -22,7 +22,7 @@ def test_a_router_is_told_its_own_traffic_and_the_signal_of_its_own_links():
     )
     scenario = Scenario(topology, traffic, traffic, faults=faults)
     settings = ClusterSettings(epoch_s=100, cycle_s=10)
-    schedule = ConditionSchedule(scenario, settings, [0])
+    schedule = ConditionSchedule(scenario, settings, [0], 0)
     conditions = [each for cycle in range(-1, 3) for each in schedule.list_conditions(0, cycle)]
     assert [each.effective_at_s for each in conditions] == [90, 100, 110, 120]
     assert [each.offered_gbps.sum() for each in conditions] == [1, 1, 2, 2]
@@ -34,7 +34,7 @@ def test_conditions_change_at_each_row_and_fault_and_carry_the_readings():
     traffic = TrafficSeries(np.int32([0]), np.int32([1]), np.array([[1], [2.0]]), 0, 150)
     faults = (Fault(FaultKind.LINK_DOWN, 0, 0, 1, offset_s=60),)
     scenario = Scenario(topology, traffic, traffic, faults=faults, rows_per_cycle=2)
-    schedule = ConditionSchedule(scenario, ClusterSettings(epoch_s=100, cycle_s=10), [0])
+    schedule = ConditionSchedule(scenario, ClusterSettings(epoch_s=100, cycle_s=10), [0], 0)
     conditions = [
         decode_conditions(encode_conditions(each), topology, 0)
         for each in schedule.list_conditions(0, 0)

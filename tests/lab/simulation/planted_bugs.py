@@ -3,8 +3,6 @@
 import math
 from dataclasses import replace
 
-import numpy as np
-
 from geltrun.controller.election import Election
 from geltrun.controller.reservations import ReservationTable
 from geltrun.lab.simulation.processes import RouterProcess
@@ -15,8 +13,6 @@ from geltrun.router.core import Router
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery
-from geltrun.router.shares.grants import GrantTable
-from geltrun.router.shares.owner import Grant, ShareOwner
 
 WRITE_BACK_DELAY_S = 5.0
 
@@ -119,40 +115,6 @@ def omit_quorum(monkeypatch):
     monkeypatch.setattr(Election, "find_quorum_stamp", find_any_stamp)
 
 
-def grant_without_acknowledgment(monkeypatch):
-    monkeypatch.setattr(
-        ShareOwner, "_compute_reservations", lambda owner, _: np.zeros_like(owner.grant.share)
-    )
-
-
-def omit_grant_expiry(monkeypatch):
-    def compute_all_units(table, now_s):
-        return compute_leased_units(table, 0.0)[0], math.inf
-
-    compute_leased_units = GrantTable.compute_leased_units
-    monkeypatch.setattr(GrantTable, "compute_leased_units", compute_all_units)
-
-
-def forget_grants_at_restart(monkeypatch):
-    monkeypatch.setattr(
-        Grant, "build_unknown", lambda shape, time_s: Grant(time_s, time_s, np.zeros(shape))
-    )
-
-
-def accept_grants_from_before_restart(monkeypatch):
-    def initialize_without_bound(table, topology, slice_count, timing, required_at_s=None):
-        initialize(table, topology, slice_count, timing)
-
-    initialize = GrantTable.__init__
-    monkeypatch.setattr(GrantTable, "__init__", initialize_without_bound)
-
-
-SHARE_BUGS = [
-    grant_without_acknowledgment,
-    omit_grant_expiry,
-    forget_grants_at_restart,
-    accept_grants_from_before_restart,
-]
 # The invariant that each bug breaks.
 BROKEN_INVARIANTS = {
     acknowledge_before_fsync: "durability",

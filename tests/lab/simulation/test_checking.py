@@ -17,6 +17,7 @@ from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.lab.simulation import planted_bugs
+from tests.router.shares.planted_bugs import SHARE_BUGS
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
 # In the first few, `omit_bridge` overloads a link, which few schedules do.
@@ -166,16 +167,20 @@ class ShareFaultSchedule(DynamicShareSchedule):
     def run(self):
         self.environment.is_healed, self._fault_cycle_count = True, 4
         for kind, start_fault in self._list_faults().items():
-            if kind in ("share_owner_restart", "share_replay"):
+            if kind.startswith(("share_", "relay_")):
                 self._schedule_fault(kind, start_fault)
         self.cluster.start_nodes()
         self.cluster.run_until(self.cluster.settings.get_cycle_start(5))
 
 
-@pytest.mark.parametrize("plant_bug", planted_bugs.SHARE_BUGS)
+@pytest.mark.parametrize("plant_bug", SHARE_BUGS)
 def test_random_schedules_detect_a_bug_in_the_share_protocol(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
-    seeds = (s for s in range(200) if find_broken_invariant(s, ShareFaultSchedule) == "division")
+    seeds = (
+        s
+        for s in range(200)
+        if find_broken_invariant(s, ShareFaultSchedule) in ("division", "capacity")
+    )
     seed = next(seeds)
     monkeypatch.undo()
     assert find_broken_invariant(seed, ShareFaultSchedule) is None

@@ -17,7 +17,7 @@ from geltrun.model.messages import Fence
 from geltrun.model.migration import Step
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.ballot import change_share_mode
+from geltrun.ops.operations.commands import change_share_mode
 from geltrun.router.intent import IntentReplica
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery
@@ -120,11 +120,10 @@ def test_no_grant_of_the_previous_deployment_is_used_after_a_switch_to_dynamic_s
     assert not run_command(
         migrate_slices(cluster.deployment, Step, "contended", [0, 1], Version(1))
     )
-    site_slice = cluster.deployment.network.site_slice.tolist()
-    run_command(change_share_mode(site_slice, ShareMode.DYNAMIC, Version(2)))
+    run_command(change_share_mode(cluster.routers, ShareMode.DYNAMIC, Version(2)))
     del cluster.environment.draw_share_delays
     cluster.run_until(cluster.scheduler.now_s + SETTINGS.cycle_s)
-    assert not run_command(change_share_mode(site_slice, ShareMode.DYNAMIC, Version(3)))
+    assert not run_command(change_share_mode(cluster.routers, ShareMode.DYNAMIC, Version(3)))
 
 
 def restart_with_record(cluster, record):

@@ -22,10 +22,9 @@ from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.ballot import (
     Ballot,
     apply_migration_step,
-    change_share_mode,
     check_step,
 )
-from geltrun.ops.operations.commands import wait_for_routers
+from geltrun.ops.operations.commands import change_share_mode, wait_for_routers
 from geltrun.router.intent import IntentReplica
 from tests.intent_writes import build_write
 
@@ -87,7 +86,9 @@ def migrate_cluster(cluster, target_id="reversed"):
 
 def switch_shares(cluster, mode):
     site_slice = cluster.deployment.network.site_slice.tolist()
-    return run_command(cluster, change_share_mode(site_slice, mode, create_version(cluster)))
+    return run_command(
+        cluster, change_share_mode(range(len(site_slice)), mode, create_version(cluster))
+    )
 
 
 def read_disks(cluster, sites):
@@ -117,7 +118,7 @@ def restart_controller(cluster, index=0):
 
 
 def list_states(cluster):
-    return [router.sequencer.get_operational_state() for router in cluster.routers.values()]
+    return [router.core.get_operational_state() for router in cluster.routers.values()]
 
 
 def get_allowances(cluster):
@@ -125,12 +126,6 @@ def get_allowances(cluster):
     return np.array(
         [cluster.routers[site].core.allowance.to_dense(arc_count) for site in EDGE_SITES]
     )
-
-
-def patch_state(monkeypatch, cluster, site, **fields):
-    sequencer = cluster.routers[site].sequencer
-    get_state = sequencer.get_operational_state
-    monkeypatch.setattr(sequencer, "get_operational_state", lambda: replace(get_state(), **fields))
 
 
 @pytest.mark.parametrize("has_store", [True, False])
@@ -200,7 +195,7 @@ def race_commit_with_finish(cluster):
         selections = list(ballot.selections)
         for index in slices:
             selections[index] = selections[index].apply_step(step, target_id)
-        steps.append(ballot.write_step(tuple(selections), ballot.share_mode))
+        steps.append(ballot.write_step(tuple(selections)))
     outcomes = cluster.start_command(steps[0], {}, unreachable_sites=EDGE_SITES)
     cluster.start_command(steps[1], {}, unreachable_sites=[0, 1])
     cluster.finish_commands()
@@ -426,23 +421,13 @@ def test_migration_skips_only_a_router_that_is_drained_and_switched_off(cluster)
     assert {state.selection for state in list_states(cluster)} == {Selection("reversed")}
 
 
-def test_shares_become_static_only_once_every_router_has_settled(cluster, monkeypatch):
+def test_shares_become_static_while_a_router_is_down_and_it_follows_on_its_return(cluster):
     assert not switch_shares(cluster, ShareMode.DYNAMIC)
-    with monkeypatch.context() as patch:
-        patch_state(patch, cluster, 3, are_shares_settled=False)
-        assert "router-3" in switch_shares(cluster, ShareMode.STATIC)
-    assert {state.share_mode for state in list_states(cluster)} == {ShareMode.TRANSITION}
-    assert "unfinished" in run_steps(cluster, [Step.PREPARE])
+    stop_router(cluster, 3)
     assert not switch_shares(cluster, ShareMode.STATIC)
+    cluster.start_router(3)
+    cluster.run_until(cluster.scheduler.now_s + 1)
     assert {state.share_mode for state in list_states(cluster)} == {ShareMode.STATIC}
-
-
-def test_commit_waits_for_settled_shares(cluster, monkeypatch):
-    assert not switch_shares(cluster, ShareMode.DYNAMIC)
-    patch_state(monkeypatch, cluster, 3, are_shares_settled=False)
-    assert "router-3" in run_steps(cluster, [Step.PREPARE, Step.COMMIT])
-    assert {state.selection.active_id for state in list_states(cluster)} == {"contended"}
-    assert "finish the migration" in switch_shares(cluster, ShareMode.STATIC)
 
 
 def test_shares_stay_static_unless_every_router_responds(cluster):

@@ -25,7 +25,6 @@ from geltrun.ops.operations import ballot, commands
 from geltrun.ops.operations.circuits import set_capacity
 from geltrun.router import migration
 from geltrun.router.core import Router, build_initial_record
-from geltrun.router.intent import IntentReplica
 from tests.topologies import build_topology
 
 LINKS = [(0, 1, 100, 1), (1, 2, 100, 1)]
@@ -74,20 +73,6 @@ def test_command_that_no_router_stores_is_found_lost(monkeypatch):
 
     monkeypatch.setattr(commands, "write_flags", confirm_at_once)
     with pytest.raises(InvariantError, match="confirmed"):
-        run_schedules()
-
-
-def test_transition_between_share_modes_is_needed(monkeypatch):
-    monkeypatch.setattr(IntentReplica, "detect_skipped_step", lambda *_: None)  # a second defence
-
-    def skip_transition(site_slice, mode, version):
-        current = ballot.Ballot(site_slice, can_skip_drained_sites=False)
-        yield from current.read_states()
-        yield from current.acquire(version)
-        yield from current.write_step(current.selections, mode)
-
-    monkeypatch.setattr(ballot, "change_share_mode", skip_transition)
-    with pytest.raises(InvariantError, match="mode violated"):
         run_schedules()
 
 

@@ -6,11 +6,12 @@ import numpy as np
 import pytest
 from msgspec import structs
 
+from checking.relay_bugs import RELAY_BUGS
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
-from geltrun.model.events import ClockStepped, RolloutFinished
+from geltrun.model.events import RolloutFinished
 from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -23,11 +24,12 @@ from geltrun.model.shares import (
 from geltrun.model.traffic import TrafficSeries
 from geltrun.protocols.rpc.share_messages import decode_share_message
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.shares.claims import ClaimModel
 from tests.topologies import build_topology
 
 TOPOLOGY = build_topology([(site, (site + 1) % 6, 100, 10) for site in range(6)])
-STEP_AT_S = 60.0
-RELAYS = {0, 1}  # all sites are equally central
+STEP_AT_S, RETURN_AT_S = 60.0, 240.0
+LOAN_AT_S = 113.0  # slice 0 is borrowing by then
 
 
 def build_traffic(rows):
@@ -45,7 +47,7 @@ def provision_ring():
 class Ring(Environment):
     def __init__(self, is_lost=lambda receiver, message: False):
         self.is_lost, self.events, self.messages = is_lost, [], {}
-        traffic = build_traffic([[40, 40]] * 2 + [[10, 150]] * 8)
+        traffic = build_traffic([[40, 40]] * 2 + [[10, 150]] * 6 + [[80, 150]] * 2)
         telemetry = TelemetrySettings(peak_read_loss=0.0)
         scenario = Scenario(TOPOLOGY, traffic, traffic, 2, telemetry=telemetry, rows_per_cycle=10)
         self.cluster = SimulatedCluster(
@@ -84,98 +86,125 @@ class Ring(Environment):
         return sum(name == "controller-0" and e.planned_at_s > since_s for name, e in rollouts)
 
 
-def test_shares_and_plans_follow_a_step_within_20_seconds():
+def start_loan(is_lost=lambda receiver, message: False):
+    """``is_lost`` applies from ``LOAN_AT_S`` on."""
+    ring = Ring(lambda receiver, each: each.sent_at_s >= LOAN_AT_S and is_lost(receiver, each))
+    ring.run_until(LOAN_AT_S)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+    return ring
+
+
+def restart_router(ring, site):
+    ring.cluster.stop_router(site)
+    ring.cluster.start_router(site)
+
+
+def has_provisioned_shares(ring, site):
+    return np.allclose(ring.get_granted_share(site), provision_ring().share[site % 2], atol=1e-4)
+
+
+def test_a_slice_lends_what_it_has_not_needed_for_three_readings():
     ring = Ring()
-    ring.run_until(STEP_AT_S + 5)
-    assert ring.get_admitted_gbps(2) < 110
-    ring.run_until(STEP_AT_S + 20)
+    ring.run_until(STEP_AT_S + 25)
+    assert ring.get_granted_share(1)[4] > 0.2
+    ring.run_until(STEP_AT_S + 40)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
+
+
+def test_a_loan_returns_within_three_seconds_of_the_lenders_reading():
+    ring = start_loan()
+    ring.run_until(RETURN_AT_S + 10)
+    assert ring.get_admitted_gbps(1) < 80
+    ring.run_until(RETURN_AT_S + 14)
+    assert ring.get_admitted_gbps(1) == pytest.approx(80)
 
 
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():
     ring = Ring(lambda _, message: isinstance(message, SliceClaims))
     ring.run_until(200)
-    assert ring.get_granted_share(2) == pytest.approx(provision_ring().share[0], abs=1e-4)
+    assert has_provisioned_shares(ring, 1)
+    assert ring.cluster.routers[1].core.shares.ungranted_arc_count == 0
 
 
-def test_grants_reach_every_router_if_only_the_relays_cannot_reach_each_other():
-    ring = Ring(lambda receiver, message: {receiver, message.sender} == RELAYS)
-    for time_s in range(10, 200):
+def test_in_an_outage_loans_expire_to_the_provisioned_shares_and_resume_after_it():
+    ring = start_loan(lambda _, message: message.sent_at_s < 200)
+    min_share = np.minimum(ring.get_granted_share(2), provision_ring().share[0]) - 1e-4
+    for time_s in range(114, 170):
         ring.run_until(time_s)
-        assert all(ring.get_granted_share(site).all() for site in range(6)), time_s
-
-
-@pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
-def test_a_restarted_process_keeps_its_grants_while_another_router_is_down(site):
-    ring = Ring()
-    ring.run_until(50)
-    ring.cluster.stop_router(5)
-    ring.run_until(153)
-    expected = [ring.get_granted_share(each) for each in range(5)]
-    ring.cluster.stop_router(site)
-    ring.cluster.start_router(site)
-    for time_s in 153.2, 156, 170:
-        ring.run_until(time_s)
-        for each in range(5):
-            assert np.array_equal(ring.get_granted_share(each) > 0, expected[each] > 0)
-
-
-@pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
-def test_a_router_regains_its_shares_within_five_seconds_of_a_power_loss(site):
-    ring = Ring()
-    ring.run_until(103)
-    ring.cluster.stop_router(site)
-    ring.cluster.share_network.checkpoints.clear()
-    ring.cluster.start_router(site)
-    ring.run_until(108)
+        assert (ring.get_granted_share(2) >= min_share).all(), time_s
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+    ring.run_until(220)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
-@pytest.mark.parametrize("is_restart", [True, False], ids=["restart", "clock_step"])
-def test_an_owner_that_forgot_its_grants_polices_at_the_shares_in_force(is_restart):
-    ring = Ring(lambda receiver, message: receiver == 5 and message.sent_at_s > 103)
-    ring.run_until(103)
-    expected = ring.cluster.routers[2].core.shares.policer_share
-    if is_restart:
-        ring.cluster.stop_router(2)
-        ring.cluster.share_network.checkpoints.clear()
-        ring.cluster.start_router(2)
-        expected = provision_ring().share[:, TOPOLOGY.find_outgoing_arcs(2)]
-    else:
-        ring.cluster.routers[2].clock.correct_offset(20.0)
-        ring.cluster.routers[2].synchronizer.correction_s = -20.0
-        ring.cluster.routers[2].run_step(lambda _: None)
-    ring.run_until(110)
-    shares = ring.cluster.routers[2].core.shares
-    assert shares.has_unknown_grants
-    assert shares.policer_share == pytest.approx(expected)
+def test_a_router_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor():
+    ring = start_loan(lambda *_: True)
+    restart_router(ring, 1)
+    ring.run_until(LOAN_AT_S + 4)
+    assert not ring.get_granted_share(1).any()
+    ring.run_until(LOAN_AT_S + 6.5)
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 
-@pytest.mark.parametrize("step_s", [20.0, -30.0])
-def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_s):
-    ring = Ring(lambda receiver, message: receiver == 5 and message.sent_at_s > 103)
-    ring.run_until(103)
-    arcs = TOPOLOGY.find_outgoing_arcs(2)
-    expected = [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)]
-    ring.cluster.routers[2].step_clock(step_s)
-    ring.run_until(106)
-    ring.cluster.routers[2].step_clock(-step_s)
-    for time_s in range(107, 145):
-        ring.run_until(time_s)
-        assert [ring.get_granted_share(site)[arcs].tolist() for site in (0, 1)] == expected, time_s
-    assert not any(isinstance(event, ClockStepped) for _, event in ring.events)
+@pytest.mark.parametrize("down_sites", [[], [5]], ids=["alone", "another is down"])
+@pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
+def test_a_restarted_router_has_grants_within_five_seconds_and_revokes_nothing(site, down_sites):
+    ring = start_loan()
+    for each in down_sites:
+        ring.cluster.stop_router(each)
+    ring.run_until(153)
+    restart_router(ring, site)
+    ring.run_until(158)
+    assert ring.cluster.routers[site].core.shares.ungranted_arc_count == 0
+    assert ring.cluster.routers[1].synchronizer.database.revoked_until_s == -np.inf
 
 
-def test_a_router_without_share_messages_holds_its_slice_back_for_one_lease_only():
-    def is_lost(receiver, message):
-        return 5 in (receiver, message.sender) and message.sent_at_s > STEP_AT_S
-
-    ring = Ring(is_lost)
-    ring.run_until(STEP_AT_S + 30)
-    assert ring.get_granted_share(2)[4] < 0.65
-    ring.run_until(STEP_AT_S + 80)
+def test_a_dead_router_does_not_keep_its_slice_from_lending():
+    ring = Ring()
+    ring.run_until(STEP_AT_S + 25)
+    ring.cluster.stop_router(5)
+    ring.run_until(STEP_AT_S + 36)
     assert ring.get_granted_share(2)[4] > 0.8
-    assert not ring.get_granted_share(5).any()
+
+
+def test_a_minority_does_not_lend_the_shares_of_the_routers_that_it_has_lost():
+    ring = start_loan()
+    for link in 1, 3:
+        ring.cluster.link_layer.set_link_failure(link, True)
+    ring.run_until(LOAN_AT_S + 60)
+    assert ring.get_granted_share(2)[4] == pytest.approx(provision_ring().share[0, 4], abs=1e-4)
+
+
+def test_a_slice_with_a_router_that_gets_no_share_messages_lends_nothing():
+    ring = start_loan(lambda receiver, _: receiver == 5)
+    ring.run_until(LOAN_AT_S + 60)
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+
+
+def test_an_exception_in_pricing_returns_the_slice_to_its_provisioned_shares(monkeypatch):
+    ring = start_loan()
+    with monkeypatch.context() as patch:
+        patch.setattr(ClaimModel, "compute_claims", lambda *_: 1 / 0)
+        ring.run_until(LOAN_AT_S + 15)
+    assert has_provisioned_shares(ring, 1)
+    ring.run_until(LOAN_AT_S + 80)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+@pytest.mark.parametrize("name", RELAY_BUGS)
+def test_a_lender_regains_its_shares_whatever_bug_the_borrowers_relay_has(name):
+    def send_with_bug(envelopes):
+        is_faulty = envelopes and envelopes[0][1].sender == 0
+        send_messages(RELAY_BUGS[name](envelopes) if is_faulty else envelopes)
+
+    ring = start_loan()
+    send_messages = ring.cluster.share_network.send_messages
+    ring.cluster.share_network.send_messages = send_with_bug
+    for time_s in range(120, int(RETURN_AT_S), 10):
+        ring.run_until(time_s)
+        assert ring.get_admitted_gbps(1) == pytest.approx(10), time_s
+    ring.run_until(RETURN_AT_S + 25)
+    assert ring.get_admitted_gbps(1) == pytest.approx(80)
 
 
 def test_a_heal_causes_at_most_two_replans():
@@ -203,7 +232,7 @@ def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():
         (MemberReport, "sender", 99),
         (MemberReport, "rate_gbps", np.full((1, 6), np.nan)),
         (SliceClaims, "price", np.zeros((2, 2))),
-        (RelayUpdate, "acknowledged_at_s", np.zeros(3)),
+        (RelayUpdate, "acknowledgments", ring.messages[RelayUpdate][1].grants),
     ]:
         with pytest.raises(InputError, match=name):
             decode_message(*ring.messages[message_type], **{name: value})
@@ -221,10 +250,3 @@ def test_shares_converge_after_lost_and_late_messages_without_further_change(see
     ring.draw_share_delays = draw_delays
     ring.run_until(220)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
-
-
-def test_a_controller_plans_around_an_owner_that_grants_nothing():
-    ring = Ring(lambda _, message: message.sender == 2)
-    ring.run_until(55)
-    assert ring.get_granted_share(1)[4] == 0
-    assert ring.get_admitted_gbps(1) == pytest.approx(40)

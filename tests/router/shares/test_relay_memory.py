@@ -7,10 +7,8 @@ import pytest
 
 from geltrun.model.arrays import list_blocks
 from geltrun.model.deployment import Network
-from geltrun.model.link_state import LinkState
-from geltrun.router.shares import rounds
-from geltrun.router.shares.view import build_view
-from geltrun.te.shares import claims
+from geltrun.router.shares.view import sort_relay_candidates
+from geltrun.te.shares import claims, deadband
 from tests.topologies import build_topology
 
 list_small_blocks = partial(list_blocks, block_size=9)
@@ -23,15 +21,15 @@ def build_star(site_count):
 @pytest.mark.parametrize(("site_count", "expected"), [(20, [0, 1]), (40, [1, 2])])
 def test_a_hub_with_too_many_peers_is_not_the_relay(site_count, expected):
     network = Network(build_star(site_count), 1, np.zeros(site_count, np.int32), 8, 100)
-    assert build_view(network, LinkState()).find_relay_candidates(0, 0) == expected
+    assert sort_relay_candidates(network)[:2].tolist() == expected
 
 
 def test_claims_do_not_depend_on_the_block_size(monkeypatch):
     generator, model = np.random.default_rng(0), claims.ClaimModel(build_star(6), [0, 3])
     rate_gbps, price = generator.random((3, 2, 6)), generator.random(10)
-    expected = model.compute_claims(rate_gbps, price)
+    expected = model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0]
     monkeypatch.setattr(claims, "list_blocks", list_small_blocks)
-    assert model.compute_claims(rate_gbps, price) == pytest.approx(expected)
+    assert model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0] == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(
@@ -40,7 +38,7 @@ def test_claims_do_not_depend_on_the_block_size(monkeypatch):
     ids=["one large change", "one small change", "small changes in many blocks"],
 )
 def test_the_deadband_covers_all_blocks(monkeypatch, arcs, change, expected):
-    monkeypatch.setattr(rounds, "list_blocks", list_small_blocks)
-    published_claim = np.full((1, 2, 100), 0.5)
-    claim = published_claim + np.outer([change, -change], np.isin(range(100), arcs))
-    assert rounds._exceeds_deadband(published_claim, claim, np.ones(100)) is expected
+    monkeypatch.setattr(deadband, "list_blocks", list_small_blocks)
+    published_bid = np.full((2, 2, 100), 0.5)
+    bid = published_bid + np.outer([change, -change], np.isin(range(100), arcs))
+    assert deadband.exceeds_deadband(published_bid, bid, published_bid[0], np.ones(100)) is expected

@@ -3,9 +3,11 @@ import pytest
 
 from geltrun.model.deployment import Network
 from geltrun.model.traffic import Demands
+from geltrun.te.shares.bid_filter import BidFilter
 from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.division import divide_arcs
 from geltrun.te.shares.prices import Prices
+from geltrun.te.shares.reserve import LoadReserve
 from geltrun.te.shares.settled import SharePredictor
 from tests.topologies import build_topology
 
@@ -14,12 +16,18 @@ TRIANGLE = build_topology([(0, 1, 100, 10), (0, 2, 100, 10), (2, 1, 100, 10)])
 EVEN_SHARE = np.full((2, 1), 0.5)
 
 
+def compute_claims(model, rate_gbps, price):
+    return model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0]
+
+
 def settle_claims(topology, rate_gbps, round_count=200):
     """Return the claims of two slices that each send ``rate_gbps[class, site]`` from site 0."""
     model, prices = ClaimModel(topology, [0]), Prices(topology.arc_count)
+    rate_gbps = np.array(rate_gbps, float)[:, None]
     for _ in range(round_count):
-        claim_gbps = model.compute_claims(np.array(rate_gbps, float)[:, None], prices.price)
-        prices.update(np.tile(claim_gbps.sum(axis=0), (2, 1)), topology.compute_arc_capacity())
+        claim_gbps = compute_claims(model, rate_gbps, prices.price)
+        bid_gbps = np.vstack([claim_gbps, 0 * prices.price])[:, None].repeat(2, axis=1)
+        prices.update(bid_gbps, topology.compute_arc_capacity())
     return 2 * claim_gbps
 
 
@@ -30,7 +38,7 @@ def test_claims_conserve_flow_at_every_site(seed):
     topology = build_topology([(*end, rng.uniform(10, 400), rng.uniform(0, 30)) for end in ends])
     rate_gbps = rng.uniform(0, 5, (1, 2, 20))
     price = rng.uniform(0, 3, topology.arc_count)
-    (claim_gbps,) = ClaimModel(topology, [3, 7]).compute_claims(rate_gbps, price)
+    (claim_gbps,) = compute_claims(ClaimModel(topology, [3, 7]), rate_gbps, price)
     net_gbps = np.bincount(topology.arc_head, claim_gbps) - np.bincount(
         topology.arc_tail, claim_gbps
     )
@@ -42,9 +50,9 @@ def test_claims_conserve_flow_at_every_site(seed):
 def test_claims_avoid_a_failed_arc_and_transit_no_drained_site():
     model, rate_gbps = ClaimModel(TRIANGLE, [0]), np.array([[[0.0, 10.0, 4.0]]])
     model.set_capacity(TRIANGLE.compute_arc_capacity([0]))
-    assert model.compute_claims(rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 14, 10])
+    assert compute_claims(model, rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 14, 10])
     model.set_capacity(TRIANGLE.compute_arc_capacity([0]), frozenset({2}))
-    assert model.compute_claims(rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 4, 0])
+    assert compute_claims(model, rate_gbps, np.zeros(6))[0, ::2] == pytest.approx([0, 4, 0])
 
 
 def test_prices_move_only_the_excess_to_a_detour():
@@ -77,6 +85,50 @@ def test_an_arc_is_divided_by_floor_class_headroom_and_provisioned_share(claim, 
     share = divide_arcs(np.array(claim)[..., None], EVEN_SHARE / 10, EVEN_SHARE)
     assert share.ravel() == pytest.approx(expected)
     assert share.sum() <= 1
+
+
+def test_no_claim_takes_a_retained_share_and_none_retains_more_than_its_own():
+    claim = np.array([[[10.0], [0.0]], [[0.0], [0.0]], [[0.0], [0.3]]])
+    for retained, expected in (0.3, [0.7, 0.3]), (0.9, [0.5, 0.5]):
+        share = divide_arcs(claim, np.array([[1.0], [retained]]), EVEN_SHARE)
+        assert share.ravel() == pytest.approx(expected)
+
+
+def test_a_slice_drops_nothing_for_one_that_floods_their_common_link():
+    topology = build_topology([(0, 2, 4000, 4), (1, 2, 4000, 4), (2, 3, 100, 40)])
+    predictor = SharePredictor(
+        Network(topology, 2, np.array([0, 1, 0, 1]), 4, 4), EVEN_SHARE.repeat(6, 1)
+    )
+    demands = Demands(np.array([0, 1]), np.array([3, 3]), np.array([4500.0, 30.0]))
+    share = predictor.compute_shares(demands, topology.compute_arc_capacity())[:, 4]
+    assert 0.3 < share[1] < 0.35
+
+
+def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
+    def limit_claim(claim_gbps, price):
+        bid_gbps, capacity_gbps = np.array([[[claim_gbps], [20.0]]] * 2), np.array([100.0])
+        bid_filter.limit_bids(bid_gbps, 100 * EVEN_SHARE, capacity_gbps, np.array([price]))
+        return bid_gbps[0, 0, 0]
+
+    bid_filter = BidFilter(2, drop_price=30.0)
+    rounds = [(1000, 35), (1000, 50), (1000, 0), (90, 0)]
+    assert [limit_claim(*each) for each in rounds] == pytest.approx([1000, 67, 67, 90])
+
+
+@pytest.mark.parametrize(
+    ("load_gbps", "expected_gbps"),
+    [
+        ([40, 5], 35),
+        ([40, 5, 5, 5], 0),
+        ([40, 5, 5, 5, 40, 5, 5, 5], 35),  # it has returned quickly before
+        ([40, *[5] * 12, 40, 5, 5, 5], 0),
+    ],
+)
+def test_a_fall_is_retained_at_first_and_after_a_short_dip(load_gbps, expected_gbps):
+    reserve = LoadReserve(1)
+    for time, change_gbps in enumerate(np.diff(load_gbps)):
+        reserve.record_change(np.array([float(change_gbps)]), time)
+    assert reserve.reserve_gbps[0] == pytest.approx(expected_gbps, abs=1)
 
 
 def test_a_slice_that_the_history_lacks_gets_the_arcs_that_it_needs():

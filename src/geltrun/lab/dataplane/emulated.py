@@ -11,6 +11,7 @@ import numpy as np
 
 from geltrun.clock import node_clock
 from geltrun.lab.dataplane.forwarder import Forwarder
+from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
@@ -19,6 +20,7 @@ from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, PolicyTable
+from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
 from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_flow_update
 from geltrun.protocols.rpc.generated import forwarding_pb2
@@ -118,6 +120,10 @@ class EmulatedDataPlane(DataPlane):
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         self._forwarder.expedite_repair(failed_links, now_s)
         self._reschedule_timer()
+
+    def filter_share_message(self, message: ShareMessage) -> ShareMessage | None:
+        faults = self._conditions.share_faults
+        return apply_share_faults(message, self.config.site, faults, self.config.network)
 
     def get_causal_context(self, sites: Sequence[int] | None = None) -> bytes:
         entries = np.empty(self._topology.site_count, CONTEXT_ENTRY)

@@ -6,17 +6,19 @@ import numpy as np
 
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.model.flows import SiteConditions, TrafficReading
-from geltrun.model.scenario import ROUTER_CRASHES, Scenario
+from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Scenario
 from geltrun.model.settings import ClusterSettings
 
 
 class ConditionSchedule:
     """Builds one cycle at a time for all of ``sites``, because they share each reading's draws."""
 
-    def __init__(self, scenario: Scenario, settings: ClusterSettings, sites: list[int]) -> None:
+    def __init__(
+        self, scenario: Scenario, settings: ClusterSettings, sites: list[int], slice_index: int
+    ) -> None:
         self._scenario = scenario
         self._settings = settings
-        self._sites = sites
+        self._sites, self._slice_index = sites, slice_index
         self._readings = RouterReadings(scenario)
         self._cycle: int | None = None
         self._conditions: list[dict[int, SiteConditions]] = []  # each change's, by site
@@ -45,12 +47,20 @@ class ConditionSchedule:
         for index, site in itertools.product(range(first, last + 1), self._sites):
             arrives_at_s = self._settings.get_time(0, source.get_arrival_time(index))
             readings[site].append(TrafficReading(arrives_at_s, source.read_site(site, index)))
+        share_faults = tuple(
+            fault.kind
+            for fault in self._scenario.faults
+            if fault.kind in SHARE_FAULTS
+            and fault.target == self._slice_index
+            and fault.is_active(cycle, start_s)
+        )
         return {
             site: SiteConditions(
                 self._settings.get_time(cycle, start_s),
                 self._scenario.get_offered_rates(site, cycle, start_s),
                 self._find_down_links(site, cycle, start_s),
                 tuple(readings[site]),
+                share_faults,
             )
             for site in self._sites
         }

@@ -35,7 +35,7 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     """Run the replayer until the task is cancelled."""
     network, index = read_network(context.deployment_directory), context.node.index
     sites = network.find_slice_sites(index)
-    schedule = ConditionSchedule(scenario, context.settings, sites)
+    schedule = ConditionSchedule(scenario, context.settings, sites, index)
     log_path = context.data_directory / READ_LOG_NAME
     # The feed is not thread-safe, and a cancelled call leaves its read running.
     with log_path.open("a+b", buffering=0) as read_log, ThreadPoolExecutor(1) as executor:

@@ -63,7 +63,7 @@ class SimulatedCluster:
         self.share_network = None
         if has_share_agents:
             self.share_network = ShareNetwork(
-                scenario, settings, self.environment, self.link_layer, self.scheduler
+                scenario, network, settings, self.environment, self.link_layer, self.scheduler
             )
         self._replayed_shares: dict[int, RouterShares] = {}  # by site
         self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
@@ -154,8 +154,6 @@ class SimulatedCluster:
 
     def erase_memory(self, node: NodeId) -> None:
         """Discard what survives a restart of the process, but no power loss of its machine."""
-        if self.share_network and node.role is Role.ROUTER:
-            self.share_network.checkpoints.pop(node.index, None)
         if node in self.machines:
             self.machines[node].has_rebooted = True
 

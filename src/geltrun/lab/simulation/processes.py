@@ -175,14 +175,12 @@ class RouterProcess(Process):
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         has_share_agent = cluster.share_network is not None
-        checkpoints = cluster.share_network.checkpoints if cluster.share_network else {}
         self.sequencer = Sequencer(
             self.core,
             cluster.settings,
             machine.log,
             self.clock,
             has_share_agent,
-            checkpoints.get(self.node.index),
         )
 
     @property
@@ -240,7 +238,6 @@ class RouterProcess(Process):
             for controller in self.cluster.controllers[self.slice_index]:
                 self._send_step(controller, partial(controller.core.receive_status, output.status))
         if self.cluster.share_network:
-            self.cluster.share_network.checkpoints[self.node.index] = output.share_checkpoint
             self.cluster.share_network.send_messages(output.envelopes)
         self.cluster.link_layer.send_updates(self.node.index, self)
         return self.sequencer.get_next_deadline()

@@ -8,7 +8,7 @@ from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.events import Event, EventSink, FaultChanged, Heartbeat, RecordSaved
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
+from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKind
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 
@@ -68,6 +68,8 @@ class ScenarioFaults:
         cluster, node, kind = self._cluster, get_fault_node(fault), fault.kind
         if kind is FaultKind.LINK_DOWN:
             cluster.link_layer.set_link_failure(fault.target, is_active)
+        if fault.kind in SHARE_FAULTS and cluster.share_network:
+            cluster.share_network.slice_faults[fault.target] ^= {fault.kind}
         if node is None:
             return
         if kind is FaultKind.CLOCK_STEP:

@@ -11,17 +11,17 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from geltrun.lab.emulator.readings import RouterReadings
+from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.flooding import HOP_PROCESSING_S, LinkLayer, TransitSpeaker
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.arrays import FloatArray
-from geltrun.model.deployment import RouterConfig
+from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import RouterShares, ShareMessage
-from geltrun.router.shares.agent import ShareAgent, ShareCheckpoint, ShareConditions
-from geltrun.router.shares.relay import Envelope
+from geltrun.model.shares import Envelope, RouterShares, ShareMessage
+from geltrun.router.shares.agent import ShareAgent, ShareInputs
 from geltrun.router.synchronization import Synchronizer
 
 
@@ -35,12 +35,13 @@ class ShareNetwork:
     def __init__(
         self,
         scenario: Scenario,
+        network: Network,
         settings: ClusterSettings,
         environment: Environment,
         link_layer: LinkLayer,
         scheduler: Scheduler,
     ) -> None:
-        self._topology = scenario.topology
+        self._network = network
         self.settings = settings
         self._environment = environment
         self.link_layer = link_layer
@@ -49,26 +50,33 @@ class ShareNetwork:
         self._delay_s: dict[int, FloatArray] = {}  # by sender, then [receiver]
         self._adjacency_change_count = -1
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
-        self.checkpoints: dict[int, ShareCheckpoint | None] = {}  # in each site's memory
+        self.slice_faults: list[set[str]] = [set() for _ in range(network.slice_count)]
         self.changes: list[ShareChange] = []  # of the transit speakers
         self._schedule_reading(0)
 
     def send_messages(self, envelopes: list[Envelope]) -> None:
-        for receiver, message in envelopes:
-            delay_s = float(self._compute_delays(message.sender)[receiver])
-            if delay_s < np.inf:
+        for receiver, sent in envelopes:
+            delay_s = float(self._compute_delays(sent.sender)[receiver])
+            if delay_s < np.inf and (message := self._apply_faults(sent, sent.sender)):
                 deliver_message = partial(self._deliver_message, receiver, message)
                 for extra_s in self._environment.draw_share_delays(receiver, message):
                     self.scheduler.call_later(delay_s + extra_s, deliver_message)
 
     def _deliver_message(self, receiver: int, message: ShareMessage) -> None:
-        if speaker := self.speakers.get(receiver):
+        if (speaker := self.speakers.get(receiver)) and self._apply_faults(message, receiver):
             speaker.receive_share_message(message)
+
+    def _apply_faults(self, message: ShareMessage, site: int) -> ShareMessage | None:
+        faults = self.slice_faults[self._network.site_slice[site]]
+        return apply_share_faults(message, site, faults, self._network)
 
     def _compute_delays(self, sender: int) -> FloatArray:
         if self._adjacency_change_count != self.link_layer.adjacency_change_count:
             self._adjacency_change_count = self.link_layer.adjacency_change_count
-            topology, is_up = self._topology, np.array(self.link_layer.find_adjacent_arcs(), bool)
+            topology, is_up = (
+                self._network.topology,
+                np.array(self.link_layer.find_adjacent_arcs(), bool),
+            )
             delay_s = topology.arc_latency_ms[is_up] / 1000 + HOP_PROCESSING_S
             ends = topology.arc_tail[is_up], topology.arc_head[is_up]
             self._graph = csr_array((delay_s, ends), shape=(topology.site_count,) * 2)
@@ -100,42 +108,43 @@ class TransitShareSpeaker(TransitSpeaker):
         super().__init__(config.site, synchronizer, network.link_layer, network.scheduler)
         self._config = config
         self._network = network
-        now_s = self._scheduler.now_s
-        checkpoint = network.checkpoints.get(config.site)
-        self.agent = ShareAgent(
-            self._get_conditions(), network.settings, now_s, is_first_start, None, checkpoint
-        )
+        self._is_first_start = is_first_start
+        self.agent: ShareAgent | None = None  # until it is synchronized, as in a router
         self._recorded_shares: RouterShares | None = None
         self._timer_at_s = np.inf
         network.speakers[config.site] = self
 
     def receive_share_message(self, message: ShareMessage) -> None:
-        self.agent.receive_message(message, self._scheduler.now_s)
-        self._advance_agent()
+        if self.agent:
+            self.run_step(partial(self.agent.receive_message, message))
+            self.run_step(self._advance_agent)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
-        self.agent.record_reading(reading_gbps, self._scheduler.now_s)
-        self._advance_agent()
+        if self.agent:
+            self.run_step(partial(self.agent.record_reading, reading_gbps))
+            self.run_step(self._advance_agent)
 
     def _send_updates(self) -> None:
         super()._send_updates()
-        self._advance_agent()
+        self._advance_agent(self._scheduler.now_s)
 
-    def _get_conditions(self) -> ShareConditions:
-        link_state, mode = self.synchronizer.database.link_state, self._network.settings.share_mode
-        return ShareConditions(self._config, link_state, mode, self.synchronizer.is_synchronized)
-
-    def _advance_agent(self) -> None:
-        network, now_s = self._network, self._scheduler.now_s
-        if network.speakers.get(self._config.site) is not self:
+    def _advance_agent(self, now_s: float) -> None:
+        network, synchronizer = self._network, self.synchronizer
+        if network.speakers.get(self._config.site) is not self or synchronizer.is_starting:
             return
-        if envelopes := self.agent.advance(self._get_conditions(), now_s):
-            network.checkpoints[self._config.site] = self.agent.checkpoint
-            network.send_messages(envelopes)
+        if self.agent and (revocations := self.agent.take_revocations(now_s)):
+            synchronizer.merge_advertisements(revocations)
+            super()._send_updates()
+        inputs = ShareInputs.from_database(
+            self._config, network.settings, synchronizer.database, synchronizer.is_synchronized
+        )
+        self.agent = self.agent or ShareAgent(inputs, network.settings, now_s, self._is_first_start)
+        self.agent.update_inputs(inputs, now_s)
+        network.send_messages(self.agent.run_protocol(now_s))
         if self.agent.shares is not self._recorded_shares:
             self._recorded_shares = self.agent.shares
             network.changes.append(ShareChange(now_s, self._config.site, self.agent.shares))
         deadline_s = self.agent.get_next_deadline()
         if not now_s < self._timer_at_s <= deadline_s:
             self._timer_at_s = deadline_s
-            self._scheduler.call_at(deadline_s, self._advance_agent)
+            self._scheduler.call_at(deadline_s, partial(self.run_step, self._advance_agent))

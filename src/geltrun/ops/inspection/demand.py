@@ -21,7 +21,7 @@ from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
 from geltrun.ops.inspection.transit import compute_dropped_rates
-from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 FULL_USE = 0.95  # of a link's capacity or a slice's budget
 LOW_ESTIMATE = 0.97  # of the offered rate
@@ -265,7 +265,7 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     router, slice_index = snapshot.routers[source], cluster.network.site_slice[source]
     share, policer_share = cluster.share[slice_index], snapshot.share[slice_index]
     if router.granted_share is not None:
-        share = np.maximum(router.granted_share, FLOOR_FRACTION * share)
+        share = np.maximum(router.granted_share, MIN_SHARE_FRACTION * share)
     elif not snapshot.is_live:  # The logs hold only what each owner has granted.
         granted_share = np.where(np.isnan(policer_share), share, policer_share)
         share = np.minimum(granted_share, share) if router.ungranted_arc_count else granted_share

@@ -1,4 +1,4 @@
-"""Changes of which only adjacent steps may coexist on routers: deployments and share modes. No I/O.
+"""A migration's steps, of which only adjacent ones may coexist on routers. No I/O.
 
 A command first stores its ballot on every router. From then on they refuse the writes of earlier
 ballots, and their replies hold every value that such a ballot wrote. The command writes the latest
@@ -14,14 +14,12 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
     BALLOT_KEY,
     DEPLOYMENT_KEY,
-    SHARE_MODE_KEY,
     IntentRecord,
     IntentWrite,
     OperationalState,
     Version,
 )
 from geltrun.model.migration import Selection, Step
-from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.commands import (
     Command,
     Round,
@@ -44,7 +42,6 @@ class Ballot:
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
         self.selections: tuple[Selection, ...] = ()  # by slice
-        self.share_mode = ShareMode.STATIC
 
     def read_states(self) -> Command[None]:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
@@ -57,29 +54,19 @@ class Ballot:
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)
         self._read_values()
-        yield from self.write_step(self.selections, self.share_mode)
+        yield from self.write_step(self.selections)
 
-    def write_step(self, selections: tuple[Selection, ...], share_mode: ShareMode) -> Command[None]:
+    def write_step(self, selections: tuple[Selection, ...]) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
         self._version = self._version._replace(step=self._version.step + 1)
-        records = (
-            IntentRecord(DEPLOYMENT_KEY, self._version, selections=selections),
-            IntentRecord(SHARE_MODE_KEY, self._version, share_mode=share_mode),
-        )
+        record = IntentRecord(DEPLOYMENT_KEY, self._version, selections=selections)
 
         def is_in_force(site: int, state: OperationalState) -> bool:
             is_loaded = state.selection == selections[self._site_slice[site]]
-            return is_loaded and all(record in state.records for record in records)
+            return is_loaded and record in state.records
 
-        yield from self._run_barrier(IntentWrite(records), is_in_force)
-        self.selections, self.share_mode = selections, share_mode
-
-    def wait_until_shares_settle(self) -> Command[None]:
-        yield from self._run_barrier(
-            IntentWrite(),
-            lambda _, state: state.are_shares_settled,
-            "the shares have not returned to the provisioned ones on",
-        )
+        yield from self._run_barrier(IntentWrite((record,)), is_in_force)
+        self.selections = selections
 
     def wait_for_new_plans(self, slices: Collection[int]) -> Command[None]:
         """Wait until at most half of each slice's routers hold a plan of the other deployment."""
@@ -98,7 +85,6 @@ class Ballot:
         default, slices = next(iter(by_slice.values())), range(max(self._site_slice) + 1)
         in_force = tuple(by_slice.get(index, default).selection for index in slices)
         self.selections = intent.selections or in_force
-        self.share_mode = intent.share_mode or default.share_mode
 
     def _run_barrier(
         self,
@@ -171,8 +157,6 @@ def apply_migration_step(
     if changes and step is not Step.COMMIT:
         yield from _write_selections(ballot, changes)
     elif changes:
-        if ballot.share_mode is not ShareMode.STATIC:
-            yield from ballot.wait_until_shares_settle()
         for index, selection in changes.items():
             yield from ballot.wait_for_new_plans(
                 [each for each in controlled_slices if ballot.selections[each] == selection]
@@ -182,7 +166,7 @@ def apply_migration_step(
 
 def _write_selections(ballot: Ballot, changes: Mapping[int, Selection]) -> Command[None]:
     selections = tuple(changes.get(*entry) for entry in enumerate(ballot.selections))
-    yield from ballot.write_step(selections, ballot.share_mode)
+    yield from ballot.write_step(selections)
 
 
 def complete_migration(
@@ -203,8 +187,6 @@ def complete_migration(
 def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> None:
     """Raise ``InputError`` unless ``step`` is safe in any slice."""
     failure = f"cannot {step} deployment {target_id}"
-    if ballot.share_mode is ShareMode.TRANSITION and source_id != target_id:
-        raise InputError(f"{failure}: a `geltrun shares` command is unfinished; repeat it first")
     for index, selection in enumerate(ballot.selections):
         if other_ids := {selection.active_id, selection.other_id} - {"", source_id, target_id}:
             raise InputError(f"{failure}: slice {index} has since loaded {min(other_ids)}")
@@ -218,20 +200,3 @@ def check_step(step: Step, source_id: str, target_id: str, ballot: Ballot) -> No
             f"{failure}: a plan of the other deployment is in force on {format_routers(sites)}; "
             "retry after the next plan"
         )
-
-
-def change_share_mode(
-    site_slice: list[int], target_mode: ShareMode, version: Version
-) -> Command[None]:
-    # A router that is switched off could return with a version that has static shares only.
-    ballot = Ballot(site_slice, can_skip_drained_sites=target_mode is ShareMode.STATIC)
-    yield from ballot.read_states()
-    yield from ballot.acquire(version)
-    while ballot.share_mode is not target_mode:
-        if any(selection.other_id for selection in ballot.selections):
-            raise InputError(f"cannot switch to {target_mode} shares: finish the migration first")
-        mode = target_mode if ballot.share_mode is ShareMode.TRANSITION else ShareMode.TRANSITION
-        # After a migration under static shares, headends can hold grants of the old deployment.
-        if ShareMode.STATIC in (mode, ballot.share_mode):
-            yield from ballot.wait_until_shares_settle()
-        yield from ballot.write_step(ballot.selections, mode)

@@ -4,11 +4,12 @@ A command is a generator. It yields a ``Round`` of calls to routers, and receive
 """
 
 from collections.abc import Callable, Collection, Generator, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import TypeVar
 
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
+    SHARE_MODE_KEY,
     Intent,
     IntentKey,
     IntentRecord,
@@ -17,6 +18,7 @@ from geltrun.model.intent import (
     Version,
     select_latest,
 )
+from geltrun.model.shares import ShareMode
 
 # A command is confirmed once this many routers, or all if there are fewer, have it on disk.
 COPY_COUNT = 3
@@ -66,17 +68,34 @@ def write_flags(
     states: States, keys: Collection[IntentKey], is_set: bool, version: Version
 ) -> Command[None]:
     """Set or clear ``keys`` on the routers of ``states``, from ``read_quorum``."""
+    version = raise_version(states, version)
+    yield from _write_records(states, tuple(IntentRecord(key, version, is_set) for key in keys))
+
+
+def change_share_mode(sites: Collection[int], mode: ShareMode, version: Version) -> Command[None]:
+    """Routers that do not respond hear of it by flooding, and may do so in any order."""
+    states = yield from read_quorum(sites)
+    if mode is ShareMode.DYNAMIC:
+        states = yield from read_states(sites, lambda replies: set(sites) - replies.keys())
+        if missing_sites := set(sites) - states.keys():  # They could return with version 0.3.0.
+            raise RunError(f"no response from {format_routers(missing_sites)}; all must respond")
+        old_sites = [site for site, state in states.items() if state.software_version == "0.3.0"]
+        if old_sites:
+            raise InputError(f"upgrade {format_routers(old_sites)} first: 0.3.0 makes no loans")
+    record = IntentRecord(SHARE_MODE_KEY, raise_version(states, version), share_mode=mode)
+    yield from _write_records(states, (record,))
+
+
+def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
     sites = set(states)
     required_count = min(COPY_COUNT, len(sites))
-    version = raise_version(states, version)
-    records = tuple(IntentRecord(key, version, is_set) for key in keys)
+
+    def has_records(state: OperationalState) -> bool:
+        stored = select_latest(state.records)
+        return all(each.key in stored and stored[each.key] >= each for each in records)
 
     def find_pending_sites(replies: States) -> Collection[int]:
-        holders = {
-            site
-            for site, state in replies.items()
-            if {each.key for each in state.records if each.version >= version}.issuperset(keys)
-        }
+        holders = {site for site, state in replies.items() if has_records(state)}
         return sites - holders if len(holders) < required_count else ()
 
     replies = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
@@ -87,9 +106,9 @@ def write_flags(
             f"Not stored by {format_routers(pending_sites)}"
         )
     latest = collect_records(replies)
-    for key in keys:
-        if key in latest and latest[key].is_set != is_set:
-            raise RunError(f"a later command has reversed {key.kind} {key.target}")
+    for record in records:
+        if replace(latest.get(record.key, record), version=record.version) != record:
+            raise RunError(f"a later command has reversed {record.key.kind} {record.key.target}")
 
 
 def write_proposals(

@@ -26,7 +26,7 @@ from geltrun.model.traffic import Demands
 from geltrun.router.headend import fit_policies
 from geltrun.router.migration import rescale_allowance
 from geltrun.te.offline.prediction import Predictor
-from geltrun.te.shares.settings import FLOOR_FRACTION
+from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 # Fractions of the offered traffic. A smaller loss than the minimum is the solver's tolerance.
 MIN_LOSS_FRACTION = 1e-4
@@ -162,7 +162,7 @@ def _read_offered_rates(state: RouterState, site_count: int) -> FloatArray:
 def _read_routing(state: RouterState, provisioned_share: FloatArray) -> Routing:
     share = provisioned_share
     if units := state.status.granted_units:
-        share = np.maximum(decode_granted_share(units, len(share)), FLOOR_FRACTION * share)
+        share = np.maximum(decode_granted_share(units, len(share)), MIN_SHARE_FRACTION * share)
     return Routing(state.policies, rescale_allowance(state.allowance, share, provisioned_share))
 
 

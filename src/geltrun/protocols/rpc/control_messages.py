@@ -19,6 +19,7 @@ from geltrun.model.messages import (
     Fence,
     Generation,
     LinkAdvertisement,
+    LoanRevocation,
     Refusal,
     RouterReply,
     RouterRequest,
@@ -181,6 +182,7 @@ def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
         "advertisements": [vars(each) for each in entries if isinstance(each, LinkAdvertisement)],
         "intent": encode_intent(entries),
         "generations": [vars(each) for each in entries if isinstance(each, Generation)],
+        "loan_revocations": [vars(each) for each in entries if isinstance(each, LoanRevocation)],
     }
 
 
@@ -191,6 +193,7 @@ def decode_advertisements(
         *map(_decode_link_advertisement, message.advertisements),
         *decode_intent(message.intent),
         *map(_decode_generation, message.generations),
+        *(LoanRevocation(each.until_s) for each in message.loan_revocations),
     )
 
 

@@ -104,6 +104,7 @@ def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditio
         effective_at_s=conditions.effective_at_s,
         offered_gbps=pack_array(conditions.offered_gbps, FLOAT64),
         down_links=conditions.down_links,
+        share_faults=conditions.share_faults,
         site_count=conditions.offered_gbps.shape[-1],
         has_classes=conditions.offered_gbps.ndim == 2,
         reading_time_s=pack_array(np.array([each.arrives_at_s for each in readings]), FLOAT64),
@@ -130,6 +131,7 @@ def decode_conditions(
         resize_with_zeros(offered_gbps, site_count),
         tuple(np.unique(down_links).tolist()),
         _decode_readings(message, offered_gbps.shape, site_count),
+        tuple(message.share_faults),
     )
 
 

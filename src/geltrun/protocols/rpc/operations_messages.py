@@ -36,7 +36,6 @@ def encode_operational_state(state: OperationalState) -> operations_pb2.Operatio
         boot_nonce=state.boot_nonce,
         live_neighbours=state.live_neighbours,
         share_mode=state.share_mode,
-        has_unsettled_shares=not state.are_shares_settled,
         software_version=state.software_version,
     )
 
@@ -51,6 +50,5 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         message.boot_nonce,
         frozenset(message.live_neighbours),
         ShareMode(message.share_mode or ShareMode.STATIC),
-        not message.has_unsettled_shares,
         message.software_version,
     )

@@ -11,14 +11,15 @@ from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.shares import (
-    Grants,
     MemberReport,
+    Records,
     RelayUpdate,
     ShareMessage,
     SliceClaims,
 )
 
 MAX_PENDING_ROUNDS = 100
+MAX_ROUND_INDEX = 2**53
 
 Shape = tuple[int | None, ...]  # None for any length
 
@@ -38,19 +39,26 @@ def decode_share_message(content: bytes, network: Network, sender: int, site: in
     if isinstance(message, SliceClaims):
         _check_claims(message)
         return message
-    _check_grants(message.grants, network.slice_count if isinstance(message, MemberReport) else 1)
-    length = network.slice_count if isinstance(message, RelayUpdate) else None
-    _check_array("acknowledged_at_s", message.acknowledged_at_s, "f", (length,), -np.inf)
-    if isinstance(message, MemberReport) and message.rate_gbps is not None:
-        _check_class_array("rate_gbps", message.rate_gbps, (None,))
+    if isinstance(message, MemberReport):
+        _check_records("grants", message.grants, network.slice_count)
+        _check_array("acknowledged_s", message.acknowledged_s, "f8", (2, None), -np.inf)
+        if message.rate_gbps is not None:
+            _check_class_array("rate_gbps", message.rate_gbps, (None,))
+        return message
+    _check_records("grants", message.grants, 1)
+    slice_count = network.slice_count if isinstance(message, RelayUpdate) else 1
+    _check_records("acknowledgments", message.acknowledgments, slice_count)
     if isinstance(message, RelayUpdate) and message.claim is not None:
         _check_class_array("claim", message.claim, (network.slice_count, None))
     return message
 
 
 def _check_claims(claims: SliceClaims) -> None:
-    _check_class_array("claim_root", claims.claim_root, (None,))
-    _check_array("price", claims.price, "f", (None,))
+    _check_array("load_root", claims.load_root, "f2", (None, None))
+    _check_class_array("load_root", claims.load_root[:-1], (None,))
+    _check_array("price", claims.price, "f4", (claims.price.size and claims.load_root.shape[1],))
+    if not 0 <= claims.round_index <= MAX_ROUND_INDEX:
+        raise InputError(f"round_index is {claims.round_index}; expected 0 to {MAX_ROUND_INDEX}")
     last_round = max(claims.publication_rounds, default=0)
     if last_round > claims.round_index + MAX_PENDING_ROUNDS:
         raise InputError(
@@ -59,13 +67,10 @@ def _check_claims(claims: SliceClaims) -> None:
         )
 
 
-def _check_grants(grants: Grants, slice_count: int) -> None:
-    _check_array("owner", grants.owner, "i", (None,))
-    _check_array("issued_at_s", grants.issued_at_s, "f", grants.owner.shape, -np.inf)
-    _check_array("revised_at_s", grants.revised_at_s, "f", grants.owner.shape, -np.inf)
-    _check_array("share_units", grants.share_units, "u", (slice_count, None))
-    if grants.arc is not None:
-        _check_array("arc", grants.arc, "i", grants.share_units.shape[1:])
+def _check_records(name: str, records: Records, slice_count: int) -> None:
+    _check_array(f"{name}.checksum", records.checksum, "u8", (slice_count, None))
+    _check_array(f"{name}.time_s", records.time_s, "f8", (3, *records.checksum.shape), -np.inf)
+    _check_array(f"{name}.share_units", records.share_units, "u2", (slice_count, None))
 
 
 def _check_class_array(name: str, array: np.ndarray[Any, Any], shape: Shape) -> None:
@@ -79,9 +84,9 @@ def _check_array(
     is_shaped = array.ndim == len(shape) and all(
         expected in (None, length) for expected, length in zip(shape, array.shape, strict=True)
     )
-    if array.dtype.kind != kind or not is_shaped:
+    if not array.dtype.str.startswith(kind, 1) or not is_shaped:
         raise InputError(
             f"{name} is {array.dtype}{array.shape}; expected kind {kind!r} and {shape}"
         )
-    if not ((array >= minimum) & (array < np.inf)).all():
+    if array.dtype.kind == "f" and not ((array >= minimum) & (array < np.inf)).all():
         raise InputError(f"{name} holds a value that is not a number of at least {minimum}")

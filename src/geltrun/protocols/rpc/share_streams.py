@@ -27,7 +27,7 @@ from geltrun.protocols.rpc.streams import (
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
 ENVELOPES_PER_CREDIT = 3
-_METHOD_PATH = "/geltrun.v1.Shares/StreamShares"
+_METHOD_PATH = "/geltrun.v1.Shares/StreamLoans"
 
 logger = logging.getLogger(__name__)
 
@@ -124,7 +124,7 @@ class ShareService:
     def add_to_server(self, server: grpc.aio.Server) -> None:
         shares_pb2_grpc.add_SharesServicer_to_server(self, server)
 
-    async def StreamShares(  # noqa: N802 (gRPC dictates the name)
+    async def StreamLoans(  # noqa: N802 (gRPC dictates the name)
         self, envelopes: AsyncIterator[shares_pb2.ShareEnvelope], call: Call
     ) -> None:
         def handle_envelope(envelope: shares_pb2.ShareEnvelope) -> None:

@@ -1,90 +1,122 @@
-"""The newest grant of each owner, as a headend or a relay knows it.
+"""The newest grant of each owner, and the share that a headend may use by it.
 
-Invariant: the grant held from an owner is never replaced by an earlier one. Across a restart this
-holds because the table accepts only grants issued after ``required_at_s``.
+    until the loan ends     the granted share
+    until the lease ends    the smaller of the granted and the provisioned share
+    after that              the provisioned share
+
+Invariant: each acknowledgment stays true. The headend never again holds an older grant than it has
+acknowledged, and exceeds the one that it holds only after the acknowledged lease. After a start or
+a partition it does not know what was acknowledged for it. It then *resets*: it holds a grant of the
+floor, with later times than any such acknowledgment.
+
+A *revocation* until ``t`` ends all loans that any lease until ``t`` could cover. Once every headend
+has heard of it, those leases have no purpose and end too.
 """
 
 import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
-from geltrun.model.shares import SHARE_UNIT_COUNT, Grants
-from geltrun.model.topology import Topology
-from geltrun.router.shares.timing import ShareTiming
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
+from geltrun.model.shares import Records, quantize_shares
+from geltrun.router.shares.records import OwnerSet, RecordChecksum
+from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+from geltrun.router.shares.view import ShareConfig
+
+_ISSUED, _REVISED, _LOAN_END, _LEASE_END = range(4)
 
 
-def quantize_shares(share: FloatArray) -> IntArray:
-    return (share * SHARE_UNIT_COUNT).astype(np.uint16)
-
-
-class GrantTable:
-    def __init__(
-        self,
-        topology: Topology,
-        slice_count: int,
-        timing: ShareTiming,
-        required_at_s: float = -math.inf,
-    ) -> None:
-        self._arc_owner = topology.arc_tail
+class HeldGrants:
+    def __init__(self, config: ShareConfig, timing: ShareTiming, start_at_s: float) -> None:
+        """Hold the grant of the provisioned shares that is implicit at ``start_at_s``."""
         self._timing = timing
-        self.required_at_s = required_at_s
-        self.issued_at_s = np.full(topology.site_count, -math.inf)
-        self.revised_at_s = np.full(topology.site_count, -math.inf)
-        self._share_units = np.zeros((slice_count, topology.arc_count), np.uint16)
+        self._load_config(config)
+        self._share_units = self.provisioned_units
+        times_s = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
+        self._time_s = times_s.repeat(config.network.topology.site_count, axis=1)  # [4, owner]
+        self.required_at_s = -math.inf  # the issue time of the last reset's floor
 
-    def merge_grants(self, grants: Grants, now_s: float) -> bool:
-        """Return whether any grant was more than a timely renewal."""
-        owner, issued_at_s = grants.owner, grants.issued_at_s
-        held_at_s = self.issued_at_s.take(owner, mode="clip")
-        is_accepted = (
-            (owner < len(self.issued_at_s))
-            & (issued_at_s > np.maximum(held_at_s, self.required_at_s))
-            # A grant from a wrong clock would make its owner's later grants look old.
-            & (issued_at_s <= now_s + self._timing.clock_margin_s)
-        )
+    def set_config(self, config: ShareConfig) -> None:
+        """End the loans whose owners assumed other provisioned shares."""
+        previous, site_count = self._config, config.network.topology.site_count
+        self._load_config(config)
+        missing_count = max(site_count - self._time_s.shape[1], 0)
+        self._time_s = np.pad(self._time_s, ((0, 0), (0, missing_count)), constant_values=-np.inf)
+        self._time_s = self._time_s[:, :site_count]
+        self._share_units = resize_with_zeros(self._share_units, len(self._arc_owner))
+        if not (previous.keeps_shares or config.keeps_shares):
+            previous_hash = resize_with_zeros(previous.deployment_hash, site_count)
+            self._time_s[_LOAN_END, config.deployment_hash != previous_hash] = -math.inf
+
+    def reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
+        """The relay acknowledges for an isolated router until it hears of its return."""
+        self.required_at_s = now_s + FLOODING_BOUND_S + self._timing.clock_margin_s
+        self._time_s[:, is_reset] = -math.inf
+        self._time_s[_ISSUED, is_reset] = self.required_at_s
+        self._time_s[_LEASE_END, is_reset] = self.required_at_s + self._timing.lease_s
+        self._share_units = self._share_units * ~is_reset.take(self._arc_owner)
+
+    def merge_grants(self, grants: Records, now_s: float) -> bool:
+        """Return whether an owner waits for the acknowledgment."""
+        is_accepted = self._checksum.find_intact(grants)[0]
         if not is_accepted.any():
             return False
-        owner, revised_at_s = owner[is_accepted], grants.revised_at_s[is_accepted]
-        is_replaced = np.zeros(len(self.issued_at_s), bool)
-        is_replaced[owner] = True
-        arcs = np.flatnonzero(is_replaced.take(self._arc_owner))
-        units = _select_units(grants, arcs, len(self._arc_owner))
-        is_urgent = (
-            held_at_s[is_accepted].min() < now_s - self._timing.peer_timeout_s
-            or (revised_at_s != self.revised_at_s[owner]).any()
-            or (units != self._share_units.take(arcs, axis=1)).any()
+        held_s, time_s = self._time_s, grants.time_s[:, 0]
+        is_recall = is_accepted & (time_s[_LOAN_END] == -math.inf)
+        is_awaited = is_recall & (held_s[_REVISED] == -math.inf)
+        is_accepted &= held_s[_ISSUED] < time_s[_ISSUED]
+        is_accepted &= time_s[_ISSUED] <= now_s + self._timing.clock_margin_s
+        is_awaited |= is_accepted & (time_s[_REVISED] != held_s[_REVISED])
+        np.copyto(held_s[:_LEASE_END], time_s, where=is_accepted)
+        is_accepted &= ~is_recall  # A recall only ends the loan.
+        lease_end_s = time_s[_ISSUED] + self._timing.lease_s
+        np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_accepted)
+        self._share_units = np.where(
+            is_accepted.take(self._arc_owner), grants.share_units[0], self._share_units
         )
-        self.issued_at_s[owner], self.revised_at_s[owner] = issued_at_s[is_accepted], revised_at_s
-        self._share_units[:, arcs] = units
-        return bool(is_urgent)
+        return bool(is_awaited.any())
 
-    def build_grants(self) -> Grants:
-        owner = np.arange(len(self.issued_at_s), dtype=np.int32)
-        times_s = self.issued_at_s.copy(), self.revised_at_s.copy()
-        return Grants(owner, *times_s, None, self._share_units.copy())
+    def renew_leases(self, now_s: float) -> FloatArray:
+        """Extend the leases of recent grants, and return ``MemberReport.acknowledged_s``."""
+        held_s, timing = self._time_s, self._timing
+        is_recent = (held_s[_ISSUED] > now_s - timing.peer_timeout_s) & (held_s[_LOAN_END] > now_s)
+        lease_end_s = now_s + timing.lease_s
+        np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_recent)
+        acknowledged_s: FloatArray = held_s.take([_ISSUED, _LEASE_END], axis=0)
+        # A floor's own times are in the future, where the next reset might not cover them.
+        is_floor, max_time_s = held_s[_REVISED] == -math.inf, [[now_s], [lease_end_s]]
+        np.minimum(acknowledged_s, max_time_s, out=acknowledged_s, where=is_floor)
+        return acknowledged_s
 
-    def build_slice_grants(self) -> list[Grants]:
-        """Return, for each slice, its part of the known owners' grants."""
-        is_known = self.issued_at_s > -math.inf
-        owner = np.flatnonzero(is_known).astype(np.int32)
-        arc = np.flatnonzero(is_known.take(self._arc_owner)).astype(np.int32)
-        times_s = self.issued_at_s[owner], self.revised_at_s[owner]
-        return [Grants(owner, *times_s, arc, row[None]) for row in self._share_units.take(arc, 1)]
+    def compute_units(
+        self, now_s: float, revoked_until_s: float, released_until_s: FloatArray
+    ) -> tuple[IntArray, float, float]:
+        """Return the units by arc, the end of the first loan in use, and their next change.
 
-    def compute_leased_units(self, now_s: float) -> tuple[bytes, float]:
-        """Return the first slice's units by arc, 0 without a lease, and the next lease's end."""
-        expires_at_s = self.issued_at_s + self._timing.lease_s
-        is_leased = expires_at_s > now_s
-        units = self._share_units[0] * is_leased.take(self._arc_owner)
-        return units.astype("<u2").tobytes(), float(expires_at_s[is_leased].min(initial=math.inf))
+        ``released_until_s[owner]`` is the revocation that all users of its arcs have heard of.
+        """
+        timing, (loan_end_s, lease_end_s) = self._timing, self._time_s[_LOAN_END:]
+        is_leased = lease_end_s > np.maximum(released_until_s, now_s)
+        is_loaned = loan_end_s - timing.expiry_guard_s > now_s
+        is_loaned &= loan_end_s > revoked_until_s - timing.clock_margin_s
+        is_borrowed = self._share_units > self.provisioned_units
+        is_held = np.where(is_borrowed, *np.take([is_loaned, is_leased], self._arc_owner, axis=1))
+        expires_at_s = loan_end_s.take(self._arc_owner[is_borrowed & is_held]).min(initial=math.inf)
+        changes_at_s = min(
+            loan_end_s[is_loaned].min(initial=math.inf) - timing.expiry_guard_s,
+            lease_end_s[is_leased].min(initial=math.inf),
+        )
+        units = np.where(is_held, self._share_units, self.provisioned_units)
+        return units, float(expires_at_s), float(changes_at_s)
 
+    def find_ungranted_owners(self, now_s: float) -> BoolArray:
+        is_ungranted: BoolArray = self._time_s[_LOAN_END] - self._timing.expiry_guard_s <= now_s
+        return is_ungranted
 
-def _select_units(grants: Grants, arcs: IntArray, arc_count: int) -> IntArray:
-    """Return the columns of ``arcs``; 0 for one that the sender's topology lacks."""
-    if grants.arc is None:
-        return resize_with_zeros(grants.share_units, arc_count).take(arcs, axis=1)
-    entry_count = len(grants.arc)
-    arc_entry = np.full(arc_count + 1, entry_count)
-    arc_entry[np.minimum(grants.arc, arc_count)] = np.arange(entry_count)
-    return resize_with_zeros(grants.share_units, entry_count + 1).take(arc_entry[arcs], axis=1)
+    def _load_config(self, config: ShareConfig) -> None:
+        topology, slices = config.network.topology, np.array([config.slice_index])
+        owners = OwnerSet.from_sites(topology, np.arange(topology.site_count))
+        self._arc_owner = owners.arc_owner
+        self._config: ShareConfig = config
+        self._checksum = RecordChecksum(owners, slices, config.deployment_hash)
+        self.provisioned_units: IntArray = quantize_shares(config.own_share)

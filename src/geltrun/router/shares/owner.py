@@ -1,107 +1,115 @@
-"""What each slice may be holding of a router's arcs, and so what can be granted to another.
+"""A router as the owner of its outgoing arcs: it divides them, grants them and polices them.
 
-Invariant: on each arc, at every instant, the largest shares that the slices' headends hold sum to
-at most 1, whichever grants they received and whenever the owner restarts.
-
-A slice's *reservation* is its maximum share over the grants that one of its headends may hold. A
-grant leaves the reservation when its lease has ended on every clock, or when all routers of the
-slice have acknowledged a later revision. A new grant exceeds the reservations only by capacity that
-none of them covers. So capacity moves in two phases: one slice shrinks, and then another grows.
-
-An owner that has lost its memory treats its earlier grants as one that reserves everything.
-So does one whose clock has stepped, since it cannot time their leases. Until that reservation ends
-it repeats its last grant, which raises no slice's largest share.
+The claims come from its relay unchecked. They only divide what the slices' own acknowledgments do
+not retain, so a faulty relay can deny a loan, but takes nothing that another slice needs.
 """
 
 import math
-from dataclasses import dataclass, replace
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.shares import SHARE_UNIT_COUNT, Records, RelayUpdate, quantize_shares
+from geltrun.router.shares.records import OwnerSet, RecordChecksum
+from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.timing import ShareTiming
-from geltrun.te.shares.division import raise_shares
-
-
-@dataclass(frozen=True, eq=False)
-class Grant:
-    """The last grant of one revision. Within a revision shares only grow."""
-
-    revised_at_s: float
-    issued_at_s: float
-    share: FloatArray  # [slice, outgoing arc]
-
-    @classmethod
-    def build_unknown(cls, shape: tuple[int, ...], time_s: float) -> "Grant":
-        return cls(time_s, time_s, np.full(shape, math.inf))
+from geltrun.router.shares.view import NetworkView, ShareConfig
+from geltrun.te.shares.division import divide_arcs
 
 
 class ShareOwner:
     def __init__(
-        self, earlier_grant: Grant, timing: ShareTiming, last_grant: Grant | None = None
+        self, config: ShareConfig, timing: ShareTiming, now_s: float, is_first_start: bool
     ) -> None:
-        """``earlier_grant`` bounds the times and shares of every grant before this start.
-
-        ``last_grant`` is the last of those, if it is known.
-        """
         self._timing = timing
-        self.last_grant = last_grant
-        self.grants = [earlier_grant]
-        self.acknowledged_at_s = np.full(len(earlier_grant.share), -math.inf)  # [slice]
+        self._load_config(config)
+        self.reservations = ShareReservations(
+            self._min_share, self._max_share, timing, now_s, is_first_start
+        )
+        self._claim: FloatArray = np.zeros_like(self._min_share)[None]
+        self._target = self._retained_share = self._min_share
+        self._retained_at_s = np.full(config.network.slice_count, -math.inf)
+        self.issue_at_s = -math.inf  # when time alone can next change the grant
 
-    @property
-    def grant(self) -> Grant:
-        return self.grants[-1]
+    def set_config(self, config: ShareConfig) -> None:
+        self._load_config(config)
+        self.reservations.set_provisioned_shares(self._min_share, self._max_share)
+        self._claim, self._target, self._retained_share = (
+            resize_with_zeros(each, len(self._arcs))
+            for each in (self._claim, self._target, self._retained_share)
+        )
 
-    def record_acknowledgments(self, acknowledged_at_s: FloatArray) -> bool:
-        """Return whether any is new. One after the last revision predates a backward clock step."""
-        is_known = acknowledged_at_s <= self.grant.revised_at_s
-        acknowledged_at_s = np.where(is_known, acknowledged_at_s, -math.inf)
-        is_new = bool((acknowledged_at_s > self.acknowledged_at_s).any())
-        self.acknowledged_at_s = np.maximum(self.acknowledged_at_s, acknowledged_at_s)
-        return is_new
+    def receive_update(self, update: RelayUpdate) -> None:
+        if update.claim is not None and update.claim.shape[-1] == len(self._arcs):
+            self._claim = update.claim
+        is_intact = self._acknowledgment_checksum.find_intact(update.acknowledgments)[:, 0]
+        if is_intact.any():
+            time_s = update.acknowledgments.time_s[:, :, 0]
+            self.reservations.record_acknowledgments(time_s[1:], is_intact)
+            is_newer = is_intact & (time_s[0] > self._retained_at_s)
+            self._retained_at_s = np.where(is_newer, time_s[0], self._retained_at_s)
+            share = (update.acknowledgments.share_units + 1.0) / SHARE_UNIT_COUNT
+            self._retained_share = np.where(is_newer[:, None], share, self._retained_share)
 
-    def issue_grant(self, target: FloatArray, now_s: float) -> FloatArray:
-        """Grant as much of ``target`` as is safe, and return the reservations that are certain.
+    def issue_grant(
+        self, view: NetworkView, frozen_slices: frozenset[int], revoked_until_s: float, now_s: float
+    ) -> bool:
+        """Return whether the new grant is more than a renewal."""
+        reservations, timing, previous = self.reservations, self._timing, self.reservations.grant
+        isolated_at_s = self._acknowledge_isolated_slices(view, now_s)
+        lease_end_s = reservations.lease_end_s
+        is_lending = (lease_end_s - timing.min_lease_s > now_s) & (lease_end_s > revoked_until_s)
+        self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
+        first_end_s = float(lease_end_s[is_lending].min(initial=math.inf))
+        reservations.issue_grant(self._target, first_end_s, now_s)
+        changes_at_s = reservations.find_next_change(now_s)
+        self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s, isolated_at_s)
+        grant, revoked_s = reservations.grant, revoked_until_s - timing.clock_margin_s
+        return previous.loan_end_s <= revoked_s < grant.loan_end_s or not np.array_equal(
+            quantize_shares(grant.share), quantize_shares(previous.share)
+        )
 
-        ``now_s`` must be later than the last grant.
-        """
-        reserved = self._compute_reservations(now_s)
-        if is_unknown := np.isinf(reserved).any():
-            share = reserved = np.zeros_like(target)
-            if self.last_grant:
-                share = resize_with_zeros(self.last_grant.share, target.shape[1])
-        else:
-            share = np.minimum(raise_shares(reserved, target), target)
-        is_reduced = bool((share < self.grant.share).any())
-        revised_at_s = now_s if is_reduced else self.grants.pop().revised_at_s
-        oldest_held_at_s = self.acknowledged_at_s.min()
-        self.grants = [
-            grant
-            for grant in self.grants
-            if grant.revised_at_s >= oldest_held_at_s and now_s < self._get_release_time(grant)
-        ]
-        self.last_grant = Grant(revised_at_s, now_s, share)
-        self.grants.append(self.last_grant)
-        return reserved if is_unknown else np.maximum(reserved, share)
+    def build_grants(self) -> Records:
+        grant = self.reservations.grant
+        times_s = [grant.issued_at_s, grant.revised_at_s, grant.loan_end_s]
+        if np.isinf(grant.share).any():
+            times_s[0] = -math.inf
+        time_s = np.array(times_s).repeat(len(grant.share)).reshape(3, -1, 1)
+        return self._grant_checksum.build_records(time_s, quantize_shares(grant.share))
 
-    def get_next_release_time(self) -> float:
-        """Return when a superseded grant's reservation ends without acknowledgments."""
-        return self._get_release_time(self.grants[0]) if len(self.grants) > 1 else math.inf
+    def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
+        """Return the reservations at ``time_s``, and whether they are unknown."""
+        reserved = self.reservations.compute_reservations(time_s)
+        return (self._max_share, True) if np.isinf(reserved).any() else (reserved, False)
 
-    def resize_arcs(self, arc_count: int) -> None:
-        """Follow a topology with more or fewer arcs. No headend holds a grant of a new arc."""
-        self.grants = [
-            replace(grant, share=resize_with_zeros(grant.share, arc_count)) for grant in self.grants
-        ]
+    def _load_config(self, config: ShareConfig) -> None:
+        network, slices = config.network, np.arange(config.network.slice_count)
+        owners = OwnerSet.from_sites(network.topology, np.array([config.site]))
+        self._arcs, self._site_slice = owners.arcs, network.site_slice
+        self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
+        self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
+        self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])
+        self._acknowledgment_checksum = RecordChecksum(owners, slices)
 
-    def _get_release_time(self, grant: Grant) -> float:
-        return grant.issued_at_s + self._timing.lease_s + self._timing.clock_margin_s
+    def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> float:
+        """Such a slice has no relay to do this. Return when the next one is isolated."""
+        next_at_s, slices = math.inf, np.arange(len(self._min_share))
+        for index in set(slices.tolist()) - view.relays.keys():
+            if (isolated_at_s := view.isolated_at_s[self._site_slice == index].max()) > now_s:
+                next_at_s = min(next_at_s, float(isolated_at_s))
+            else:
+                time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
+                self.reservations.record_acknowledgments(time_s, slices == index)
+                self._retained_share = self._retained_share * (slices != index)[:, None]
+        return next_at_s
 
-    def _compute_reservations(self, now_s: float) -> FloatArray:
-        reserved = np.zeros_like(self.grant.share)
-        for grant in self.grants:
-            if now_s < self._get_release_time(grant):
-                is_held = self.acknowledged_at_s <= grant.revised_at_s
-                np.maximum(reserved, grant.share, out=reserved, where=is_held[:, None])
-        return reserved
+    def _compute_target(
+        self, is_lending: BoolArray, view: NetworkView, frozen_slices: list[int]
+    ) -> FloatArray:
+        """A frozen or dead slice cannot replan, so freezes and drains hold the shares it uses."""
+        provisioned, is_lending = self._min_share, is_lending[:, None]
+        retained = np.where(is_lending, self._retained_share, provisioned)
+        held_share = np.zeros_like(provisioned)
+        held_share[frozen_slices] = self._target[frozen_slices]
+        held_share = np.where(view.is_drained[self._arcs], self._target, held_share)
+        return divide_arcs(self._claim * is_lending, retained, provisioned, held_share)

@@ -1,216 +1,196 @@
 """One relay's part of the price iteration.
 
-In a round each relay sends its slice's claims to the others, and all take the same price step. So a
-round takes one one-way delay. Any relay can schedule a *publication*: a round whose claims go to
-the owners. Rounds run only while one is pending.
+In a round each relay sends its slice's bid to the others, and all take the same price step. So a
+round takes one one-way delay. Any relay can schedule a *publication*: a round whose bids go to the
+owners. Rounds run only while one is pending.
 
-Relays that missed a message would drift apart, so in each round they adopt the prices that reflect
-the most routers. A relay that is late is not awaited again until it sends.
+Relays that missed a message would drift apart, so they regularly adopt the median of their prices.
+A relay that is late is not awaited again until it sends. A slice that does not take part counts as
+retaining its provisioned shares.
 """
 
 import math
+from dataclasses import dataclass
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, list_blocks, resize_with_zeros
+from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.shares import SliceClaims
-from geltrun.router.shares.timing import ROUND_TIMEOUT_S
-from geltrun.router.shares.view import NetworkView
-from geltrun.te.shares.claims import ClaimModel
-from geltrun.te.shares.division import divide_arcs
+from geltrun.router.shares.lending import SliceLending
+from geltrun.router.shares.timing import ROUND_TIMEOUT_S, ShareTiming
+from geltrun.router.shares.view import NetworkView, ShareConfig
+from geltrun.te.shares.bid_filter import BidFilter
 from geltrun.te.shares.prices import Prices
-from geltrun.te.traffic_change import has_traffic_changed
 
 # Publications fall on multiples of this, so that relays with the same cause choose the same round.
 PUBLICATION_PERIOD = 6
 # The least rounds before each publication. The first one after a failure stops most of the loss.
 TRAFFIC_ROUNDS = (21,)
 LINK_STATE_ROUNDS = (4, 22, 58)
-# Rounds end early at this residual. If they end above it, the next epoch continues them.
+# Rounds end early at this residual. If they end above it, the next readings continue them.
 MAX_RESIDUAL = 0.004
-# After this many epochs without a round, one checks that the published claims still hold.
-MAX_IDLE_EPOCH_COUNT = 9
-# Claims are published only if this fraction of some class's would not fit the present shares,
-# or this fraction of one arc's capacity.
-MIN_UNMET_CLAIM = 0.002
-MIN_UNMET_ARC_CLAIM = 0.04
-READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
+# After this many reading intervals without a round, one checks that the published bids still hold.
+MAX_IDLE_INTERVAL_COUNT = 9
+
+
+class Participants(NamedTuple):
+    view: NetworkView
+    slices: frozenset[int]  # those whose relay is heard
+    lenders: frozenset[int]  # those of them whose routers all acknowledge
+
+
+@dataclass
+class _Round:
+    index: int = 0
+    timeout_at_s: float = math.inf  # finite while its bid is sent and the others are awaited
+    follows_round: bool = False  # it started as the previous one finished
 
 
 class PricingRounds:
-    def __init__(self, site: int, view: NetworkView) -> None:
-        network = view.network
-        self._site = site
-        self._view = self._model_view = view
-        self._model = ClaimModel(
-            network.topology, network.find_slice_sites(network.site_slice[site])
-        )
-        self._model.set_capacity(view.capacity_gbps, view.drained_sites)
-        self._prices = Prices(network.topology.arc_count)
-        self._rate_gbps: FloatArray | None = None  # [class, source, site]
-        self._claimed_rate_gbps: FloatArray | None = None
-        self._member_count = self._claimant_count = self._round_index = 0
-        self._residual = 0.0
-        self._idle_epoch_count = 0
-        self._is_continuing = False  # whether the next claims directly follow a finished round
+    def __init__(
+        self,
+        config: ShareConfig,
+        view: NetworkView,
+        timing: ShareTiming,
+        previous: "PricingRounds | None" = None,
+    ) -> None:
+        """Continue from the prices of ``previous``, so that a migration moves few shares."""
+        arc_count = config.network.topology.arc_count
+        self.config, self._timing = config, timing
+        self.lending = SliceLending(config, view, timing)
+        self._prices = Prices(arc_count)
+        self._filter = BidFilter(config.network.slice_count, self.lending.bidder.drop_price)
+        self._round: _Round = _Round(previous._round.index if previous else 0)
+        self._finished_at_s = -math.inf  # of the last round; -inf while it has no prices
+        if previous:
+            self._prices.price = resize_with_zeros(previous._prices.price, arc_count)
+            self._finished_at_s = previous._finished_at_s
+        self._participants: Participants | None = None
+        self._is_settled = False
         self._publication_rounds: set[int] = set()
-        self._claims: dict[int, list[SliceClaims]] = {}  # by relay: at most two, oldest first
-        self._late_relays: set[int] = set()
-        self.timeout_at_s = math.inf  # finite while this round's claims are sent and others awaited
-        self.published_claim: FloatArray | None = None  # [class, slice, arc], of usable capacity
+        self._claims: dict[int, list[SliceClaims]] = {}  # by slice: at most two, oldest first
+        self._late_slices: set[int] = set()
+        self._resynchronized_at_s: dict[tuple[int, bool], float] = {}
+        self._has_input = False
 
-    def resume_rounds(self, previous: "PricingRounds") -> None:
-        """Continue from the prices of another topology, so that a migration moves few shares."""
-        self._prices.price = resize_with_zeros(previous._prices.price, len(self._prices.price))
-        self._round_index, self._claimant_count = previous._round_index, previous._claimant_count
+    @property
+    def is_running(self) -> bool:
+        return bool(self._publication_rounds)
 
-    def set_view(self, view: NetworkView) -> None:
-        self._view = view
-        self._schedule_publications(LINK_STATE_ROUNDS)
-
-    def set_rates(self, rate_gbps: FloatArray, member_count: int) -> None:
-        self._rate_gbps, self._member_count = rate_gbps, member_count
-
-    def count_epoch(self) -> None:
-        self._idle_epoch_count += 1
-
-    def start_needed_rounds(self) -> None:
-        if (
-            self._rate_gbps is not None
-            and not self._publication_rounds
-            and (
-                self._residual > MAX_RESIDUAL
-                or self._idle_epoch_count >= MAX_IDLE_EPOCH_COUNT
-                or has_traffic_changed(self._claimed_rate_gbps, self._rate_gbps)
-            )
-        ):
+    def set_rates(self, rate_gbps: FloatArray, share: FloatArray, now_s: float) -> None:
+        has_changed = self.lending.set_rates(rate_gbps, self._prices.price, share, now_s)
+        idle_s = MAX_IDLE_INTERVAL_COUNT * self._timing.reading_interval_s
+        is_needed = has_changed or not self._is_settled or now_s > self._finished_at_s + idle_s
+        if is_needed and not self.is_running:
             self._schedule_publications(TRAFFIC_ROUNDS)
 
-    def receive_claims(self, claims: SliceClaims) -> None:
-        previous = self._claims.get(claims.sender, [])[-1:]
-        unused = [each for each in previous if each.round_index >= self._round_index]
-        self._claims[claims.sender] = [*unused, claims]
-        self._late_relays.discard(claims.sender)
-        is_ahead = claims.round_index > self._round_index + (self.timeout_at_s < math.inf)
-        if claims.round_index + 1 < self._round_index or (is_ahead and not len(claims.price)):
-            # One of the two is new or late. Repeated claims carry the prices that it needs.
-            self.timeout_at_s = math.inf
-            if not self._publication_rounds:
+    def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> None:
+        current = self._round
+        if claims.load_root.shape[1] != len(self._prices.price):
+            return
+        is_ahead = claims.round_index > current.index + (current.timeout_at_s < math.inf)
+        is_late = claims.round_index + 1 < current.index or (is_ahead and not len(claims.price))
+        if is_ahead or is_late:  # A relay that did this often would let no round finish.
+            since_s = self._resynchronized_at_s.get((slice_index, is_late), -math.inf)
+            if now_s < since_s + self._timing.renewal_interval_s / 2:
+                return
+            self._resynchronized_at_s[slice_index, is_late] = now_s
+        previous = self._claims.get(slice_index, [])[-1:]
+        unused = [each for each in previous if each.round_index >= current.index]
+        self._claims[slice_index], self._has_input = [*unused, claims], True
+        self._late_slices.discard(slice_index)
+        if is_late:
+            # One of the two is new or late. A repeated bid carries the prices that it needs.
+            current.timeout_at_s, current.follows_round = math.inf, False
+            if not self.is_running:
                 self._schedule_publications(TRAFFIC_ROUNDS)
             return
         if is_ahead:
-            self._round_index, self.timeout_at_s = claims.round_index, math.inf
-            self._publication_rounds = {
-                max(each, self._round_index) for each in self._publication_rounds
-            }
-            if claims.claimant_count > self._claimant_count:
-                self._prices.price = resize_with_zeros(claims.price, len(self._prices.price))
-        self._publication_rounds |= {
-            each for each in claims.publication_rounds if each >= self._round_index
-        }
+            self._round = current = _Round(claims.round_index)
+            self._publication_rounds = {max(r, current.index) for r in self._publication_rounds}
+            if self._finished_at_s == -math.inf:  # For one bid, until it has the median.
+                self._prices.price = claims.price.astype(np.float64)
+        self._publication_rounds |= {r for r in claims.publication_rounds if r >= current.index}
 
-    def advance(self, relays: set[int], now_s: float) -> SliceClaims | None:
-        """Finish the round if the claims of ``relays`` are in. Return any claims to send."""
-        if self.timeout_at_s < math.inf:
-            self._claims = {site: each for site, each in self._claims.items() if site in relays}
-            missing_relays = relays - self._late_relays
-            missing_relays -= {
-                site
-                for site, claims in self._claims.items()
-                if claims[-1].round_index >= self._round_index
+    def advance(self, participants: Participants, now_s: float) -> SliceClaims | None:
+        """Finish the round if the participants' bids are in. Return any bid to send."""
+        if participants != self._participants:
+            self._schedule_publications(LINK_STATE_ROUNDS)
+        self._participants, self._has_input = participants, False
+        if self._round.timeout_at_s < math.inf:
+            missing_slices = participants.slices - self._late_slices
+            missing_slices -= {
+                index
+                for index, claims in self._claims.items()
+                if claims[-1].round_index >= self._round.index
             }
-            if missing_relays and now_s < self.timeout_at_s:
+            if missing_slices and now_s < self._round.timeout_at_s:
                 return None
-            self._late_relays |= missing_relays
-            self._finish_round()
-        if not self._publication_rounds or self._rate_gbps is None:
-            return None
-        self.timeout_at_s = now_s + ROUND_TIMEOUT_S
-        return self._compute_claims(self._rate_gbps, now_s)
+            self._late_slices |= missing_slices
+            self._finish_round(participants, now_s)
+        if len(participants.slices) < 2:
+            self._publication_rounds.clear()
+        return self._build_claims(participants, now_s) if self.is_running else None
+
+    def get_next_deadline(self) -> float:
+        return -math.inf if self._has_input else self._round.timeout_at_s
 
     def _schedule_publications(self, round_counts: tuple[int, ...]) -> None:
         for round_count in round_counts:
-            period_count = math.ceil((self._round_index + round_count) / PUBLICATION_PERIOD)
+            period_count = math.ceil((self._round.index + round_count) / PUBLICATION_PERIOD)
             self._publication_rounds.add(period_count * PUBLICATION_PERIOD)
 
-    def _compute_claims(self, rate_gbps: FloatArray, now_s: float) -> SliceClaims:
-        if self._model_view is not self._view:
-            self._model_view = self._view
-            self._model.set_capacity(self._view.capacity_gbps, self._view.drained_sites)
-        self._claimed_rate_gbps = rate_gbps
-        price = self._prices.price.astype(np.float32)
-        has_price = self._round_index % PUBLICATION_PERIOD == 0 or not self._is_continuing
-        self._is_continuing = False
+    def _build_claims(self, participants: Participants, now_s: float) -> SliceClaims:
+        current, price = self._round, self._prices.price.astype(np.float32)
+        current.timeout_at_s = now_s + ROUND_TIMEOUT_S
+        has_price = current.index % PUBLICATION_PERIOD == 0 or not current.follows_round
+        has_unknown_bids = bool(self._late_slices & participants.lenders)
+        bid_gbps = self.lending.compute_bid(
+            participants.view, self._prices.price, has_unknown_bids or self._filter.is_active
+        )
         return SliceClaims(
-            self._site,
+            self.config.site,
             now_s,
-            self._round_index,
-            np.sqrt(self._model.compute_claims(rate_gbps, price)).clip(max=6e4).astype(np.float16),
-            price if has_price else price[:0],
-            self._claimant_count,
-            self._member_count,
+            current.index,
+            np.sqrt(bid_gbps).clip(max=6e4).astype(np.float16),
+            price if has_price and self._finished_at_s > -math.inf else price[:0],
             tuple(sorted(self._publication_rounds)),
         )
 
-    def _finish_round(self) -> None:
-        view, network = self._view, self._view.network
-        arc_count = network.topology.arc_count
-        round_claims = [
-            claims[0] if claims[0].round_index == self._round_index else claims[-1]
-            for _, claims in sorted(self._claims.items())
-        ]
-        class_count = max(len(claims.claim_root) for claims in round_claims)
-        claim_gbps = np.zeros((class_count, network.slice_count, arc_count), np.float32)
-        member_count = np.zeros(network.slice_count, int)
-        for claims in round_claims:
-            # The maximum counts a router once while it moves between two relays of its slice.
-            index = network.site_slice[claims.sender]
-            root = claims.claim_root[:, :arc_count].astype(np.float32)
-            slice_gbps = claim_gbps[-len(root) :, index, : root.shape[1]]
-            np.maximum(slice_gbps, root * root, out=slice_gbps)
-            member_count[index] = max(member_count[index], claims.member_count)
-        current = (each for each in round_claims if each.round_index == self._round_index)
-        if priced := [claims for claims in current if len(claims.price)]:
-            reference = max(priced, key=lambda claims: claims.claimant_count)
-            if reference.claimant_count >= self._claimant_count:
-                self._prices.price = resize_with_zeros(reference.price, arc_count)
-        self._residual = self._prices.update(claim_gbps.sum(axis=0), view.capacity_gbps)
-        self._claimant_count = int(member_count.sum())
-        if not member_count[network.site_slice[view.find_reachable_sites(self._site)]].all():
-            # Without a reachable slice's claims the shares stay, and the next epoch tries again.
-            self._residual = math.inf
-        elif self._round_index in self._publication_rounds or self._residual <= MAX_RESIDUAL:
-            divisor_gbps = np.where(view.capacity_gbps > 0, view.capacity_gbps, np.inf)
-            claim = np.divide(claim_gbps, divisor_gbps.astype(np.float32), out=claim_gbps)
-            if _exceeds_deadband(self.published_claim, claim, view.capacity_gbps):
-                self.published_claim = claim
-        self._publication_rounds.discard(self._round_index)
-        if self._residual <= MAX_RESIDUAL and self._model_view is view:
-            self._publication_rounds.clear()
-        # A late relay may have decided otherwise, and so published other claims.
-        is_complete = all(claims.round_index == self._round_index for claims in round_claims)
-        self._idle_epoch_count = 0 if is_complete else MAX_IDLE_EPOCH_COUNT
-        self._is_continuing = bool(self._publication_rounds)
-        self._round_index, self.timeout_at_s = self._round_index + 1, math.inf
+    def _finish_round(self, participants: Participants, now_s: float) -> None:
+        capacity_gbps, index = participants.view.capacity_gbps, self._round.index
+        round_claims = {
+            slice_index: claims[0] if claims[0].round_index == index else claims[-1]
+            for slice_index, claims in self._claims.items()
+            if claims[-1].sent_at_s > now_s - self._timing.peer_timeout_s
+        }
+        current = [each for each in round_claims.values() if each.round_index == index]
+        if prices := [claims.price for claims in current if len(claims.price)]:
+            self._prices.price = np.sort(prices, axis=0)[(len(prices) - 1) // 2].astype(np.float64)
+        bid_gbps = self._collect_bids(round_claims, participants)
+        is_converged = self._prices.update(bid_gbps, capacity_gbps) <= MAX_RESIDUAL
+        self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
+        is_converged &= self.lending.view is participants.view
+        if index in self._publication_rounds or is_converged:
+            self.lending.publish_bids(bid_gbps, capacity_gbps)
+        self._publication_rounds -= self._publication_rounds if is_converged else {index}
+        # A late relay may have decided otherwise, and so published other bids.
+        self._is_settled = is_converged and len(current) == len(round_claims)
+        self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s
 
-
-def _exceeds_deadband(
-    published_claim: FloatArray | None, claim: FloatArray, capacity_gbps: FloatArray
-) -> bool:
-    """Compare the parts of the shares that follow from claims alone."""
-    if published_claim is None or published_claim.shape != claim.shape:
-        return True
-    class_count, slice_count, arc_count = claim.shape
-    excess_gbps = np.zeros(class_count)
-    for arcs in list_blocks(arc_count, class_count * slice_count):
-        no_share = np.zeros_like(claim[0, :, arcs])
-        present, proposed = (
-            divide_arcs(each[:, :, arcs], no_share, no_share) for each in (published_claim, claim)
-        )
-        cumulative_claim = claim[:, :, arcs].cumsum(axis=0)
-        unmet = np.maximum(np.minimum(READING_MARGIN * cumulative_claim, proposed) - present, 0.0)
-        if unmet.max() > MIN_UNMET_ARC_CLAIM:
-            return True
-        excess = (unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1)
-        excess_gbps += excess @ capacity_gbps[arcs]
-    return bool((excess_gbps > 0).any())
+    def _collect_bids(
+        self, round_claims: dict[int, SliceClaims], participants: Participants
+    ) -> FloatArray:
+        network, capacity_gbps = self.config.network, participants.view.capacity_gbps
+        provisioned_gbps = (self.config.min_share * capacity_gbps).astype("f4")
+        row_count = max((len(claims.load_root) for claims in round_claims.values()), default=2)
+        bid_gbps = np.zeros((row_count, *provisioned_gbps.shape), np.float32)
+        bid_gbps[-1] = provisioned_gbps
+        for index in participants.lenders.intersection(round_claims):
+            root = round_claims[index].load_root.astype(np.float32)
+            bid_gbps[-len(root) :, index] = root * root
+        is_silent = np.isin(network.site_slice, list(participants.slices), invert=True)
+        np.copyto(bid_gbps[-1], provisioned_gbps, where=is_silent.take(network.topology.arc_tail))
+        self._filter.limit_bids(bid_gbps, provisioned_gbps, capacity_gbps, self._prices.price)
+        return bid_gbps

@@ -21,6 +21,7 @@ from geltrun.te.provision.forecast import (
     compute_log_deviation,
     remove_self_pairs,
 )
+from geltrun.te.provision.priority import reserve_priority_shares
 from geltrun.te.provision.reference import (
     compute_group_load,
     select_candidates,
@@ -86,6 +87,7 @@ def provision_deployment(
     with start_workers(worker_count if is_parallel else 1, settings.show_progress) as workers:
         share = compute_initial_shares(load_gbps, topology.compute_arc_capacity())
         share = train_shares(network, model, history, share, stresses, workers)
+        share = reserve_priority_shares(network, model, share)
         safe_routings = compute_safe_routings(network, model, share, workers)
     parts = network, share, model, safe_routings
     return Deployment(compute_digest(parts), *parts)

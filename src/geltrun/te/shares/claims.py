@@ -46,7 +46,7 @@ class ClaimModel:
         self._latency = compute_relative_latency(topology)
         self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
         detour_price = _sample_detour_cost(topology, self._arc_cost + 1) + settings.detour_margin
-        self._drop_price = min(max(detour_price, settings.drop_price), settings.max_drop_price)
+        self.drop_price = min(max(detour_price, settings.drop_price), settings.max_drop_price)
         self.set_capacity(topology.compute_arc_capacity())
 
     def set_capacity(
@@ -61,12 +61,17 @@ class ClaimModel:
         self._idle_weight = width * np.exp(-self._arc_cost)
         self._drained_rows = self._site_row[sorted(drained_sites)]
         idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
-        self._drop_weight = idle_total * np.exp(-self._drop_price) + _MIN_WEIGHT
+        self._drop_weight = idle_total * np.exp(-self.drop_price) + _MIN_WEIGHT
         self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
         self._interactive_weights: tuple[FloatArray, FloatArray] | None = None
 
-    def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """Return ``claim_gbps[class, arc]`` of ``rate_gbps[class, source, site]``."""
+    def compute_claims(
+        self, rate_gbps: FloatArray, price: FloatArray, min_rate_gbps: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """Return ``claim_gbps[class, arc]`` and the part of the rates that the price does not drop.
+
+        The rates are ``[class, source, site]``. No price drops ``min_rate_gbps``.
+        """
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
         idle_weight, drop_weight = [self._idle_weight], [self._drop_weight]
         if len(rate_gbps) > 1:
@@ -74,7 +79,9 @@ class ClaimModel:
             idle_weight = [self._interactive_weights[0], *idle_weight * 2]
             drop_weight = [self._interactive_weights[1], *drop_weight * 2]
         weight = idle_weight * np.exp(-np.outer(sensitivity, price))
-        return np.array(list(map(self._assign_traffic, rate_gbps, weight, drop_weight)))
+        results = map(self._assign_traffic, rate_gbps, min_rate_gbps, weight, drop_weight)
+        claim_gbps, carried_gbps = map(np.array, zip(*results, strict=True))
+        return claim_gbps, carried_gbps
 
     def _weigh_interactive_walks(self) -> tuple[FloatArray, FloatArray]:
         """Return the idle and drop weights, at a latency cost at which no pair underflows."""
@@ -84,14 +91,19 @@ class ClaimModel:
         added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
         weight = self._idle_weight * np.exp(-added_cost * self._latency)
         total = self._sum_walks(_reverse_arcs(weight), self._is_source)
-        return weight, total * np.exp(-self._drop_price) + _MIN_WEIGHT
+        return weight, total * np.exp(-self.drop_price) + _MIN_WEIGHT
 
     def _assign_traffic(
-        self, rate_gbps: FloatArray, weight: FloatArray, drop_weight: FloatArray
-    ) -> FloatArray:
+        self,
+        rate_gbps: FloatArray,
+        min_rate_gbps: FloatArray,
+        weight: FloatArray,
+        drop_weight: FloatArray,
+    ) -> tuple[FloatArray, FloatArray]:
         upstream = self._sum_walks(_reverse_arcs(weight), self._is_source)
-        unit_gbps = self._is_routed * rate_gbps.T[self._row_site]
-        unit_gbps /= np.maximum(upstream, drop_weight)
+        carried_gbps = rate_gbps.T[self._row_site] * np.minimum(upstream / drop_weight, 1.0)
+        carried_gbps = self._is_routed * np.maximum(carried_gbps, min_rate_gbps.T[self._row_site])
+        unit_gbps = carried_gbps / (upstream + _MIN_WEIGHT)
         downstream = self._sum_walks(weight, unit_gbps)
         upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
         upstream += self._is_source
@@ -103,7 +115,7 @@ class ClaimModel:
                 upstream.take(self._tail_row[arcs], axis=0),
                 downstream.take(self._head_row[arcs], axis=0),
             )
-        return load_gbps
+        return load_gbps, carried_gbps[self._site_row].T
 
     def _sum_walks(self, weight: FloatArray, end_value: FloatArray) -> FloatArray:
         """Return, for each row, the sum over its nonempty walks of weight times ``end_value``."""

@@ -3,7 +3,7 @@
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, MIN_SHARE_FRACTION, ShareRuleSettings
 
 # Keeps an arc's shares at or below 1 in any order of addition.
 SHARE_TOTAL = 1 - 1e-12
@@ -20,15 +20,19 @@ def raise_shares(share: FloatArray, target: FloatArray) -> FloatArray:
 
 def divide_arcs(
     claim: FloatArray,
-    min_share: FloatArray,
-    default_share: FloatArray,
+    retained_share: FloatArray,
+    provisioned_share: FloatArray,
+    held_share: FloatArray | None = None,
     settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
 ) -> FloatArray:
-    """Serve ``min_share``, each class of ``claim[class, slice, arc]``, headroom, then the default.
+    """Serve the retained and held shares, each class of ``claim[class, slice, arc]``, and headroom.
 
-    So an arc on which the default covers every claim and its headroom keeps the default.
+    The rest returns to the lenders. So an arc keeps its provisioned shares if they cover all that.
     """
-    share, total_claim = min_share, claim.sum(axis=0)
+    share = retained_share.clip(MIN_SHARE_FRACTION * provisioned_share, provisioned_share)
+    if held_share is not None:
+        share = raise_shares(share, held_share)
+    total_claim = claim.sum(axis=0)
     margins = settings.claim_margin[-len(claim) :]
     for cumulative_claim, margin in zip(claim.cumsum(axis=0), margins, strict=True):
         # A slice's lower classes fill its margin. The rest of it stays idle, so it is limited.
@@ -39,4 +43,4 @@ def divide_arcs(
     deviation = np.sqrt(total_claim)
     scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)
     share = raise_shares(share, total_claim + scale * deviation)
-    return raise_shares(share, default_share)
+    return raise_shares(share, provisioned_share)

@@ -3,6 +3,8 @@
 An arc's claims fall by at most a factor of e per unit of its price, so the log of its excess is a
 step that cannot overshoot by itself. The marginal cost of the squared-utilization penalty is a
 lower bound of the price. It applies only to arcs that are shared and may approach capacity.
+
+A slice's *bid* has one row of claims per class, and then a row of the load that it retains.
 """
 
 import numpy as np
@@ -18,20 +20,24 @@ class Prices:
         self._penalty: FloatArray = np.zeros(arc_count)
         self._step: FloatArray = np.zeros(arc_count)
 
-    def update(self, claim_gbps: FloatArray, capacity_gbps: FloatArray) -> float:
-        """Take one step from ``claim_gbps[slice, arc]``. Return the residual over all claims."""
-        settings, total_gbps = self._settings, claim_gbps.sum(axis=0)
-        is_live = capacity_gbps > 0
-        utilization = total_gbps / np.where(is_live, capacity_gbps, np.inf)
-        limit = np.exp(settings.max_log_excess)
-        log_excess = np.log(np.clip(utilization / settings.target_utilization, 1 / limit, limit))
+    def update(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> float:
+        """Take one step from ``bid_gbps[row, slice, arc]``. Return the residual over all claims."""
+        settings, claim_gbps = self._settings, bid_gbps[:-1].sum(axis=0)
+        total_gbps, is_live = claim_gbps.sum(axis=0), capacity_gbps > 0
+        divisor_gbps = np.where(is_live, capacity_gbps, np.inf)
+        utilization, limit = total_gbps / divisor_gbps, np.exp(settings.max_log_excess)
+        # Retained shares alone never fill an arc, because no price would reduce them.
+        target = settings.target_utilization
+        needed_gbps = np.maximum(claim_gbps / target, bid_gbps[-1] * target).sum(axis=0)
+        log_excess = np.log(np.clip(needed_gbps / divisor_gbps, 1 / limit, limit))
         is_shared = claim_gbps.max(axis=0) < settings.max_dominant_share * total_gbps
         penalty = is_shared * np.interp(
             utilization, [settings.min_penalized_utilization, 1.0], [0.0, settings.link_penalty]
         )
         self._penalty = penalty = self._penalty + settings.penalty_gain * (penalty - self._penalty)
         residual = np.abs(np.maximum(log_excess, penalty - self.price)) @ total_gbps
-        price = np.maximum(self.price + log_excess + settings.momentum * self._step, penalty)
+        price = self.price + log_excess + settings.momentum * self._step
+        price = price.clip(penalty, settings.max_price)
         step = np.clip(price - self.price, -settings.max_momentum_step, settings.max_momentum_step)
         self._step = step * (price > penalty) * is_live
         # A failed arc keeps its price, which is the best guess for when it heals.

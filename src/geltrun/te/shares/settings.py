@@ -2,8 +2,8 @@
 
 from dataclasses import dataclass
 
-# Of the provisioned share. A slice never has less, and has this much without a valid grant.
-FLOOR_FRACTION = 0.1
+# The floor, as a fraction of the provisioned share. A slice never lends it.
+MIN_SHARE_FRACTION = 0.1
 
 
 @dataclass(frozen=True)
@@ -17,6 +17,7 @@ class ShareRuleSettings:
     drop_price: float = 30.0
     max_drop_price: float = 120.0
     detour_margin: float = 10.0
+    max_price: float = 300.0
     target_utilization: float = 0.99
     momentum: float = 0.8
     max_momentum_step: float = 1.0
@@ -26,10 +27,16 @@ class ShareRuleSettings:
     penalty_gain: float = 0.2  # per round; at 1, arcs in series oscillate
     min_penalized_utilization: float = 0.3
     max_dominant_share: float = 0.95
+    # On an arc above this price others would take all that a slice leaves, so it retains a margin
+    # for the errors of its readings.
+    contended_price: float = 14.0
+    contended_margin: float = 1.08
     # By class. Traffic without classes has the last value of each.
     price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
     claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
     max_idle_margin: float = 0.04  # of an arc; below the 5% of promise 5
+    # Of a slice's traffic: how much of its bulk other slices' interactive traffic may displace.
+    max_displaced_fraction: float = 0.015
     headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
 
 

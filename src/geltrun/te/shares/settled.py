@@ -6,10 +6,10 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import Demands
-from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.bidder import SliceBidder
 from geltrun.te.shares.division import divide_arcs
 from geltrun.te.shares.prices import Prices
-from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, FLOOR_FRACTION, ShareRuleSettings
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 
 class SharePredictor:
@@ -21,12 +21,12 @@ class SharePredictor:
         provisioned_share: FloatArray,
         settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
     ) -> None:
-        self._topology = network.topology
+        self._network = network
         self._provisioned_share = provisioned_share
         self._settings = settings
-        self._models = [
-            (sites, ClaimModel(network.topology, sites, settings))
-            for sites in map(network.find_slice_sites, range(network.slice_count))
+        self.bidders = [
+            SliceBidder(network, index, provisioned_share, settings)
+            for index in range(network.slice_count)
         ]
         self.prices = Prices(network.topology.arc_count, settings)
 
@@ -38,16 +38,19 @@ class SharePredictor:
         round_count: int = 100,
     ) -> FloatArray:
         """Return ``share[slice, arc]``. After one failure, 24 rounds are enough."""
-        site_count = self._topology.site_count
+        site_count, share = self._network.topology.site_count, self._provisioned_share
         rate_gbps = demands.to_dense(site_count).reshape(site_count, -1, site_count).swapaxes(0, 1)
-        for _, model in self._models:
-            model.set_capacity(capacity_gbps, drained_sites)
+        for bidder in self.bidders:
+            bidder.set_capacity(capacity_gbps, drained_sites)
+        rates = [rate_gbps[:, self._network.site_slice == index] for index in range(len(share))]
         for _ in range(round_count):
-            claims = [
-                model.compute_claims(rate_gbps[:, sites], self.prices.price)
-                for sites, model in self._models
+            bids = [
+                bidder.compute_bid(slice_gbps, self.prices.price)
+                for bidder, slice_gbps in zip(self.bidders, rates, strict=True)
             ]
-            claim_gbps = np.stack(claims, axis=1)
-            self.prices.update(claim_gbps.sum(axis=0), capacity_gbps)
-        claim, share = compute_utilization(claim_gbps, capacity_gbps), self._provisioned_share
-        return divide_arcs(claim, FLOOR_FRACTION * share, share, self._settings)
+            bid_gbps = np.stack(bids, axis=1)
+            self.prices.update(bid_gbps, capacity_gbps)
+            for bidder in self.bidders:
+                bidder.record_bids(bid_gbps, capacity_gbps)
+        bid = compute_utilization(bid_gbps, capacity_gbps)
+        return divide_arcs(bid[:-1], bid[-1], share, settings=self._settings)

@@ -21,7 +21,7 @@ class FlowUpdate(_message.Message):
     def __init__(self, header: _Optional[bytes] = ..., rate_gbps: _Optional[bytes] = ..., segment: _Optional[bytes] = ..., min_generation: _Optional[bytes] = ..., site_count: _Optional[int] = ...) -> None: ...
 
 class LinkStateUpdate(_message.Message):
-    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "is_clock_provisional")
+    __slots__ = ("advertisements", "record_sequence", "witnessed_sequence", "needs_confirmation", "intent", "clock_s", "generations", "loan_revocations", "is_clock_provisional")
     ADVERTISEMENTS_FIELD_NUMBER: _ClassVar[int]
     RECORD_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     WITNESSED_SEQUENCE_FIELD_NUMBER: _ClassVar[int]
@@ -29,6 +29,7 @@ class LinkStateUpdate(_message.Message):
     INTENT_FIELD_NUMBER: _ClassVar[int]
     CLOCK_S_FIELD_NUMBER: _ClassVar[int]
     GENERATIONS_FIELD_NUMBER: _ClassVar[int]
+    LOAN_REVOCATIONS_FIELD_NUMBER: _ClassVar[int]
     IS_CLOCK_PROVISIONAL_FIELD_NUMBER: _ClassVar[int]
     advertisements: _containers.RepeatedCompositeFieldContainer[_control_pb2.LinkAdvertisement]
     record_sequence: int
@@ -37,11 +38,12 @@ class LinkStateUpdate(_message.Message):
     intent: _containers.RepeatedCompositeFieldContainer[_control_pb2.IntentRecord]
     clock_s: float
     generations: _containers.RepeatedCompositeFieldContainer[_control_pb2.Generation]
+    loan_revocations: _containers.RepeatedCompositeFieldContainer[_control_pb2.LoanRevocation]
     is_clock_provisional: bool
-    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., is_clock_provisional: bool = ...) -> None: ...
+    def __init__(self, advertisements: _Optional[_Iterable[_Union[_control_pb2.LinkAdvertisement, _Mapping]]] = ..., record_sequence: _Optional[int] = ..., witnessed_sequence: _Optional[int] = ..., needs_confirmation: bool = ..., intent: _Optional[_Iterable[_Union[_control_pb2.IntentRecord, _Mapping]]] = ..., clock_s: _Optional[float] = ..., generations: _Optional[_Iterable[_Union[_control_pb2.Generation, _Mapping]]] = ..., loan_revocations: _Optional[_Iterable[_Union[_control_pb2.LoanRevocation, _Mapping]]] = ..., is_clock_provisional: bool = ...) -> None: ...
 
 class SiteConditions(_message.Message):
-    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps")
+    __slots__ = ("effective_at_s", "offered_gbps", "down_links", "site_count", "has_classes", "reading_time_s", "reading_gbps", "share_faults")
     EFFECTIVE_AT_S_FIELD_NUMBER: _ClassVar[int]
     OFFERED_GBPS_FIELD_NUMBER: _ClassVar[int]
     DOWN_LINKS_FIELD_NUMBER: _ClassVar[int]
@@ -49,6 +51,7 @@ class SiteConditions(_message.Message):
     HAS_CLASSES_FIELD_NUMBER: _ClassVar[int]
     READING_TIME_S_FIELD_NUMBER: _ClassVar[int]
     READING_GBPS_FIELD_NUMBER: _ClassVar[int]
+    SHARE_FAULTS_FIELD_NUMBER: _ClassVar[int]
     effective_at_s: float
     offered_gbps: bytes
     down_links: _containers.RepeatedScalarFieldContainer[int]
@@ -56,7 +59,8 @@ class SiteConditions(_message.Message):
     has_classes: bool
     reading_time_s: bytes
     reading_gbps: bytes
-    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ...) -> None: ...
+    share_faults: _containers.RepeatedScalarFieldContainer[str]
+    def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ..., share_faults: _Optional[_Iterable[str]] = ...) -> None: ...
 
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")

@@ -34,8 +34,8 @@ class SharesStub(object):
         Args:
             channel: A grpc.Channel.
         """
-        self.StreamShares = channel.stream_stream(
-                '/geltrun.v1.Shares/StreamShares',
+        self.StreamLoans = channel.stream_stream(
+                '/geltrun.v1.Shares/StreamLoans',
                 request_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.SerializeToString,
                 response_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.FromString,
                 _registered_method=True)
@@ -44,7 +44,7 @@ class SharesStub(object):
 class SharesServicer(object):
     """Missing associated documentation comment in .proto file."""
 
-    def StreamShares(self, request_iterator, context):
+    def StreamLoans(self, request_iterator, context):
         """A long-lived stream with the metadata `geltrun-sender`. Messages carry state, so a sender skips
         superseded ones. Link state has its own stream, and never queues behind this one.
         """
@@ -55,8 +55,8 @@ class SharesServicer(object):
 
 def add_SharesServicer_to_server(servicer, server):
     rpc_method_handlers = {
-            'StreamShares': grpc.stream_stream_rpc_method_handler(
-                    servicer.StreamShares,
+            'StreamLoans': grpc.stream_stream_rpc_method_handler(
+                    servicer.StreamLoans,
                     request_deserializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.FromString,
                     response_serializer=geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.SerializeToString,
             ),
@@ -72,7 +72,7 @@ class Shares(object):
     """Missing associated documentation comment in .proto file."""
 
     @staticmethod
-    def StreamShares(request_iterator,
+    def StreamLoans(request_iterator,
             target,
             options=(),
             channel_credentials=None,
@@ -85,7 +85,7 @@ class Shares(object):
         return grpc.experimental.stream_stream(
             request_iterator,
             target,
-            '/geltrun.v1.Shares/StreamShares',
+            '/geltrun.v1.Shares/StreamLoans',
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareEnvelope.SerializeToString,
             geltrun_dot_protocols_dot_rpc_dot_generated_dot_shares__pb2.ShareCredit.FromString,
             options,

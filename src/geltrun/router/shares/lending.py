@@ -1,0 +1,96 @@
+"""What a relay's own slice bids, and whether it can afford to lend at all.
+
+A slice lends on some arcs because it expects to borrow on others. Another slice's fault can deny
+those loans, or stop the rounds. So each reading is checked against the shares in force, which needs
+no other relay, and a slice that stays short takes back all of its provisioned shares.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import NetworkView, ShareConfig
+from geltrun.te.shares.bidder import SliceBidder
+from geltrun.te.shares.deadband import exceeds_deadband
+from geltrun.te.shares.division import raise_shares
+from geltrun.te.shares.reserve import LoadReserve
+from geltrun.te.traffic_change import has_traffic_changed
+
+MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs
+MAX_EXPECTED_SHORTFALL = 0.05  # likewise, by bids whose prices have not converged
+MIN_RESERVE_CHANGE = 0.02  # likewise
+# In leases: how long a shortfall is tolerated, and how long the slice then lends nothing.
+SHORTFALL_DURATION = 0.6
+SUSPENSION_DURATION = 8.0
+
+
+class SliceLending:
+    def __init__(self, config: ShareConfig, view: NetworkView, timing: ShareTiming) -> None:
+        self.view, self._config, self._timing = view, config, timing
+        self.bidder = SliceBidder(config.network, config.slice_index, config.min_share)
+        self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
+        self._reserve = LoadReserve(len(view.capacity_gbps))
+        self._rate_gbps: FloatArray = np.zeros(0)  # [class, source, site]
+        self._bid_rate_gbps: FloatArray | None = None
+        self._bid_reserve_gbps = self._reserve.reserve_gbps
+        self._short_since_s, self._suspended_until_s = math.inf, -math.inf
+        self._is_suspended = self._expects_shortfall = False
+        self.published_bid: FloatArray | None = None  # [row, slice, arc], of usable capacity
+
+    def set_rates(
+        self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
+    ) -> bool:
+        """Return whether the last bid is out of date."""
+        timing, load_gbps = self._timing, self.bidder.compute_claims(rate_gbps, price).sum(axis=0)
+        if self._rate_gbps.shape == rate_gbps.shape:
+            change_gbps = self.bidder.compute_offered_load(rate_gbps, price)
+            change_gbps -= self.bidder.compute_offered_load(self._rate_gbps, price)
+            self._reserve.record_change(change_gbps, now_s / timing.reading_interval_s)
+        self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
+        shortfall_gbps = np.maximum(load_gbps - share * self.view.capacity_gbps, 0.0).sum()
+        lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
+        is_short = (
+            min(shortfall_gbps, lent_share @ self.view.capacity_gbps) > MAX_SHORTFALL * total_gbps
+        )
+        self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
+        if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
+            self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
+        was_suspended, self._is_suspended = self._is_suspended, now_s < self._suspended_until_s
+        change_gbps = np.abs(self._reserve.reserve_gbps - self._bid_reserve_gbps)
+        return (
+            self._is_suspended != was_suspended
+            or change_gbps.sum() > MIN_RESERVE_CHANGE * total_gbps
+            or has_traffic_changed(self._bid_rate_gbps, rate_gbps)
+        )
+
+    def compute_bid(
+        self, view: NetworkView, price: FloatArray, has_unknown_bids: bool
+    ) -> FloatArray:
+        if view is not self.view:
+            self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
+            self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
+        self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
+        reserve_gbps = math.inf if self._is_suspended else self._reserve.reserve_gbps
+        return self.bidder.compute_bid(self._rate_gbps, price, reserve_gbps, has_unknown_bids)
+
+    def publish_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
+        """Overwrite ``bid_gbps``, and publish it if it differs enough."""
+        divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
+        bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
+        if exceeds_deadband(self.published_bid, bid, self._config.min_share, capacity_gbps):
+            self.published_bid = bid
+        claim, index = bid[:-1].sum(axis=0), self._config.slice_index
+        unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)
+        self._expects_shortfall = bool(
+            (unmet - MAX_EXPECTED_SHORTFALL * claim[index]) @ capacity_gbps > 0
+        )
+
+    def get_retained_share(self) -> FloatArray | None:
+        if self.published_bid is None:
+            return None
+        is_lending = not (self._is_suspended or self._expects_shortfall)
+        share = self.published_bid[-1] if is_lending else self._config.max_share
+        own_share: FloatArray = share[self._config.slice_index]
+        return own_share

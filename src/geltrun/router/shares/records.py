@@ -1,0 +1,103 @@
+"""Tables of grants or acknowledgments, and their end-to-end checksums.
+
+A record crosses the relay of another slice. Its checksum covers its owner, slice, times and shares,
+so the receiver discards a record that a faulty relay has altered or misdirected.
+It detects bugs and is no signature: a malicious router could as well falsify link state.
+"""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
+from geltrun.model.shares import Records
+from geltrun.model.topology import Topology
+
+ALL_SLICES = slice(None)
+
+
+def _hash_indexes(index: IntArray) -> IntArray:
+    """Return unrelated odd multipliers."""
+    value = (index.astype(np.uint64) + 1) * np.uint64(0x9E3779B97F4A7C15)
+    return (value ^ (value >> 29)) | 1
+
+
+_TIME_MULTIPLIER = _hash_indexes(2**62 + np.arange(3))[:, None, None]
+
+
+@dataclass(frozen=True, eq=False)
+class OwnerSet:
+    sites: IntArray  # [owner], ascending
+    arcs: IntArray  # their outgoing arcs, ascending
+    arc_owner: IntArray  # index into sites
+    arc_multiplier: IntArray
+
+    @classmethod
+    def from_sites(cls, topology: Topology, sites: IntArray) -> "OwnerSet":
+        arcs = np.flatnonzero(np.isin(topology.arc_tail, sites))
+        return cls(
+            sites, arcs, sites.searchsorted(topology.arc_tail[arcs]), _hash_indexes(-4 - arcs)
+        )
+
+    def has_shape(self, records: Records) -> bool:
+        """During a migration, the sender's topology can have more or fewer sites and arcs."""
+        shape = records.checksum.shape[1], records.share_units.shape[1]
+        return shape == (len(self.sites), len(self.arcs))
+
+
+class RecordChecksum:
+    def __init__(self, owners: OwnerSet, slices: IntArray, salt: IntArray | int = 0) -> None:
+        """``salt[owner]`` is not sent, so the sender and the receiver must agree on it."""
+        self._owners = owners
+        row_offset = len(owners.sites) * np.arange(len(slices))[:, None]
+        self._arc_record = (row_offset + owners.arc_owner).ravel()
+        self._seed = _hash_indexes((slices[:, None] << 15) + owners.sites + (salt << 30))
+
+    def build_records(self, time_s: FloatArray, share_units: IntArray) -> Records:
+        checksum = self._seed + (time_s.view(np.uint64) * _TIME_MULTIPLIER).sum(axis=0)
+        terms = share_units * self._owners.arc_multiplier
+        np.add.at(checksum.reshape(-1), self._arc_record, terms.ravel())
+        return Records(time_s, share_units, checksum)
+
+    def find_intact(self, records: Records) -> BoolArray:
+        """Return ``is_intact[slice, owner]``."""
+        if not self._owners.has_shape(records):
+            return np.zeros(self._seed.shape, bool)
+        expected = self.build_records(records.time_s, records.share_units)
+        is_intact: BoolArray = records.checksum == expected.checksum
+        return is_intact
+
+
+class RecordTable:
+    """A relay's newest record of each slice and owner."""
+
+    def __init__(self, slice_count: int, topology: Topology) -> None:
+        self.time_s = np.full((3, slice_count, topology.site_count), -np.inf)
+        self._share_units = np.zeros((slice_count, topology.arc_count), np.uint16)
+        self._checksum = np.zeros((slice_count, topology.site_count), np.uint64)
+
+    def merge_records(
+        self, slices: slice, owners: OwnerSet, records: Records, max_issued_at_s: float
+    ) -> None:
+        """A record from after ``max_issued_at_s`` would make later ones look old."""
+        if not owners.has_shape(records):
+            return
+        known, issued_at_s = self.select_records(slices, owners), records.time_s[0]
+        is_newer = (known.time_s[0] < issued_at_s) & (issued_at_s <= max_issued_at_s)
+        self.time_s[:, slices, owners.sites] = np.where(is_newer, records.time_s, known.time_s)
+        self._checksum[slices, owners.sites] = np.where(is_newer, records.checksum, known.checksum)
+        self._share_units[slices, owners.arcs] = np.where(
+            is_newer.take(owners.arc_owner, axis=1), records.share_units, known.share_units
+        )
+
+    def select_records(self, slices: slice, owners: OwnerSet) -> Records:
+        return Records(
+            self.time_s[:, slices].take(owners.sites, axis=2),
+            self._share_units[slices].take(owners.arcs, axis=1),
+            self._checksum[slices].take(owners.sites, axis=1),
+        )
+
+    def copy_slice_records(self, slice_index: int) -> Records:
+        """Return one slice's records of all owners."""
+        rows = [slice_index]
+        return Records(self.time_s[:, rows], self._share_units[rows], self._checksum[rows])

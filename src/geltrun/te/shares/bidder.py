@@ -1,0 +1,99 @@
+"""One slice's bid: its claims, and the part of its provisioned shares that it does not lend.
+
+A slice reroutes for others at any price, but drops nothing for them. A second, private price
+iteration against its provisioned shares tells it how much of each pair those would carry, and it
+claims at least that. All slices' static routings fit together, so the common prices still converge.
+"""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.te.shares.claims import ClaimModel
+from geltrun.te.shares.prices import Prices
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
+
+_MIN_SHARE = 1e-9  # an arc without capacity would have no price
+_MAX_STATIC_RESIDUAL = 0.004
+_STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in vain
+
+
+class SliceBidder:
+    def __init__(
+        self,
+        network: Network,
+        slice_index: int,
+        provisioned_share: FloatArray,
+        settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+    ) -> None:
+        """Call ``set_capacity`` first."""
+        self._slice_index = slice_index
+        self._provisioned_share = provisioned_share[slice_index]
+        self._settings = settings
+        self._model = ClaimModel(network.topology, network.find_slice_sites(slice_index), settings)
+        self.drop_price = self._model.drop_price
+        self._static_prices = Prices(network.topology.arc_count, settings)
+        self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]
+        self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
+        self._displacing_gbps: FloatArray | None = None
+
+    def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
+        self._provisioned_gbps = (self._provisioned_share + _MIN_SHARE) * capacity_gbps
+        self._settled_gbps = None
+        self._model.set_capacity(capacity_gbps, drained_sites)
+
+    def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """Return ``claim_gbps[class, arc]``, and change nothing."""
+        fraction = self._static_fraction if self._static_fraction.shape == rate_gbps.shape else 0.0
+        return self._model.compute_claims(rate_gbps, price, fraction * rate_gbps)[0]
+
+    def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """Return the load by arc if no traffic were dropped."""
+        load_gbps: FloatArray = self._model.compute_claims(rate_gbps, price, rate_gbps)[0].sum(
+            axis=0
+        )
+        return load_gbps
+
+    def compute_bid(
+        self,
+        rate_gbps: FloatArray,
+        price: FloatArray,
+        reserve_gbps: FloatArray | float = 0.0,
+        has_unknown_bids: bool = False,
+    ) -> FloatArray:
+        """Return ``bid_gbps[row, arc]`` (see ``prices``) for one round."""
+        settings = self._settings
+        for _ in range(_STATIC_STEPS_PER_ROUND):
+            if rate_gbps is not self._settled_gbps:
+                self._update_static_fraction(rate_gbps)
+        claim_gbps = self.compute_claims(rate_gbps, price)
+        margin = np.interp(price, [0.0, settings.contended_price], [1.0, settings.contended_margin])
+        if has_unknown_bids:  # The prices do not show what another slice may take.
+            margin[:] = 1 + settings.headroom
+        retained_gbps = margin * claim_gbps.sum(axis=0) + reserve_gbps
+        retained_gbps = np.minimum(retained_gbps, self._provisioned_gbps)
+        if self._displacing_gbps is not None and len(claim_gbps) > 1:
+            lower_gbps = np.maximum(retained_gbps - claim_gbps[:-1].sum(axis=0), 0.0)
+            ceded_gbps = np.minimum(lower_gbps, self._displacing_gbps)
+            max_gbps = settings.max_displaced_fraction * (self._static_fraction * rate_gbps).sum()
+            retained_gbps -= ceded_gbps * min(max_gbps / (ceded_gbps.sum() + EPSILON_GBPS), 1.0)
+        return np.vstack([claim_gbps, retained_gbps])
+
+    def record_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
+        """Note the interactive claims that do not fit beside the retained shares and this slice."""
+        if len(bid_gbps) > 2:
+            needed_gbps = np.maximum(self._settings.claim_margin[1] * bid_gbps[0], bid_gbps[-1])
+            own_gbps = bid_gbps[:-1, self._slice_index].sum(axis=0)
+            needed_gbps[self._slice_index] = np.minimum(own_gbps, self._provisioned_gbps)
+            self._displacing_gbps = np.maximum(needed_gbps.sum(axis=0) - capacity_gbps, 0.0)
+
+    def _update_static_fraction(self, rate_gbps: FloatArray) -> None:
+        prices = self._static_prices
+        claim_gbps, carried_gbps = self._model.compute_claims(
+            rate_gbps, prices.price, 0 * rate_gbps
+        )
+        self._static_fraction = carried_gbps / (rate_gbps + EPSILON_GBPS)
+        bid_gbps = np.vstack([claim_gbps, np.zeros_like(prices.price)])[:, None]
+        if prices.update(bid_gbps, self._provisioned_gbps) <= _MAX_STATIC_RESIDUAL:
+            self._settled_gbps = rate_gbps

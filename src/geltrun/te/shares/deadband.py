@@ -1,0 +1,39 @@
+"""Whether new bids are worth a transfer, which makes every headend refit and controllers replan."""
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, list_blocks
+from geltrun.te.shares.division import divide_arcs
+
+# Bids are published only if this fraction of some class's claims would not fit the present shares,
+# or this fraction of one arc's capacity.
+MIN_UNMET_CLAIM = 0.002
+MIN_UNMET_ARC_CLAIM = 0.04
+READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
+
+
+def exceeds_deadband(
+    published_bid: FloatArray | None,
+    bid: FloatArray,
+    provisioned_share: FloatArray,
+    capacity_gbps: FloatArray,
+) -> bool:
+    """The bids are ``[row, slice, arc]``, as fractions of capacity."""
+    if published_bid is None or published_bid.shape != bid.shape:
+        return True
+    row_count, slice_count, arc_count = bid.shape
+    excess_gbps = np.zeros(row_count - 1)
+    for arcs in list_blocks(arc_count, row_count * slice_count):
+        present, proposed = (
+            divide_arcs(each[:-1, :, arcs], each[-1, :, arcs], provisioned_share[:, arcs])
+            for each in (published_bid, bid)
+        )
+        cumulative_claim = bid[:-1, :, arcs].cumsum(axis=0)
+        needed = READING_MARGIN * cumulative_claim
+        np.maximum(needed[-1], bid[-1, :, arcs], out=needed[-1])
+        unmet = np.maximum(np.minimum(needed, proposed) - present, 0.0)
+        if unmet.max() > MIN_UNMET_ARC_CLAIM:
+            return True
+        excess = (unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1)
+        excess_gbps += excess @ capacity_gbps[arcs]
+    return bool((excess_gbps > 0).any())

@@ -1,0 +1,108 @@
+"""Bugs in the share protocol that the checks must detect. Each is planted with a MonkeyPatch."""
+
+import math
+
+import numpy as np
+
+from geltrun.router.shares import agent
+from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.records import RecordChecksum
+from geltrun.router.shares.relay_tables import RelayTables
+from geltrun.router.shares.reservations import ShareReservations
+from geltrun.router.shares.revocation import RevocationTimer
+from geltrun.router.shares.timing import ShareTiming
+
+
+def change_arguments(monkeypatch, owner, name, change):
+    method = getattr(owner, name)
+    monkeypatch.setattr(owner, name, lambda self, *arguments: method(self, *change(*arguments)))
+
+
+def grant_without_acknowledgment(monkeypatch):
+    def acknowledge_all(time_s, is_valid):
+        return np.maximum(time_s, [[math.inf], [-math.inf]]), is_valid
+
+    change_arguments(monkeypatch, ShareReservations, "record_acknowledgments", acknowledge_all)
+
+
+def lend_beyond_the_lease(monkeypatch):
+    def extend_leases(time_s, is_valid):
+        return np.maximum(time_s, [[-math.inf], [1e9]]), is_valid
+
+    change_arguments(monkeypatch, ShareReservations, "record_acknowledgments", extend_leases)
+
+
+def omit_grant_expiry(monkeypatch):
+    def compute_initial_units(held, now_s, *revocation):
+        return compute_units(held, 0.0, *revocation)[0], math.inf, math.inf
+
+    compute_units = HeldGrants.compute_units
+    monkeypatch.setattr(HeldGrants, "compute_units", compute_initial_units)
+
+
+def forget_grants_at_restart(monkeypatch):
+    change_arguments(monkeypatch, ShareReservations, "__init__", lambda *each: (*each[:-1], True))
+
+
+def omit_reset(monkeypatch):
+    monkeypatch.setattr(HeldGrants, "reset_grants", lambda *_: None)
+
+
+def accept_grants_from_before_reset(monkeypatch):
+    def reset_leases_only(held, is_reset, now_s):
+        reset_grants(held, is_reset, now_s)
+        held._time_s[0, is_reset] = -math.inf
+
+    reset_grants = HeldGrants.reset_grants
+    monkeypatch.setattr(HeldGrants, "reset_grants", reset_leases_only)
+
+
+def borrow_despite_revocation(monkeypatch):
+    change_arguments(monkeypatch, HeldGrants, "compute_units", lambda now, _, end: (now, 0.0, end))
+
+
+def use_loans_beyond_the_margin(monkeypatch):
+    monkeypatch.setattr(ShareTiming, "expiry_guard_s", -2.5)
+
+
+def omit_checksums(monkeypatch):
+    monkeypatch.setattr(RecordChecksum, "find_intact", lambda _, each: each.time_s[0] > -math.inf)
+
+
+def acknowledge_for_any_member(monkeypatch):
+    def merge_for_all(tables, *arguments):
+        merge_member_report(tables, *arguments)
+        tables._acknowledged_s[:] = tables._acknowledged_s.max(axis=0)
+
+    merge_member_report = RelayTables.merge_member_report
+    monkeypatch.setattr(RelayTables, "merge_member_report", merge_for_all)
+
+
+def omit_reset_after_isolation(monkeypatch):
+    monkeypatch.setattr(agent, "_find_foreign_owners", lambda each: each.is_reachable & False)
+
+
+def release_leases_at_once(monkeypatch):
+    change_arguments(
+        monkeypatch, RevocationTimer, "set_revocation", lambda end, _, at: (end, 0, at)
+    )
+
+
+# The exhaustive check has no link state, and the schedules seldom hit a margin.
+COMMON_BUGS = [
+    grant_without_acknowledgment,
+    lend_beyond_the_lease,
+    omit_grant_expiry,
+    forget_grants_at_restart,
+    omit_reset,
+    accept_grants_from_before_reset,
+    borrow_despite_revocation,
+    omit_checksums,
+    acknowledge_for_any_member,
+]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
+SHARE_BUGS = [
+    *COMMON_BUGS,
+    omit_reset_after_isolation,
+    release_leases_at_once,
+]
