@@ -31,3 +31,18 @@ deployment's safe plan.
 If routers applied a drain when they heard it, it would cost as much as a failure. Each plan instead names the drained links that it was
 computed for. A drain is still not quite hitless: on `backbone` at the peak, admitted traffic dipped by 0.1 points for a link and 0.4 for a site.
 I expected a lightly loaded ring to drain without loss. One slice lost 8%, because its share of the detour was 4 of 800 Gbps.
+
+## Committing one slice at a time
+
+A controller restarts its core when its routers commit. One write committed all slices, so every `circuit` command
+restarted all controllers at the same instant, and a deployment that one of them could not plan for would have stopped them all.
+
+| Option | Result |
+| --- | --- |
+| Swap the configuration inside a running controller | Not built. The estimator, the planner's warm start and the reservations are all indexed by the topology, and a bad deployment would still reach every slice at once. |
+| Let each controller delay its restart by its slice's index | Not built. Its routers refuse its plans during the delay, so the slices would be stopped together for longer. |
+| **Commit a slice only once the committed ones have new plans** | Chosen. No node changes, and the first slice tests the deployment for the others. |
+
+On `backbone` as 196 processes, on a busy machine, each controller had its first plan acknowledged 0.9 to 2.2 s after its restart, and
+the next one restarted at least 0.8 s later. The migration stayed open for 26 s of the 54 s that `circuit retire` took. On `demo` it stayed
+open for 2.6 s. Each figure is from one run, under the share protocol of 0.3.0.

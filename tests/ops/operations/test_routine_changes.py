@@ -167,35 +167,30 @@ def test_forced_drain_of_repeated_links_cuts_a_site_off(cluster, run_operation):
     wait_until(lambda: cluster.get_reading(4).slice_load_gbps.sum() > 3.9, 25)
 
 
-@pytest.mark.parametrize("command", ["drain CLUSTER --link 5", "circuit retire CLUSTER 5"])
-def test_change_is_refused_if_a_drain_has_overtaken_its_check(run_operation, monkeypatch, command):
+@pytest.mark.parametrize(
+    ("command", "other_link", "expected_text"),
+    [
+        ("drain CLUSTER --link 5", 4, "cut off site 's4'"),
+        ("circuit retire CLUSTER 5", 4, "cut off site 's4'"),
+        # Without links 0 and 2, the halves of the ring share only the link of 2 Gbps.
+        ("drain CLUSTER --link 2", 0, "together with it, this would lose 40.0"),
+    ],
+)
+def test_change_is_refused_if_a_drain_has_overtaken_its_check(
+    run_operation, monkeypatch, command, other_link, expected_text
+):
     def review_and_drain(preview, arguments):
         monkeypatch.undo()
         assert preview.review_change(arguments)
         with ThreadPoolExecutor(1) as executor:
-            executor.submit(run_operation, "drain CLUSTER --link 4 --force").result()
+            executor.submit(run_operation, f"drain CLUSTER --link {other_link} --force").result()
         return True
 
     monkeypatch.setattr(Preview, "review_change", review_and_drain)
     output = run_operation(command, expected_status=2)
-    run_operation("undrain CLUSTER --link 4")
-    assert "another command is removing link 4" in output
-    assert "cut off site 's4'" in output
-
-
-def test_drain_is_refused_if_it_loses_traffic_together_with_another(run_operation, monkeypatch):
-    def review_and_drain(preview, arguments):
-        monkeypatch.undo()
-        assert preview.review_change(arguments)
-        with ThreadPoolExecutor(1) as executor:
-            executor.submit(run_operation, "drain CLUSTER --link 0").result()
-        return True
-
-    # Without links 0 and 2, the halves of the ring share only the link of 2 Gbps.
-    monkeypatch.setattr(Preview, "review_change", review_and_drain)
-    output = run_operation("drain CLUSTER --link 2", expected_status=2)
-    run_operation("undrain CLUSTER --link 0")
-    assert "together with it, this would lose 40.0" in output
+    run_operation(f"undrain CLUSTER --link {other_link}")
+    assert f"another command is removing link {other_link}" in output
+    assert expected_text in output
 
 
 def test_concurrent_drains_never_cut_a_site_off(cluster, run_operation, monkeypatch):
