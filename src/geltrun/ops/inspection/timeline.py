@@ -19,8 +19,8 @@ from geltrun.ops.inspection.recording import Recording
 
 # A newer plan often replaces a rollout in progress, so a shorter delay is no fault.
 MAX_ROLLOUT_CYCLES = 0.5
-# A router lacks grants for less than this after any start or change of mode.
-MIN_GRANT_LAPSE_S = 30.0
+# A router gets its first grants within this time of its start or of a change of share mode.
+FIRST_GRANT_TIMEOUT_S = 30.0
 
 Subject = Literal["slice", "site", "link", "log"]
 FAULT_ORIGINS = {
@@ -147,9 +147,8 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
                 build_interval("timer_delay", "timer ran late", delay.due_at_s, delay.time_s),
                 site,
             )
-        for start_s, end_s in _list_ungranted_periods(log.select_events(events.GrantsChanged)):
-            if min(end_s, history.end_s) - start_s > MIN_GRANT_LAPSE_S:
-                yield build_interval("grants_lapsed", "no current grant", start_s, end_s), site
+        for start_s, end_s in _list_grant_lapses(history, site):
+            yield build_interval("grants_lapsed", "no current grant", start_s, end_s), site
         for start_s, end_s in _list_unacknowledged_periods(rollouts, site):
             if end_s - start_s > MAX_ROLLOUT_CYCLES * history.manifest.settings.cycle_s:
                 detail = "plan not acknowledged"
@@ -168,18 +167,21 @@ def _list_unacknowledged_periods(
             yield series[0].planned_at_s, series[-1].time_s
 
 
-def _list_ungranted_periods(
-    changes: Iterable[events.GrantsChanged],
-) -> Iterator[tuple[float, float]]:
-    start_s = None
-    for change in changes:
-        if change.ungranted_arc_count and start_s is None:
-            start_s = change.time_s
-        elif not change.ungranted_arc_count and start_s is not None:
-            yield start_s, change.time_s
-            start_s = None
-    if start_s is not None:
-        yield start_s, math.inf
+def _list_grant_lapses(history: History, site: int) -> Iterator[tuple[float, float]]:
+    log = history.logs.get_router_log(site)
+    changes = log.select_events(events.GrantsChanged)
+    reset_times_s = [history.manifest.settings.epoch_s]
+    reset_times_s += [start.time_s for start in log.select_events(events.RouterStarted)]
+    reset_times_s += [
+        new.time_s for old, new in itertools.pairwise(changes) if old.mode != new.mode
+    ]
+    end_times_s = [*(change.time_s for change in changes[1:]), math.inf]
+    for change, end_s in zip(changes, end_times_s, strict=False):
+        last_s = min(end_s, history.end_s)
+        if change.ungranted_arc_count and not any(
+            0 <= last_s - reset_s <= FIRST_GRANT_TIMEOUT_S for reset_s in reset_times_s
+        ):
+            yield change.time_s, end_s
 
 
 def _merge_intervals(
