@@ -170,17 +170,16 @@ def _list_unacknowledged_periods(
 def _list_grant_lapses(history: History, site: int) -> Iterator[tuple[float, float]]:
     log = history.logs.get_router_log(site)
     changes = log.select_events(events.GrantsChanged)
-    reset_times_s = [history.manifest.settings.epoch_s]
-    reset_times_s += [start.time_s for start in log.select_events(events.RouterStarted)]
+    epoch_s = history.manifest.settings.epoch_s
+    reset_times_s = [start.time_s for start in log.select_events(events.RouterStarted)]
     reset_times_s += [
         new.time_s for old, new in itertools.pairwise(changes) if old.mode != new.mode
     ]
     end_times_s = [*(change.time_s for change in changes[1:]), math.inf]
     for change, end_s in zip(changes, end_times_s, strict=False):
-        last_s = min(end_s, history.end_s)
-        if change.ungranted_arc_count and not any(
-            0 <= last_s - reset_s <= FIRST_GRANT_TIMEOUT_S for reset_s in reset_times_s
-        ):
+        reset_s = max([epoch_s, *(each for each in reset_times_s if each <= change.time_s)])
+        is_overdue = min(end_s, history.end_s) > reset_s + FIRST_GRANT_TIMEOUT_S
+        if change.ungranted_arc_count and is_overdue:
             yield change.time_s, end_s
 
 
