@@ -78,6 +78,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Why a router reached 176 MiB](router-memory.md)
 - [Event log format](event-log.md)
 - [Evaluating a run from its logs](evaluation-from-logs.md)
+- [Verdicts from incomplete logs](incomplete-logs.md)
 - [How the central baseline is replayed](central-baseline.md)
 - [Measuring a failure from the event](failure-loss.md)
 - [The baseline](baseline.md)

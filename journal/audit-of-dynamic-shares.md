@@ -109,7 +109,7 @@ a share granted twice, a violation of promise 2 or 4, or a lost command. `verify
 | Drains and freezes (133) | 21,729 | no violation | 1.8% in cycle 8 | 11 of 21, the worst at 78.7% |
 | Upgrade (134) | 16,738 | no violation | 0.6% in cycle 23 | 2 of 19, the worst at 93.7% |
 
-- **The excesses are not diagnosed.** Promise 3 holds in all other cycles. Cycle 8 has the power loss with restored disks, and those routers' logs
+- **The excesses were not diagnosed then;** [both kinds were later reproduced](incomplete-logs.md) as errors of the replay. Promise 3 holds in all other cycles. Cycle 8 has the power loss with restored disks, and those routers' logs
   lack records. Cycle 23 came after the clients stopped, while the logs were copied from running nodes. Either may be an error of the replay.
   Their times support that. Those of cycle 23 begin in the last 50 ms of the longest log, after most other logs have ended. Those of cycle 8 begin
   about 0.5 s after the last records of the three routers that lost power, and 4 s or more before they restart. `verify` should not judge an

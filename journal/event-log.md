@@ -29,8 +29,26 @@ to 10 significant bits first (included above); the 0.1% error is small against 6
 A writer never repairs the file: a reader finds the next valid record after a torn one. On a full disk the writer
 buffers 4 MiB before it drops records, so a short outage loses nothing.
 
-## What is still large
+## Smaller records
 
-`growth` wrote 219 MB in two simulated cycles, 47 MB of it by controllers. Rate limits are float64 and change in
-every cycle. They cannot be rounded in the log, because isolation is checked bit for bit and links run at exactly
-100%. Rounding them down in the headend would be the next thing to measure.
+Release 0.3 wrote 16 MiB per `backbone` cycle, and the target is 4. The floor is the information that changes. A refit has 170 new rate limits
+and about 200 new weights, or 0.6 KB at the precision that the headend needs. An estimate has 30,000 rates with 6% of noise, about 7 bits each,
+or 26 KB. These are the mean bytes per record, with the header, from re-encoding the logs of ten routers and one controller of a
+run of processes (seed 101, five cycles of 12 s). Each row adds to the one before it.
+
+| Encoding | Table | Refit | Estimate | Reading | MiB per cycle |
+| --- | --- | --- | --- | --- | --- |
+| format 2 | 3,948 | 1,290 | 65,177 | 305 | 15.6 |
+| a plan with equal paths is a refit too | 5,800 | 1,427 | 65,177 | 305 | 15.6 |
+| narrow types, increments for offsets, readings in single precision | 3,873 | 1,427 | 64,817 | 191 | 13.7 |
+| the headend rounds its rate limits down to single precision | 3,148 | 885 | 64,817 | 191 | 10.4 |
+| **refits and estimates as bytewise differences, in four byte planes** | 3,148 | 685 | 32,479 | 191 | 8.4 |
+
+The second row saves no bytes, but halves the tables whose paths a reader must decode and check. These gained nothing or too little:
+
+- Differences for every type. Readings grew from 191 to 262 bytes, and shares from 234 to 290, because most of their values repeat.
+- XOR in place of subtraction: 703 against 693 bytes per refit, and 35.5 against 33.9 KB per estimate.
+- One zstd block per byte plane, for a Huffman table each: 747 bytes per refit.
+- Rate limits of 16 bits: 542 bytes per refit, but a limit could then fall below the demand that it was fitted to.
+
+The rest must come from fewer plans and refits.

@@ -1,11 +1,15 @@
 """The files of one event log: ``NAME.events``, then ``NAME.events.1``, ``NAME.events.2``, ..."""
 
 import os
+import time
+from collections import defaultdict
 from dataclasses import dataclass
+from functools import lru_cache
 from pathlib import Path
 
 DEFAULT_RETAINED_MIB = 256
 RETAINED_SEGMENT_COUNT = 16
+MTIME_RESOLUTION_S = 2.0
 
 
 @dataclass(frozen=True)
@@ -26,14 +30,25 @@ def get_segment_path(path: Path, index: int) -> Path:
 
 def list_segment_indexes(path: Path) -> list[int]:
     """Return 0 and the indexes of the later segments that exist, in ascending order."""
-    prefix = f"{path.name}."
     try:
-        # A reader lists one directory once per node.
-        names = os.listdir(path.parent)  # noqa: PTH208 (a Path per file takes much longer)
+        modified_at_s = path.parent.stat().st_mtime
+        # A reader asks once per node. A recent modification time can hide a second modification.
+        is_settled = modified_at_s < time.time() - MTIME_RESOLUTION_S
+        list_directory = _list_directory if is_settled else _list_directory.__wrapped__
+        return sorted({0, *list_directory(path.parent, modified_at_s)[path.name]})
     except (FileNotFoundError, NotADirectoryError, PermissionError):
         return [0]
-    suffixes = (name.removeprefix(prefix) for name in names if name.startswith(prefix))
-    return sorted({0, *(int(suffix) for suffix in suffixes if suffix.isdecimal())})
+
+
+@lru_cache(maxsize=2)
+def _list_directory(directory: Path, _modified_at_s: float) -> dict[str, list[int]]:
+    """Return the indexes of the later segments, by the name of the first."""
+    indexes = defaultdict(list)
+    for name in os.listdir(directory):  # noqa: PTH208 (a Path per file takes much longer)
+        first_name, _, suffix = name.rpartition(".")
+        if suffix.isdecimal():
+            indexes[first_name].append(int(suffix))
+    return indexes
 
 
 def delete_old_segments(path: Path, newest_index: int) -> None:

@@ -105,7 +105,7 @@ def _build_report(
     scenario, history = evaluation.scenario, evaluation.read_history(run_directory)
     if (cycle_count := history.manifest.cycle_count) < 1:
         raise InputError("the run was stopped before the end of cycle 0")
-    reference = evaluation.read_reference(run_directory, history)
+    reference = evaluation.read_reference(history)
     result = evaluation.evaluate_cycles(run_directory, history, range(cycle_count), write_trace)
     cycles = list_cycles(history, result)
     if later := history.later_cycles:
@@ -136,7 +136,7 @@ def check_period(
             if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
         ]
         result = evaluation.evaluate_cycles(run_directory, history, cycles)
-        reference = evaluation.read_reference(run_directory, history)
+        reference = evaluation.read_reference(history)
         return Checks.from_cycles(history, reference, list_cycles(history, result))
 
 
@@ -153,7 +153,7 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
             worker_count=min(evaluation.worker_count, pair_cycles // WORKER_START_PAIR_CYCLES or 1),
         )
         history = replay.read_history(run_directory)
-        reference = replay.read_reference(run_directory, history)
+        reference = replay.read_reference(history)
         result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
         if solved_cycles := bound_central(history, result):
             solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
@@ -194,6 +194,8 @@ def _open_evaluation(
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
     pair_count = len(scenario.traffic.source)
     worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
+    if options.reference is None and directory.reference.manifest_path.exists():
+        options = dataclasses.replace(options, reference=directory.reference)
     with tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory:
         yield _Evaluation(scenario, deployments, options, worker_count, Path(spill_directory))
 
@@ -231,9 +233,8 @@ class _Evaluation:
             if (site := sites.get(path.stem)) is not None:
                 routings = (each.safe_routings for each in self.deployments)
                 safe_tables = [each[site].policies for each in routings if site < len(each)]
-                job = functools.partial(
-                    _read_router_log, path, spill_directory, network.topology, site, safe_tables
-                )
+                arguments = network.topology, site, safe_tables, self.options.reference is not None
+                job = functools.partial(_read_router_log, path, spill_directory, *arguments)
             jobs.append(job)
         logs = self._run_jobs(jobs, "Reading logs")
         by_writer = {path.stem: log for path, log in zip(paths, logs, strict=True)}
@@ -241,9 +242,8 @@ class _Evaluation:
             self.networks, manifest, NodeLogs(by_writer), self.scenario.faults, read_at_s
         )
 
-    def read_reference(self, run_directory: RunDirectory, history: History) -> History | None:
-        directory = self.options.reference or run_directory.reference
-        if self.options.reference is None and not directory.manifest_path.exists():
+    def read_reference(self, history: History) -> History | None:
+        if (directory := self.options.reference) is None:
             return None
         if directory.deployment_directory.exists():
             found_id = read_manifest(directory.deployment_directory).deployment_id
@@ -338,9 +338,12 @@ def _read_router_log(
     topology: Topology,
     site: int,
     safe_tables: Sequence[PolicyTable],
+    has_digests: bool,
 ) -> NodeLog:
     try:
-        log = summarize_router_log(read_history_events(path), topology, site, safe_tables)
+        log = summarize_router_log(
+            read_history_events(path), topology, site, safe_tables, has_digests
+        )
         return SpilledLog(log, spill_directory / path.name)
     except IndexError as error:
         raise InputError(f"{path} has policies for another topology: {error}") from error

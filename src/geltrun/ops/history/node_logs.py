@@ -37,7 +37,6 @@ def _compute_table_digest(policies: PolicyTable, paths_digest: str) -> str:
     return digest.hexdigest()[:16]
 
 
-EMPTY_DIGEST = _compute_table_digest(NO_POLICIES, compute_digest(NO_POLICIES.paths))
 _NO_INTENT = IntentChanged(-math.inf, (), (), ())
 
 SelectedEvent = TypeVar("SelectedEvent", bound=Event)
@@ -143,11 +142,16 @@ class NodeLogs:
 
 
 def summarize_router_log(
-    events: Iterable[Event], topology: Topology, site: int, safe_tables: Iterable[PolicyTable]
+    events: Iterable[Event],
+    topology: Topology,
+    site: int,
+    safe_tables: Iterable[PolicyTable],
+    has_digests: bool = True,
 ) -> NodeLog:
     """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add each ``DrainUse``.
 
-    ``safe_tables`` holds the router's safe policies in each deployment of the run.
+    ``safe_tables`` holds the router's safe policies in each deployment of the run. Only a
+    comparison with a reference run needs the states' digests.
     """
     summary: list[Event] = []
     safe_digests = {compute_digest(table.paths) for table in safe_tables}
@@ -167,7 +171,7 @@ def summarize_router_log(
                 event.kind,
                 lease_state,
                 event.version,
-                _compute_table_digest(policies, paths_digest),
+                _compute_table_digest(policies, paths_digest) if has_digests else "",
                 paths_digest,
                 has_valid_paths,
                 paths_digest in safe_digests,
