@@ -195,7 +195,7 @@ class CheckedCluster(SimulatedCluster):
         speakers, links = self.link_layer.speakers, set()
         for synchronizer in (each.synchronizer for each in speakers.values()):
             stopped_sites = synchronizer.bundles.keys() - speakers.keys()
-            links.update(synchronizer.down_links, *map(synchronizer.bundles.get, stopped_sites))
+            links.update(synchronizer.blocked_links, *map(synchronizer.bundles.get, stopped_sites))
         return frozenset(links)
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:

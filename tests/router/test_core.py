@@ -205,6 +205,15 @@ def test_restarted_router_admits_traffic_once_its_neighbours_have_responded():
     assert compute_hub_limit(router) > 0.44 * 100
 
 
+def test_starting_router_forwards_only_for_neighbours_that_have_responded():
+    router = start_router(build_planned_record()[0], now_s=100.0)
+    receive_response(router, 0, LinkStateUpdate(), 100.0)
+    assert (router.synchronizer.blocked_links, router.synchronizer.down_links) == ({3}, set())
+    receive_response(router, 1, LinkStateUpdate(), 100.0)
+    assert not router.synchronizer.blocked_links
+    assert router.get_status().advertisements == (LinkAdvertisement(2, 100_000, ()),)
+
+
 def test_routers_that_all_restart_together_resume_their_plans_after_the_timeout():
     router = start_router(build_planned_record()[0], now_s=100.0)
     for neighbour in 0, 1:

@@ -138,6 +138,20 @@ def test_a_router_whose_boot_clock_has_stopped_takes_the_time_of_the_others(clus
     assert router.core.admits_traffic
 
 
+def test_a_router_whose_boot_clock_has_stopped_gives_no_starting_neighbour_its_time(cluster):
+    run_for(cluster, 1)
+    for site in HUBS:
+        cluster.stop_router(site)
+    cluster.routers[SITE].clock.correct_offset(-8.0)
+    restart_routers(cluster, [3, 4])
+    for site in HUBS:
+        cluster.start_router(site)
+    run_for(cluster, 4)
+    for router in cluster.routers.values():
+        assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
+        assert router.core.admits_traffic
+
+
 def test_one_neighbour_with_a_wrong_clock_delays_no_restart(cluster):
     cluster.routers[3].clock.correct_offset(-8.0)
     restart_routers(cluster, [0])

@@ -39,7 +39,7 @@ class NodeClock:
         self.read_boot_clock = read_boot_clock
         self.read_wall_clock = read_wall_clock
         self.peers = PeerClocks(0.0, 0)  # replaced by a node that has peers
-        self.has_wall_fault = False  # the wall clock is more than MAX_WALL_OFFSET_S off
+        self._has_wall_fault = False  # the wall clock is more than MAX_WALL_OFFSET_S off
         self.reset_offset()
 
     def reset_offset(self) -> None:
@@ -70,13 +70,13 @@ class NodeClock:
         return offset_s + min(max(change_s, -limit_s), limit_s)
 
     def _select_change(self, wall_offset_s: float) -> float:
-        had_fault, self.has_wall_fault = (
-            self.has_wall_fault,
+        had_fault, self._has_wall_fault = (
+            self._has_wall_fault,
             abs(wall_offset_s) > MAX_WALL_OFFSET_S,
         )
-        if self.has_wall_fault and not had_fault:
+        if self._has_wall_fault and not had_fault:
             logger.error("ignoring the wall clock, which is %+.3f s off", wall_offset_s)
-        change_s = 0.0 if self.has_wall_fault else wall_offset_s
+        change_s = 0.0 if self._has_wall_fault else wall_offset_s
         median_s = self.peers.compute_median_offset()
         return min(max(change_s, median_s - MAX_DRIFT_S), median_s + MAX_DRIFT_S)
 
@@ -111,6 +111,12 @@ class PeerClocks:
     def agrees_with(self, peer: int) -> bool:
         return peer not in self._samples or self._agrees(self._samples[peer])
 
+    def supports_step(self, step_s: float) -> bool:
+        """Return whether most clocks that count would certainly be nearer after the step."""
+        samples = self._list_established() or list(self._samples.values())
+        offsets_s = (min(max(0.0, each.min_offset_s), each.max_offset_s) for each in samples)
+        return 2 * sum(abs(each - step_s) < abs(each) for each in offsets_s) > len(samples)
+
     def record_response(
         self, peer: int, offset_s: float, round_trip_s: float, is_provisional: bool = False
     ) -> bool:
@@ -124,6 +130,9 @@ class PeerClocks:
                 2 * sum(map(self._agrees, self._samples.values())) <= self.peer_count
             )
         return True
+
+    def discard_samples(self) -> None:
+        self._samples, self.is_provisional = {}, True
 
     def discard_peer(self, peer: int) -> None:
         self._samples.pop(peer, None)

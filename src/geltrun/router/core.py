@@ -93,7 +93,7 @@ class Router:
         self._logged_policer_share: FloatArray = np.zeros(0)
         self._logged_grants: tuple[ShareMode, int] | None = None
         self._logged_down_links: frozenset[int] = frozenset()
-        self._must_erase = False
+        self._must_save = False
         self._awaits_shares = False
         self._heartbeat_at_s = -math.inf
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
@@ -145,8 +145,8 @@ class Router:
         """Return a write that no request waits for, if one is due."""
         if self.synchronizer.is_starting and self._recovery.state is not StoreState.VERIFIED:
             return None  # The record would get a valid marker before it has its quarantine.
-        must_erase, self._must_erase = self._must_erase, False
-        if self._intent.is_save_due(self._now_s) or must_erase:
+        must_save, self._must_save = self._must_save, False
+        if self._intent.is_save_due(self._now_s) or must_save:
             return self._build_write(None, self._record)
         return None
 
@@ -248,7 +248,9 @@ class Router:
         sequence = response.witnessed_sequence
         if self._recovery.is_rolled_back(sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
+        record = self._record
         self._recovery.record_response(neighbour, len(self.synchronizer.bundles))
+        self._must_save |= self._record is not record  # The store may hold the ended quarantine.
         self._merge_link_state(response.advertisements)
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:
@@ -365,7 +367,7 @@ class Router:
             )
         )
         self._recovery.discard_record(self._now_s)
-        self._must_erase = True
+        self._must_save = True
         self.forwarding.start_lease(self._record, self.admits_traffic, self._now_s)
         self._intent.record_restart()
 

@@ -298,8 +298,8 @@ class RouterRuntime:
         if output.record is not None:
             self._unsaved_records.put_nowait(output.record)
         self._send_link_state()
-        if self._synchronizer.down_links != self._unused_links:
-            self._unused_links = self._synchronizer.down_links
+        if self._synchronizer.blocked_links != self._unused_links:
+            self._unused_links = self._synchronizer.blocked_links
             self.data_plane.set_down_links(self._unused_links, now_s)
         forwarding = self._core.forwarding
         self.data_plane.set_policies(forwarding.policies, forwarding.expires_at_s, now_s)

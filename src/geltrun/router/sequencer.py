@@ -84,8 +84,7 @@ class Sequencer:
     def observe_clock(self, cpu_s: float) -> float:
         """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
         clock, synchronizer = self._clock, self._router.synchronizer
-        if clock.has_wall_fault:
-            synchronizer.compare_wall_clock(clock.read_wall_offset())
+        synchronizer.compare_wall_clock(clock.read_wall_offset())
         if step_s := synchronizer.correction_s:
             clock.correct_offset(step_s)
             logger.warning("corrected the clock by %+.3f s", step_s)

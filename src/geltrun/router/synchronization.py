@@ -23,7 +23,7 @@ from enum import Enum, auto
 
 import numpy as np
 
-from geltrun.model.clock import PeerClocks
+from geltrun.model.clock import MAX_WALL_OFFSET_S, PeerClocks
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
@@ -66,6 +66,7 @@ class Synchronizer:
         self._has_synchronized_response = True
         self._pending_neighbours: set[int] = set()  # have yet to respond
         self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
+        self._wall_offset_s = 0.0
         self._clock_checks: dict[tuple[int, bool], float] = {}  # when the next one may start
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
@@ -78,6 +79,12 @@ class Synchronizer:
     @property
     def is_starting(self) -> bool:
         return self.state is SynchronizationState.STARTING
+
+    @property
+    def blocked_links(self) -> frozenset[int]:
+        """Those that carry no traffic. A starting router cannot know which bundles were down."""
+        neighbours = self._pending_neighbours if self.is_starting else ()
+        return self.down_links.union(*(self.bundles[each] for each in neighbours))
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
@@ -109,9 +116,15 @@ class Synchronizer:
 
         That happens after a hypervisor has stopped the machine together with its boot clock.
         """
-        peer_offset_s = self.clocks.compute_correction(is_starting=True)
-        is_supported = abs(wall_offset_s - peer_offset_s) < abs(peer_offset_s)
-        if is_supported or (self.is_starting and self.clocks.is_disputed):
+        previous_s, self._wall_offset_s = self._wall_offset_s, wall_offset_s
+        if abs(wall_offset_s) <= MAX_WALL_OFFSET_S:
+            return
+        if abs(wall_offset_s - previous_s) > MAX_WALL_OFFSET_S and not self.is_starting:
+            self.clocks.discard_samples()
+            self._pending_neighbours = set(self.bundles)
+        if self.clocks.supports_step(wall_offset_s) or (
+            self.is_starting and self.clocks.is_disputed
+        ):
             self.correction_s = self.correction_s or wall_offset_s
 
     def record_correction(self) -> None:
@@ -164,6 +177,7 @@ class Synchronizer:
 
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due. From then on, keep this router's entry current."""
+        was_starting = self.is_starting
         if now_s >= self._timeout_at_s:
             self._finish_synchronization()
         self.suppressed_links = self._damper.find_suppressed_links(self._failed_links, now_s)
@@ -184,7 +198,7 @@ class Synchronizer:
         expected = LinkAdvertisement(
             self._site, entry.sequence, tuple(sorted(down_links)), tuple(sorted(generation_ids))
         )
-        if entry != expected:
+        if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
 
     def list_awaited_neighbours(self) -> list[int]:
