@@ -1,7 +1,7 @@
 """CPU time and memory of `geltrun verify` per cycle, on logs like those of a cluster of machines.
 
 In a simulation all routers refit at the same instant, and none logs link readings. So its logs
-are copied with a clock offset for each router, heartbeats, and a reading every second.
+are copied with a clock offset for each router, heartbeats, and a reading every 2.5 s.
 """
 
 import argparse
@@ -21,7 +21,6 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
-from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Network
 from geltrun.model.events import Event, Heartbeat, LinkLoadChanged, NodesStopped
@@ -35,6 +34,7 @@ from geltrun.storage.run_directory import RunDirectory
 from geltrun.te.parallel import create_parallel
 
 MAX_CLOCK_OFFSET_S = 0.002
+READING_INTERVAL_S = 2.5  # a router logs one every 5 s during changes, and the settled ones
 
 
 def write_simulation(
@@ -61,7 +61,7 @@ def generate_readings(
     """The loads are random: their number decides the cost, and their values do not."""
     topology, rng = network.topology, np.random.default_rng(site)
     capacity_gbps = topology.compute_arc_capacity()[topology.find_outgoing_arcs(site)]
-    for time_s in np.arange(0.0, end_s, MAX_STEP_INTERVAL_S).tolist():
+    for time_s in np.arange(0.0, end_s, READING_INTERVAL_S).tolist():
         load_gbps = rng.uniform(
             0, capacity_gbps / network.slice_count, (network.slice_count, len(capacity_gbps))
         )

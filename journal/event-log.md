@@ -42,7 +42,7 @@ run of processes (seed 101, five cycles of 12 s). Each row adds to the one befor
 | a plan with equal paths is a refit too | 5,800 | 1,427 | 65,177 | 305 | 15.6 |
 | narrow types, increments for offsets, readings in single precision | 3,873 | 1,427 | 64,817 | 191 | 13.7 |
 | the headend rounds its rate limits down to single precision | 3,148 | 885 | 64,817 | 191 | 10.4 |
-| **refits and estimates as bytewise differences, in four byte planes** | 3,148 | 685 | 32,479 | 191 | 8.4 |
+| **refits and estimates as bytewise differences, in four byte planes** | 3,148 | 685 | 32,479 | 191 | 9.0 |
 
 The second row saves no bytes, but halves the tables whose paths a reader must decode and check. These gained nothing or too little:
 

@@ -72,6 +72,20 @@ def test_growth_adds_to_a_delayed_shrink_only_if_it_did_not_wait(is_acknowledged
     assert network.get_load(4, 5) == 100
 
 
+def test_readings_are_sampled_during_a_change_and_logged_when_settled():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 40)
+    network.run_for(5)
+    network.delay_s[2, 4] = 60
+    network.merge_generations(1, {0: network.send_traffic([0, 2, 4, 5], 30)})
+    for rate_gbps in range(1, 51):
+        network.send_traffic([1, 3, 4, 5], rate_gbps)
+        network.run_for(1)
+    assert len(network.readings[4]) < 15
+    network.run_for(15)
+    assert network.readings[4][-1].slice_load_gbps.sum() == 80
+
+
 def test_a_headend_whose_generation_is_behind_catches_up():
     network = build_bottleneck()
     network.merge_generations(0, {0: 10**15})

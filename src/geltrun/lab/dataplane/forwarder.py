@@ -57,6 +57,7 @@ from geltrun.model.topology import Topology
 URGENT_DURATION_S = 2.0
 # A smaller relative change of rate is not sent. This ends the iteration between arcs that drop.
 RATE_TOLERANCE = 1e-4
+SAMPLES_PER_CYCLE = 60  # logged readings, while replaced flows are in transit
 
 
 class Forwarder:
@@ -93,6 +94,7 @@ class Forwarder:
         self.dropped = ByteCounters(port_count)
         no_load_gbps = np.zeros_like(config.policer_share)
         self.reading = LinkLoadChanged(now_s, self._capacity_gbps, no_load_gbps, no_load_gbps, 0.0)
+        self._logged_reading = self.reading
         log(self.reading)
 
     def set_ingress(
@@ -316,8 +318,21 @@ class Forwarder:
             self.reading = LinkLoadChanged(
                 now_s, *arrays, delivered_gbps, replaced_gbps.sum(axis=0)
             )
-            self._log(self.reading)
+            self._log_reading()
         return compute_pass_fraction(load_gbps, passed_gbps) * (capacity_gbps > 0)
+
+    def _log_reading(self) -> None:
+        """Sample the readings during a change. Log those that are settled or next to a fault."""
+        reading, logged = self.reading, self._logged_reading
+        is_due = reading.time_s >= logged.time_s + self._settings.cycle_s / SAMPLES_PER_CYCLE
+        has_fault = reading.capacity_gbps is not logged.capacity_gbps or any(
+            each.policer_drop_gbps.any()
+            or (each.slice_load_gbps.sum(axis=0) > each.capacity_gbps).any()
+            for each in (reading, logged)
+        )
+        if is_due or has_fault or not reading.replaced_gbps.any():
+            self._logged_reading = reading
+            self._log(reading)
 
 
 def _pop_segments(
