@@ -5,7 +5,7 @@ import argparse
 from geltrun.cli.operation_options import add_cluster_arguments, run_operation
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations.client import OperatorClient, create_version
-from geltrun.ops.operations.commands import change_share_mode
+from geltrun.ops.operations.commands import change_share_mode, format_routers
 from geltrun.storage.deployment import read_network
 
 
@@ -16,9 +16,15 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> int:
     async def switch_mode(client: OperatorClient) -> None:
-        network = read_network(client.find_active_directory(await client.fetch_quorum()))
+        states = await client.fetch_quorum()
+        network = read_network(client.find_active_directory(states))
         sites, mode = range(network.topology.site_count), ShareMode(arguments.mode)
         await client.run_command(change_share_mode(sites, mode, create_version()))
         print(f"The shares are {mode}.")
+        if mode is ShareMode.STATIC and (missing_sites := sites - states.keys()):
+            print(
+                f"No response from {format_routers(missing_sites)}. "
+                "Each one switches when it next hears from a neighbour."
+            )
 
     return run_operation(arguments, switch_mode)

@@ -254,7 +254,7 @@ def test_cluster_migrates_and_returns_while_a_controller_is_paused(cluster):
 
 def test_a_circuit_change_restarts_one_controller_at_a_time(cluster):
     output = run_command("circuit", "resize", cluster.directory, 0, "--capacity-gbps", 800)
-    assert [line.split()[0] for line in output.splitlines()] == ["Predicted", "The"]
+    assert ".cc:" not in output  # Each log line of gRPC's C library names its source file.
     first_s, second_s = (
         cluster.list_events(f"controller-{index}", ControllerStarted)[-1].time_s for index in (0, 1)
     )

@@ -349,6 +349,22 @@ def test_shares_switch_both_ways(cluster, run_operation):
         wait_until(lambda: cluster.get_reading(3).delivered_gbps > 3.99, 25)
 
 
+def test_shares_become_static_while_routers_do_not_respond(cluster, run_operation, capsys):
+    def read_modes():
+        return read_view(capsys, "status", cluster.directory)["share_modes"]
+
+    run_operation("shares CLUSTER dynamic")
+    cluster.stop_node("router-3")
+    cluster.processes["router-4"].send_signal(signal.SIGSTOP)
+    try:
+        assert "No response from router-3, router-4" in run_operation("shares CLUSTER static")
+        wait_until(lambda: read_modes() == {"static": 3}, 25)
+    finally:
+        cluster.processes["router-4"].send_signal(signal.SIGCONT)
+        cluster.start_node("router-3")
+    wait_until(lambda: read_modes() == {"static": SITE_COUNT}, 60)
+
+
 def test_a_standby_on_another_machine_takes_over_after_a_circuit_change(tmp_path, capsys):
     def read_controller():
         [row] = read_view(capsys, "status", cluster.directory)["slices"]
