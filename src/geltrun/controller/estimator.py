@@ -194,9 +194,12 @@ def _compute_plausible_rate(
 ) -> float:
     """Return the rate since the read ``earlier``; NaN if that is absent or the rate implausible."""
     increase = byte_count - earlier["byte_count"]  # modulo 2**64
-    rate_gbps: float = increase / ((time_s - earlier["time_s"]) * BYTES_PER_GIGABIT)
+    bytes_per_gbps = (time_s - earlier["time_s"]) * BYTES_PER_GIGABIT
+    rate_gbps: float = increase / bytes_per_gbps
     if byte_count < earlier["byte_count"]:
-        is_plausible = byte_count > 0 and rate_gbps < _MAX_WRAP_GROWTH * level_gbps
+        # ``byte_count`` was sent since the earlier read, whether the counter wrapped or was reset.
+        known_gbps = max(level_gbps, min(byte_count / bytes_per_gbps, capacity_gbps))
+        is_plausible = byte_count > 0 and rate_gbps < _MAX_WRAP_GROWTH * known_gbps
     else:
         is_plausible = rate_gbps <= _MAX_OVERSUBSCRIPTION * capacity_gbps
     return rate_gbps if is_plausible else math.nan
