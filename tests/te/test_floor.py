@@ -53,3 +53,14 @@ def test_plan_gives_a_large_demand_its_floor_behind_short_pairs():
 def test_headend_gives_its_floor_to_a_pair_that_outgrew_its_plan():
     policies = build_policies([[[0, 1, 2]], [[0]], [[1]], [[2]]], [1] * 4, [0.01] + [99.99] * 3)
     assert fit_and_admit(policies, [100] * 3, [100, 500, 500, 500])[0] == pytest.approx(2, rel=0.01)
+
+
+def test_a_pair_with_narrow_short_paths_gets_its_floor_on_a_wide_one():
+    # The path 0-1-2-3 is wide, but three other pairs fill it. The direct link is narrow.
+    topology = build_topology([(0, 3, 0.1, 1), (0, 1, 100, 1), (1, 2, 100, 1), (2, 3, 100, 1)])
+    estimate = build_estimate({(0, 1): 200, (0, 3): 50, (1, 2): 200, (2, 3): 200})
+    config = build_config(topology, estimate)
+    result = Planner(config, Mode.BUDGETED).compute_routings(
+        estimate, topology.compute_arc_capacity(), config.share, range(4)
+    )
+    assert result.routings[0].policies.rate_limit_gbps[2] >= 0.02 * 50

@@ -37,6 +37,7 @@ _BOUND_COST = 1.2
 _MAX_CONGESTION_COST = 0.7  # of a path, so that lower classes never move it above its bound
 # A second search multiplies latency by this, to find an alternative inside the bound.
 _BOUNDED_SEARCH_FACTOR = 30.0
+_MIN_WIDTH = 0.5  # of its rate; a pair whose paths are all narrower gets a wide path too
 _MAX_PENALTY_FACTOR = 1000.0
 _MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
 
@@ -150,6 +151,7 @@ class _Stage(ABC):
         paths, previous, settings = self.finder.shortest_paths, self.previous, self.settings
         if previous is not None:
             paths = merge_paths(paths, self._select_retained_paths(previous)).paths
+        paths = self._add_wide_paths(paths)
         round_count = settings.cold_path_rounds if previous is None else settings.path_rounds
         solver = self._get_solver_settings()
         solution = generate_columns(
@@ -185,6 +187,15 @@ class _Stage(ABC):
         max_cost = compute_demand_minimum(paths, cost) + self.settings.idle_path_margin * size
         is_retained = (previous.flow_gbps > 0) | (cost < max_cost.take(paths.path_demand))
         return self.finder.select_usable_paths(paths, is_retained)
+
+    def _add_wide_paths(self, paths: PathSet) -> PathSet:
+        """A pair is protected only up to its width, and prices alone give it no wider path."""
+        is_narrow = compute_width(paths, self.budget_gbps) < _MIN_WIDTH * self.rate_gbps
+        if not is_narrow.any():
+            return paths
+        arc_weight = 1 / (self.budget_gbps + EPSILON_GBPS)
+        wide = self.finder.find_cheapest_paths(arc_weight, np.where(is_narrow, np.inf, 0.0))
+        return merge_paths(paths, wide).paths
 
     def _build_problem(self, paths: PathSet, latest: FlowSolution | None) -> FlowProblem:
         problem = FlowProblem(
