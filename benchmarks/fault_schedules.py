@@ -40,10 +40,11 @@ def check_schedule(
     schedule_type: type[FaultSchedule],
     seed: int,
     network: tuple[Scenario, Deployment] | None,
+    kinds: Sequence[str],
     is_verbose: bool,
 ) -> Outcome:
     logging.disable()
-    schedule = schedule_type(seed, network)
+    schedule = schedule_type(seed, network, kinds)
     counts, violations = Counter(schedules=1), []
     try:
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
@@ -89,6 +90,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--machines", action="store_true", help="only faults with deadlines")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
     parser.add_argument("--mixed", action="store_true", help="the five kinds in turn, by seed")
+    parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="draw only these")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
     parser.add_argument(
         "--shard",
@@ -115,7 +117,7 @@ def main(argv: Sequence[str] | None = None) -> None:
         network = build_demo_network() if arguments.real_planner else None
         jobs = [
             joblib.delayed(check_schedule)(
-                types[seed % len(types)], seed, network, arguments.schedules == 1
+                types[seed % len(types)], seed, network, arguments.faults, arguments.schedules == 1
             )
             for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
         ]

@@ -15,7 +15,7 @@ from checking.contended_network import (
     build_adversarial_controller,
     build_contended_network,
 )
-from checking.fuzzing import MAX_RECOVERY_CYCLES, MAX_STANDBY_CYCLES, SETTINGS
+from checking.fuzzing import MAX_RECOVERY_CYCLES, SETTINGS
 from checking.invariants import CheckedCluster, InvariantError
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.model.node import NodeId, Role
@@ -86,8 +86,7 @@ class Execution(Environment):
         self.cluster.start_nodes()
         self.cluster.run_until(self._window_end_s - 0.001)
         self.cluster.run_until(self._healed_at_s - 0.001)
-        standby_cycles = MAX_STANDBY_CYCLES * self._has_second_instance
-        self.cluster.run_until_recovered(MAX_RECOVERY_CYCLES + standby_cycles)
+        self.cluster.run_until_recovered(MAX_RECOVERY_CYCLES)
 
     def draw_message_delays(self, sender: Machine, receiver: Machine) -> tuple[float, ...]:
         scheduler = self.cluster.scheduler

@@ -4,9 +4,8 @@ Each schedule enables a random subset of the fault kinds (swarm testing): with a
 frequent faults would keep the slice from the states in which the rare ones matter.
 """
 
-import os
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Collection
 from dataclasses import replace
 from functools import partial
 from itertools import product
@@ -17,14 +16,13 @@ from checking.contended_network import (
     build_adversarial_controller,
     build_contended_network,
 )
-from checking.invariants import IS_STRICT, CheckedCluster
+from checking.invariants import CheckedCluster
 from checking.liveness import LivenessChecker
 from checking.random_environment import MAX_PROBABILITIES, RandomEnvironment
 from geltrun.controller.core import Controller
 from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.processes import ControllerProcess
 from geltrun.lab.simulation.scheduler import Action
-from geltrun.model.clock import MAX_MESSAGE_DELAY_S
 from geltrun.model.deployment import Deployment
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
@@ -33,10 +31,6 @@ from geltrun.model.settings import ClusterSettings
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
 MAX_RECOVERY_CYCLES = 2
-# A deposed instance may be on standby for this long when the other one stops.
-MAX_STANDBY_CYCLES = 6
-# Two tolerated errors on each side of a comparison, and the delay of the response.
-MIN_DETECTED_CLOCK_FAULT_S = 4 * SETTINGS.clock_error_s + MAX_MESSAGE_DELAY_S
 
 # Returns the action that ends the fault, if one is needed.
 StartFault = Callable[[], Action | None]
@@ -49,67 +43,76 @@ class FaultSchedule:
     fault_cycle_counts: tuple[int, ...] = (2, 4, 4, 8, 12)  # in which faults start; one is drawn
     random_kinds = tuple(MAX_PROBABILITIES)
 
-    def __init__(self, seed: int, network: tuple[Scenario, Deployment] | None = None) -> None:
-        """On ``network`` the real planner runs; by default, the adversarial one on a small one."""
+    def __init__(
+        self,
+        seed: int,
+        network: tuple[Scenario, Deployment] | None = None,
+        kinds: Collection[str] = (),
+    ) -> None:
+        """On ``network`` the real planner runs; by default, the adversarial one on a small one.
+
+        With ``kinds``, exactly those kinds of fault occur instead of a random subset.
+        """
+        self._kinds = kinds
         generator = self._generator = random.Random(seed)
         self._fault_cycle_count = generator.choice(self.fault_cycle_counts)
         self.environment = RandomEnvironment(
-            generator, lambda: self.cluster.scheduler.now_s, self.settings, self.random_kinds
+            generator,
+            lambda: self.cluster.scheduler.now_s,
+            self.settings,
+            self._draw_probabilities(),
         )
         self.cluster: CheckedCluster = self._build_cluster(seed, network)
         self.liveness = LivenessChecker(self.cluster, self.environment)
-        if IS_STRICT:
-            self.cluster.extra_checks.append(self.liveness.check_state)
+        self.cluster.extra_checks.append(self.liveness.check_state)
         self._spares = {
             index: replace(self.cluster.machines[NodeId(Role.CONTROLLER, index)])
             for index in self.cluster.controllers
         }
         self._started_spares: set[int] = set()
-        self.has_wrong_clocks = True  # beyond the clock error, which `geltrun verify` assumes
 
     def run(self) -> int:
         """Return the number of cycles that recovery took, or raise ``InvariantError``."""
         cluster, generator = self.cluster, self._generator
         for kind, start_fault in self._list_faults().items():
-            for _ in range(generator.choice([0, 0, 1, 3])):
+            counts = [1, 3] if kind in self._kinds else [0] if self._kinds else [0, 0, 1, 3]
+            for _ in range(generator.choice(counts)):
                 self._schedule_fault(kind, start_fault)
         cluster.start_nodes()
         cluster.run_until(self.settings.get_cycle_start(self._fault_cycle_count) - 0.001)
         self.environment.is_healed = True
         cluster.run_until(self.environment.last_fault_end_s)
-        has_standby = bool(self._started_spares)
-        return cluster.run_until_recovered(MAX_RECOVERY_CYCLES + MAX_STANDBY_CYCLES * has_standby)
+        return cluster.run_until_recovered(MAX_RECOVERY_CYCLES)
 
     def _list_faults(self) -> dict[str, StartFault]:
+        clock_faults = ClockFaults(self.cluster, self._generator)
         return {
             "crash": self._crash_process,
+            "mass_reboot": self._reboot_routers,
             "backup": self._take_backups,
-            "pause": self._pause_controller,
+            "controller_pause": self._pause_controller,
             "snapshot_restore": self._restore_snapshot,
+            "image_restore": self._restore_image,
             "router_pause": self._pause_router,
-            "wrong_clock": self._set_wrong_clock,
+            "wrong_clock": clock_faults.step_wall_clock,
+            "clock_drift": clock_faults.start_drift,
+            "suspend": clock_faults.suspend_machine,
             "partition": self._start_partition,
             "full_disk": self._fill_disk,
             "link_failure": self._fail_link,
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
             "split_brain": self._split_slice,
-        } | (self._list_strict_faults() if IS_STRICT else {})
-
-    def _list_strict_faults(self) -> dict[str, StartFault]:
-        clock_faults = ClockFaults(self.cluster, self._generator)
-        faults: dict[str, StartFault] = {
-            "mass_reboot": self._reboot_routers,
-            "image_restore": self._restore_image,
-            "wrong_clock": clock_faults.step_wall_clock,
-            "clock_drift": clock_faults.start_drift,
-            "suspend": clock_faults.suspend_machine,
         }
-        omitted = os.environ.get("GELTRUN_OMIT", "").split(",")
-        return faults | {kind: lambda: None for kind in omitted if kind}
+
+    def _draw_probabilities(self) -> dict[str, float]:
+        if self._kinds:
+            return {kind: p for kind, p in MAX_PROBABILITIES.items() if kind in self._kinds}
+        return {
+            kind: MAX_PROBABILITIES[kind] * self._generator.choice([0, 0, 1 / 8, 1])
+            for kind in self.random_kinds
+        }
 
     def _draw_network(self, edge_count: int, is_saturated: bool) -> tuple[Scenario, Deployment]:
-        if not IS_STRICT:
-            return build_contended_network(edge_count, is_saturated)
         has_chain = self._generator.random() < 0.5
         scenario, deployment = build_contended_network(edge_count, is_saturated, has_chain)
         instance_count = self._generator.choice([1, 1, 2, 2, 3])
@@ -221,27 +224,6 @@ class FaultSchedule:
         set_paused = partial(self.cluster.set_process_paused, self._generator.choice(routers))
         set_paused(True)
         return partial(set_paused, False)
-
-    def _set_wrong_clock(self) -> Action | None:
-        """Step a router's clock, or restart the router with a wrong one."""
-
-        def step_clock(step_s: float) -> None:
-            faults_s[node] = faults_s.get(node, 0.0) + step_s
-            if router := self.cluster.routers.get(node.index):
-                router.step_clock(step_s)
-
-        generator, faults_s = self._generator, self.environment.clock_faults_s
-        node = generator.choice(self._list_router_machines(self._choose_slice())).node
-        if faults_s.get(node) or not self.has_wrong_clocks:
-            return None
-        if node.index in self.cluster.routers and generator.random() < 0.5:
-            self.cluster.crash_process(self.cluster.routers[node.index])
-        size_s = MIN_DETECTED_CLOCK_FAULT_S + generator.uniform(0, generator.choice([5, 100, 1e4]))
-        step_s = generator.choice([-size_s, size_s])
-        if any(abs(step_s - each) < MIN_DETECTED_CLOCK_FAULT_S for each in faults_s.values()):
-            return None  # Clocks with the same error confirm each other.
-        step_clock(step_s)
-        return partial(step_clock, -step_s)
 
     def _pause_controller(self) -> Action | None:
         if not (processes := self._list_controllers()):

@@ -19,7 +19,6 @@ clock may fall back late, but only while it sends no more than its bridge allows
 """
 
 import math
-import os
 from collections import Counter, defaultdict
 from collections.abc import Collection
 from dataclasses import dataclass
@@ -44,8 +43,6 @@ from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.lease import RouterRecord
 
-# Enables the checks and faults that the system does not pass yet.
-IS_STRICT = "GELTRUN_STRICT" in os.environ
 TOLERANCE = 1e-9
 TIMER_TOLERANCE_S = 1e-3
 REPAIR_DEADLINE_S = 1.0
@@ -300,10 +297,12 @@ class CheckedCluster(SimulatedCluster):
             self._check_invariant(is_valid, "lease", status)
             return math.inf
         if now_s - status.safe_at_s > tolerance_s:
-            is_live = self._topology.compute_arc_capacity(self._find_down_links()) > 0
-            is_sending = self.compute_usable_allowance(router)[is_live].any()
-            is_confined = status.kind is ForwardingKind.BRIDGE or not is_sending
-            is_clock_behind = router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S
+            fraction = self.get_allowance(router).fraction
+            if is_clock_behind := router.read_clock() <= status.safe_at_s + TIMER_TOLERANCE_S:
+                # Its data plane cannot expire the plan, but its neighbours can refuse the traffic.
+                is_live = self._topology.compute_arc_capacity(self._find_down_links()) > 0
+                fraction = self.compute_usable_allowance(router)[is_live]
+            is_confined = status.kind is ForwardingKind.BRIDGE or not fraction.any()
             is_paused = self._is_paused(router)
             is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
             self._check_invariant(is_confined and is_excused, "lease", status)

@@ -38,6 +38,7 @@ class LivenessChecker:
         self._admitting_sites: set[int] = set()
         self._instance_nonces: dict[int, list[int]] = defaultdict(list)  # by site, in turn
         self._resumable_records: dict[int, bytes | None] = {}  # by site
+        self._checked_progress: tuple[float, ...] = ()
         self._checked_cases: set[tuple[str, int, float]] = set()
 
     def count_checks(self) -> Counter[str]:
@@ -55,7 +56,14 @@ class LivenessChecker:
             self._resumable_records.clear()
             return
         self._update_deadlines()
-        if now_s >= self._router_deadline_s:
+        # A node logs an event whenever what is checked here changes.
+        progress = (
+            len(cluster.history),
+            self._router_deadline_s,
+            min(self._controller_deadline_s, now_s),
+        )
+        if now_s >= self._router_deadline_s and progress != self._checked_progress:
+            self._checked_progress = progress
             for index, sites in cluster.slice_sites.items():
                 routers = [cluster.routers[site] for site in sites if site in self._neighbours]
                 for router in routers:

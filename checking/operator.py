@@ -23,7 +23,7 @@ import numpy as np
 from checking.command_runner import CommandRunner
 from checking.contended_network import build_adversarial_controller
 from checking.fuzzing import SETTINGS, FaultSchedule
-from checking.invariants import IS_STRICT, TOLERANCE, CheckedCluster, InvariantError
+from checking.invariants import TOLERANCE, CheckedCluster, InvariantError
 from geltrun.lab.simulation.processes import Process, RouterProcess
 from geltrun.model.codec import decode_value
 from geltrun.model.deployment import ControllerConfig, Deployment, RouterConfig
@@ -283,8 +283,7 @@ class OperatorSchedule(FaultSchedule):
         self.cluster.scheduler.call_later(1.0, self._start_commands)
         cycle_count = super().run()
         self.environment.fault_count["confirmed_operation"] += self.cluster.check_confirmed()
-        if IS_STRICT:
-            self.environment.fault_count["unfinished_migration"] += self.cluster.check_completion()
+        self.environment.fault_count["unfinished_migration"] += self.cluster.check_completion()
         return cycle_count
 
     def _build_cluster(self, seed: int, network: object) -> CheckedCluster:

@@ -3,7 +3,7 @@
 import math
 import random
 from collections import Counter
-from collections.abc import Callable, Collection
+from collections.abc import Callable
 
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.model.node import NodeId
@@ -37,15 +37,12 @@ class RandomEnvironment(Environment):
         generator: random.Random,
         get_time: Callable[[], float],
         settings: ClusterSettings,
-        kinds: Collection[str],
+        probabilities: dict[str, float],
     ) -> None:
         self._generator = generator
         self._get_time = get_time
         self._settings = settings
-        self._probabilities = {
-            kind: generator.choice([0.0, 0.0, highest / 8, highest]) * (kind in kinds)
-            for kind, highest in MAX_PROBABILITIES.items()
-        }
+        self._probabilities = probabilities
         # A slow channel leaves time for fewer rounds of prices, which are most of the CPU time.
         self._share_delay_s = generator.choice([0.0] + [0.4] * 9)
         self.duration_scales_s = [
@@ -62,7 +59,6 @@ class RandomEnvironment(Environment):
         self.blocked_share_channels: set[tuple[int, int]] = set()  # likewise, by site
         self.share_messages: list[tuple[float, int, ShareMessage]] = []  # with time and receiver
         self.full_disks: list[NodeId] = []
-        self.clock_faults_s: dict[NodeId, float] = {}
         self.restored_machines: set[Machine] = set()  # at their next crash
         self.backups: dict[Machine, bytes | None] = {}
 
@@ -121,8 +117,7 @@ class RandomEnvironment(Environment):
 
     def draw_clock_offset(self, node: NodeId) -> float:
         fraction = self._generator.choice([-1.0, 1.0, self._generator.uniform(-1, 1)])
-        error_s = fraction * self._settings.clock_error_s * self._draw_fault("clock_error")
-        return error_s + self.clock_faults_s.get(node, 0.0)
+        return fraction * self._settings.clock_error_s * self._draw_fault("clock_error")
 
     def _draw_copies(self, kind: str) -> tuple[float, ...]:
         if self._draw_fault(f"{kind}_loss"):
@@ -134,7 +129,7 @@ class RandomEnvironment(Environment):
         return (delay_s,)
 
     def _draw_fault(self, kind: str) -> bool:
-        if self.is_healed or self._generator.random() >= self._probabilities[kind]:
+        if self.is_healed or self._generator.random() >= self._probabilities.get(kind, 0.0):
             return False
         self.fault_count[kind] += 1
         return True

@@ -4,7 +4,10 @@ import math
 from dataclasses import replace
 
 from geltrun.controller.election import Election
+from geltrun.controller.monitor import RouterMonitor
+from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ReservationTable
+from geltrun.lab.simulation import flooding
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import NodeClock, PeerClocks
 from geltrun.model.plan import ForwardingKind
@@ -101,11 +104,66 @@ def trust_clock_at_start(monkeypatch):
 
 def follow_wall_clock(monkeypatch):
     monkeypatch.setattr(NodeClock, "read_time", lambda clock: clock.read_wall_clock())
-    monkeypatch.setattr(PeerClocks, "compute_correction", lambda *_: 0.0)
+    monkeypatch.setattr(PeerClocks, "compute_correction", lambda *_, **__: 0.0)
 
 
 def omit_policy_expiry(monkeypatch):
     monkeypatch.setattr(Forwarding, "expires_at_s", math.inf)
+
+
+def omit_revocation(monkeypatch):
+    monkeypatch.setattr(Election, "find_revocable_sites", lambda _: set())
+
+
+def revoke_unreachable_routers(monkeypatch):
+    def update_without_link_state(monitor):
+        update_connectivity(monitor)
+        monitor.disconnected_sites |= monitor._contacts.keys() - monitor.answering_sites
+
+    update_connectivity = RouterMonitor._update_connectivity
+    monkeypatch.setattr(RouterMonitor, "_update_connectivity", update_without_link_state)
+    monkeypatch.setattr(ReportedLinkState, "may_reach", lambda *_: False)
+
+
+def ignore_generation(monkeypatch):
+    monkeypatch.setattr(Recovery, "follow_generation", lambda *_: None)
+
+
+def delay_takeover(monkeypatch):
+    monkeypatch.setattr("geltrun.controller.monitor.HEARTBEAT_TIMEOUT_INTERVALS", 5.0)
+
+
+def ignore_heartbeats(monkeypatch):
+    monkeypatch.setattr(RouterMonitor, "_outreaches_leader", lambda _: True)
+
+
+def wait_for_every_neighbour(monkeypatch):
+    monkeypatch.setattr("geltrun.router.recovery.WITNESS_COUNT", 1)
+
+
+def ignore_witnesses(monkeypatch):
+    monkeypatch.setattr(Recovery, "is_rolled_back", lambda *_: False)
+
+
+def restart_at_clock_step(monkeypatch):
+    def step_and_resynchronize(process, step_s):
+        step_clock(process, step_s)
+        process.run_step(process.core.record_pause)
+
+    step_clock = RouterProcess.step_clock
+    monkeypatch.setattr(RouterProcess, "step_clock", step_and_resynchronize)
+
+
+def detect_pauses_slowly(monkeypatch):
+    monkeypatch.setattr(flooding, "PAUSE_DETECTION_DELAY_S", 3.5)
+
+
+def report_foreign_lease_forever(monkeypatch):
+    def get_state_with_lease(router):
+        return replace(get_state(router), has_foreign_lease=True)
+
+    get_state = Router.get_operational_state
+    monkeypatch.setattr(Router, "get_operational_state", get_state_with_lease)
 
 
 def omit_quorum(monkeypatch):
@@ -115,20 +173,32 @@ def omit_quorum(monkeypatch):
     monkeypatch.setattr(Election, "find_quorum_stamp", find_any_stamp)
 
 
-# The invariant that each bug breaks.
+# The invariant that each bug breaks, and the kinds of fault that expose it.
 BROKEN_INVARIANTS = {
-    acknowledge_before_fsync: "durability",
-    omit_shrink_phase: "share",
-    omit_bridge: "share",
-    omit_fencing: "fencing",
-    start_safe_after_disk_loss: "lease",
-    ignore_clock_error: "share",
-    release_before_acknowledgment: "share",
-    ignore_missing_reports: "share",
-    trust_restored_store: "share",
-    trust_store_unless_contradicted: "recovery",
-    trust_clock_at_start: "lease",
-    follow_wall_clock: "lease",
-    omit_policy_expiry: "lease",
-    omit_quorum: "share",
+    acknowledge_before_fsync: ("durability", "crash"),
+    omit_shrink_phase: ("share", "message_delay"),
+    omit_bridge: ("share", "partition", "controller_pause"),
+    omit_fencing: ("fencing", "split_brain", "message_delay"),
+    start_safe_after_disk_loss: ("lease", "crash", "empty_disk"),
+    ignore_clock_error: ("share", "controller_pause", "clock_error"),
+    release_before_acknowledgment: ("share", "message_loss"),
+    ignore_missing_reports: ("share", "split_brain"),
+    trust_restored_store: ("share", "snapshot_restore"),
+    trust_store_unless_contradicted: (
+        "recovery",
+        "snapshot_restore",
+        "mass_reboot",
+        "restored_disk",
+    ),
+    trust_clock_at_start: ("lease", "wrong_clock"),
+    follow_wall_clock: ("lease", "wrong_clock"),
+    omit_policy_expiry: ("lease", "router_pause", "controller_pause"),
+    omit_quorum: ("share", "split_brain", "message_delay"),
+    omit_revocation: ("progress", "mass_reboot"),
+    revoke_unreachable_routers: ("continuity", "partition"),
+    ignore_generation: ("share", "router_pause"),
+    delay_takeover: ("takeover", "controller_pause"),
+    ignore_heartbeats: ("stability", "second_instance"),
+    ignore_witnesses: ("recovery", "image_restore"),
+    restart_at_clock_step: ("continuity", "wrong_clock"),
 }

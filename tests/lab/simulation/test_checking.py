@@ -8,6 +8,8 @@ from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import Bounds, explore_executions
 from checking.fuzzing import FaultSchedule
 from checking.invariants import CheckedCluster, InvariantError
+from checking.machine_faults import MachineSchedule
+from checking.operator import MigrationSchedule
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
 from geltrun.model.events import FaultChanged, ForwardingChanged
@@ -20,42 +22,56 @@ from tests.lab.simulation import planted_bugs
 from tests.router.shares.planted_bugs import SHARE_BUGS
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
-# In the first few, `omit_bridge` overloads a link, which few schedules do.
-COMPLETE_SEEDS = [2250, 6720, 8990, *range(0, 1000, 10)]
+COMPLETE_SEEDS = range(0, 1000, 10)
 
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
 
-def build_verifiable_schedule(seed):
-    schedule = FaultSchedule(seed)
-    schedule.has_wrong_clocks = False
-    return schedule
+class PartialRolloutSchedule(FaultSchedule):
+    """One router misses the last rollout, so that its lease ends a cycle before the others'."""
+
+    def run(self):
+        def set_paused(is_paused):
+            for process in self._list_controllers():
+                self.cluster.set_process_paused(process, is_paused)
+
+        def block_router():
+            router = self._generator.choice(self._list_router_machines(0))
+            channels = [(each, router) for each in self._list_controller_machines(0)]
+            call_at(125, self._block_channels(0, channels))
+
+        if "partial_rollout" in self._kinds:
+            call_at, self.environment.last_fault_end_s = self.cluster.scheduler.call_at, 125
+            call_at(19.99, block_router)
+            call_at(20.9, lambda: set_paused(True))
+            call_at(125, lambda: set_paused(False))
+        return super().run()
 
 
-def find_broken_invariant(seed, build_schedule=FaultSchedule):
+def find_broken_invariant(seed, build_schedule=FaultSchedule, kinds=()):
     try:
-        build_schedule(seed).run()
+        build_schedule(seed, kinds=kinds).run()
     except InvariantError as error:
         return error.invariant
     return None
 
 
-def run_unchecked(seed):
+def run_unchecked(seed, kinds):
     with pytest.MonkeyPatch.context() as monkeypatch:
         monkeypatch.setattr(CheckedCluster, "_check_invariant", lambda *_: None)
         monkeypatch.setattr(CheckedCluster, "_check_state", lambda _: None)
-        schedule = build_verifiable_schedule(seed)
+        schedule = PartialRolloutSchedule(seed, kinds=kinds)
         schedule.run()
     return schedule.cluster
 
 
-def has_observable_overload(seed):
+def has_observable_overload(seed, kinds):
     """Return whether, in true time, a link is overloaded for longer than two clocks can differ.
 
     A broken share may overload no link, and the nodes' timestamps cannot show a shorter overlap.
     """
-    cluster, loads_gbps = run_unchecked(seed), {}
+    cluster, loads_gbps = run_unchecked(seed, kinds), {}
     topology = cluster.scenario.topology
     capacity_gbps, offered_gbps = topology.compute_arc_capacity(), np.full(topology.site_count, 1e3)
     since_s = np.full(topology.arc_count, math.inf)
@@ -74,8 +90,8 @@ def has_observable_overload(seed):
     return False
 
 
-def write_unchecked_run(seed, root):
-    cluster, directory = run_unchecked(seed), RunDirectory(root)
+def write_unchecked_run(seed, kinds, root):
+    cluster, directory = run_unchecked(seed, kinds), RunDirectory(root)
     write_scenario(cluster.scenario, directory.scenario_directory)
     write_deployment(cluster.deployment, directory.deployment_directory)
     directory.write_manifest(RunManifest(cluster.settings, cluster.get_cycle(), is_simulated=True))
@@ -97,6 +113,13 @@ def test_random_fault_schedules_keep_every_invariant(first_seed):
     assert {seed: name for seed in seeds if (name := find_broken_invariant(seed))} == {}
 
 
+def test_machine_faults_meet_every_deadline():
+    schedules = [MachineSchedule(seed) for seed in range(1, 7)]
+    for schedule in schedules:
+        schedule.run()
+    assert sum(schedule.liveness.count_checks()["progress"] for schedule in schedules) > 20
+
+
 def test_a_deposed_instance_that_regains_a_quorum_is_noticed():
     assert find_broken_invariant(53963) is None
 
@@ -114,10 +137,18 @@ def test_every_single_fault_of_two_routers_and_two_cycles_is_survived():
     assert len(set(executions)) == len(executions) > 200
 
 
-@pytest.mark.parametrize(("plant_bug", "invariant"), planted_bugs.BROKEN_INVARIANTS.items())
-def test_random_schedules_detect_a_planted_bug(monkeypatch, plant_bug, invariant):
+@pytest.mark.parametrize("plant_bug", planted_bugs.BROKEN_INVARIANTS)
+def test_random_schedules_detect_a_planted_bug(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
-    assert invariant in map(find_broken_invariant, range(500))
+    invariant, *kinds = planted_bugs.BROKEN_INVARIANTS[plant_bug]
+    seed = next(s for s in range(0, 2500, 5) if find_broken_invariant(s, kinds=kinds) == invariant)
+    monkeypatch.undo()
+    assert find_broken_invariant(seed, kinds=kinds) is None
+
+
+def test_random_schedules_detect_a_migration_that_cannot_finish(monkeypatch):
+    planted_bugs.report_foreign_lease_forever(monkeypatch)
+    assert "completion" in (find_broken_invariant(seed, MigrationSchedule) for seed in range(20))
 
 
 @pytest.mark.parametrize(
@@ -125,7 +156,7 @@ def test_random_schedules_detect_a_planted_bug(monkeypatch, plant_bug, invariant
 )
 def test_exploration_detects_a_planted_bug(monkeypatch, plant_bug):
     plant_bug(monkeypatch)
-    with pytest.raises(InvariantError, match=planted_bugs.BROKEN_INVARIANTS[plant_bug]):
+    with pytest.raises(InvariantError, match=planted_bugs.BROKEN_INVARIANTS[plant_bug][0]):
         list(explore_executions(Bounds(router_count=2, cycle_count=2, fault_count=1)))
 
 
@@ -141,17 +172,19 @@ def test_exploration_detects_a_planted_bug(monkeypatch, plant_bug):
 )
 def test_verify_detects_a_planted_bug(monkeypatch, tmp_path, capsys, plant_bug, promise):
     plant_bug(monkeypatch)
-    invariant = planted_bugs.BROKEN_INVARIANTS[plant_bug]
+    invariant, *kinds = planted_bugs.BROKEN_INVARIANTS[plant_bug]
+    if (plant_bug, promise) == (planted_bugs.omit_bridge, "overload"):
+        kinds = ["partial_rollout"]
 
     def is_promise_broken(seed):
         if promise == "overload":
-            return has_observable_overload(seed)
-        return find_broken_invariant(seed, build_verifiable_schedule) == invariant
+            return has_observable_overload(seed, kinds)
+        return find_broken_invariant(seed, kinds=kinds) == invariant
 
     seed = next(filter(is_promise_broken, COMPLETE_SEEDS))
-    faulty_run = write_unchecked_run(seed, tmp_path / "faulty")
+    faulty_run = write_unchecked_run(seed, kinds, tmp_path / "faulty")
     monkeypatch.undo()
-    correct_run = write_unchecked_run(seed, tmp_path / "correct")
+    correct_run = write_unchecked_run(seed, kinds, tmp_path / "correct")
     assert promise in list_violated_promises(faulty_run, capsys)
     assert set(list_violated_promises(correct_run, capsys)) <= {"throughput"}
 

@@ -1,5 +1,6 @@
 """Correct executions at the boundary of an invariant, each with a faulty one that violates it."""
 
+import random
 from dataclasses import replace
 
 import pytest
@@ -8,7 +9,9 @@ from checking.contended_network import build_adversarial_controller, build_conte
 from checking.dynamic_shares import SHARE_SETTINGS, DynamicShareCluster
 from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster, InvariantError
+from checking.liveness import LivenessChecker
 from checking.operator import MigratingDeployment, migrate_slices, set_flag
+from checking.random_environment import RandomEnvironment
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.model.clock import PeerClocks
 from geltrun.model.codec import compute_digest, decode_value
@@ -21,6 +24,7 @@ from geltrun.ops.operations.commands import change_share_mode
 from geltrun.router.intent import IntentReplica
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery
+from tests.lab.simulation import planted_bugs
 
 SITE, HUBS = 2, (0, 1)
 
@@ -59,9 +63,9 @@ def test_a_failure_between_paused_routers_is_repaired_after_the_hold_time():
     assert not cluster.routers[SITE].core.policies.rate_limit_gbps.any()
 
 
-def test_pauses_do_not_extend_the_repair_deadline():
+def test_pauses_do_not_extend_the_repair_deadline(monkeypatch):
+    planted_bugs.detect_pauses_slowly(monkeypatch)
     cluster = fail_hub_link(HUBS)
-    cluster.link_layer.set_unresponsive = lambda *_: None
     with pytest.raises(InvariantError, match=r"limits violated at 11\.000"):
         cluster.run_until(15)
 
@@ -71,6 +75,25 @@ def test_a_pause_extends_no_repair_deadline_if_another_router_can_flood():
     cluster.routers[SITE].receive_update = lambda *_: None
     with pytest.raises(InvariantError, match=r"limits violated at 11\.000"):
         cluster.run_until(15)
+
+
+def reboot_without_controller_and_one_neighbour():
+    cluster = start_cluster()
+    liveness = LivenessChecker(cluster, RandomEnvironment(random.Random(0), float, SETTINGS, {}))
+    cluster.extra_checks.append(liveness.check_state)
+    cluster.stop_controller(cluster.controllers[0][0])
+    cluster.stop_router(HUBS[0])
+    cluster.run_until(50)
+    cluster.erase_memory(cluster.routers[SITE].node)
+    cluster.crash_process(cluster.routers[SITE])
+    cluster.run_until(60)
+
+
+def test_a_router_that_waits_for_every_neighbour_violates_resumption(monkeypatch):
+    reboot_without_controller_and_one_neighbour()
+    planted_bugs.wait_for_every_neighbour(monkeypatch)
+    with pytest.raises(InvariantError, match=r"resumption violated at 55\.000"):
+        reboot_without_controller_and_one_neighbour()
 
 
 def migrate_without_paused_router():
@@ -99,7 +122,7 @@ def test_a_migration_skips_a_drained_and_paused_router_that_later_resumes():
 def test_a_skipped_router_that_resumes_on_its_old_deployment_violates_capacity(monkeypatch):
     cluster = migrate_without_paused_router()
     monkeypatch.setattr(IntentReplica, "follow_selection", lambda _, config, now_s: config)
-    with pytest.raises(InvariantError, match="capacity"):
+    with pytest.raises(InvariantError, match=r"capacity|division"):
         cluster.run_until(50)
 
 

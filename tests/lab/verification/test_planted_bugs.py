@@ -69,9 +69,14 @@ def fall_back_to_no_policies(monkeypatch):
     replace_policies(monkeypatch, ForwardingKind.SAFE, lambda _: NO_POLICIES)
 
 
+class ScheduleWithRightClocks(FaultSchedule):
+    def _list_faults(self):
+        faults, omitted_kinds = super()._list_faults(), ("wrong_clock", "clock_drift", "suspend")
+        return {kind: faults[kind] for kind in faults if kind not in omitted_kinds}
+
+
 def describe_violations(seed):
-    schedule, events = FaultSchedule(seed), defaultdict(list)
-    schedule.has_wrong_clocks = False
+    schedule, events = ScheduleWithRightClocks(seed), defaultdict(list)
     schedule.run()
     cluster = schedule.cluster
     for _, writer, event in cluster.history:
