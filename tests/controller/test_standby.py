@@ -4,10 +4,12 @@ import random
 
 import pytest
 
+from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.events import LeadershipChanged, PlanSent, RolloutFinished
 from geltrun.model.node import NodeId, Role
 from tests.controller.scripted_cluster import (
     CONTROLLER,
+    LAST_ROUTER,
     list_bridge_cycles,
     list_events,
     run_cycles,
@@ -99,6 +101,24 @@ def test_instances_do_not_alternate_in_a_partial_partition(seed):
     assert count_takeovers(cluster) == takeover_count
     renewed_count = sum(router.status.bridge_at_s > 1400 for router in cluster.routers.values())
     assert (renewed_count >= 3) == (min(blocked_counts) < 3)
+
+
+@pytest.mark.parametrize(("instance_count", "max_poll_count"), [(1, 3), (2, 300)])
+def test_slow_router_is_polled_no_more_often(monkeypatch, instance_count, max_poll_count):
+    def record_request(router, request, sender):
+        requests.append(request)
+        receive_request(router, request, sender)
+
+    requests, receive_request = [], RouterProcess.receive_request
+    cluster = start_cluster(len(SITES), instance_count)
+    cluster.environment.delays_s[LAST_ROUTER] = 0.6
+    monkeypatch.setattr(RouterProcess, "receive_request", record_request)
+    run_cycles(cluster, 0.99)
+    polls = [
+        each for each in requests if (each.headend, each.election_id) == (LAST_ROUTER.index, 0)
+    ]
+    assert len(polls) <= max_poll_count
+    assert count_takeovers(cluster) == instance_count - 1
 
 
 def test_restart_of_a_router_causes_no_takeover():

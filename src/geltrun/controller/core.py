@@ -135,7 +135,7 @@ class Controller:
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
         status, session = reply.status, self._sessions[reply.status.site]
-        polled_at_s = self._monitor.record_reply(reply, self.is_standby, now_s)
+        polled_at_s = self._monitor.record_reply(reply, now_s)
         if not reply.election_id:
             self.receive_status(status, now_s, polled_at_s)
         if not session.is_awaited_reply(reply):

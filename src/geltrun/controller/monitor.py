@@ -43,7 +43,8 @@ class RouterMonitor:
         self, config: ControllerConfig, settings: ClusterSettings, instance: Instance
     ) -> None:
         self._config = config
-        self._interval_s = HEARTBEAT_INTERVAL_S if instance.count > 1 else settings.cycle_s / 3
+        self._has_standbys = self._is_standby = instance.count > 1
+        self._interval_s = HEARTBEAT_INTERVAL_S if self._has_standbys else settings.cycle_s / 3
         self._takeover_delay_s = TAKEOVER_DELAYS_S[: instance.index + 1][-1]
         self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
         self.answering_sites = set(self._contacts)
@@ -72,11 +73,14 @@ class RouterMonitor:
             contact.poll_delay_s = MIN_POLL_INTERVAL_S
 
     def record_push(self, status: RouterStatus) -> None:
-        """A router that has reconnected or restarted is polled early."""
-        if status.site not in self.answering_sites or status.heartbeat_age_s == math.inf:
-            self._contacts[status.site].poll_delay_s = MIN_POLL_INTERVAL_S
+        """A restarted router needs a heartbeat soon. Without standbys, any status is an answer."""
+        contact = self._contacts[status.site]
+        if not self._has_standbys:
+            contact.timeout_at_s = math.inf
+        elif status.heartbeat_age_s == contact.timeout_at_s == math.inf:
+            contact.poll_delay_s = MIN_POLL_INTERVAL_S
 
-    def record_reply(self, reply: RouterReply, is_standby: bool, now_s: float) -> float:
+    def record_reply(self, reply: RouterReply, now_s: float) -> float:
         """Return when the poll that ``reply`` answers was sent, or -inf if that is not known."""
         contact = self._contacts[reply.status.site]
         remaining_s = HEARTBEAT_TIMEOUT_INTERVALS * self._interval_s - reply.status.heartbeat_age_s
@@ -85,7 +89,7 @@ class RouterMonitor:
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
         self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
-        if is_standby:  # It polls again when the heartbeat would time out.
+        if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
         return contact.polled_at_s
@@ -104,11 +108,14 @@ class RouterMonitor:
             self.takeover_at_s = min(self.takeover_at_s, now_s + self._takeover_delay_s)
         else:
             self.takeover_at_s = math.inf
+        is_new_role, self._is_standby = self._is_standby == bool(election_id), not election_id
         polls = []
         for site, contact in contacts:
             active_id = election_id if can_lead and site in answering_sites else 0
-            is_due = now_s >= contact.polled_at_s + contact.poll_delay_s
-            if is_due or active_id != contact.active_id:
+            is_answered = contact.timeout_at_s == math.inf
+            if self._has_standbys and is_answered and active_id > contact.active_id:
+                contact.poll_delay_s = MIN_POLL_INTERVAL_S
+            if is_new_role or now_s >= contact.polled_at_s + contact.poll_delay_s:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
