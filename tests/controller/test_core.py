@@ -16,6 +16,7 @@ from geltrun.model.intent import IntentKind
 from geltrun.model.messages import RouterReply
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Plan
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.te.planner import PlanningError
 from tests.controller.scripted_cluster import (
@@ -59,6 +60,17 @@ def test_unresponsive_router_does_not_shorten_the_other_leases():
     cluster.environment.delays_s[LAST_ROUTER] = None
     run_cycles(cluster, 6)
     assert list_bridge_cycles(cluster) == [10, 10, 4]
+
+
+def test_rollouts_that_preempt_each_other_extend_the_bridge_time():
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = 10.0
+    run_seconds(cluster, 140)
+    for step in range(10):
+        cluster.log_external_fault(FaultKind.LINK_DOWN, 2 + step % 3 * 2, step % 6 < 3)
+        cluster.link_layer.set_link_failure(2 + step % 3 * 2, step % 6 < 3)
+        run_seconds(cluster, 10)
+    assert list_bridge_cycles(cluster) == [5, 5, 5]
 
 
 def test_minority_falls_back_to_its_safe_plan():

@@ -95,7 +95,8 @@ class Rollout:
 
     def _extend_bridge(self, is_cycle_confirmed: bool, now_s: float) -> None:
         """Wait until every lease is renewed, or the routers' safe plans would be reserved."""
-        is_renewed = all(map(self._get_installed, self.result.routings))
+        statuses = (self._election.sessions[site].status for site in self.result.routings)
+        is_renewed = all(each and each.safe_at_s >= self._safe_at_s for each in statuses)
         if (
             is_renewed
             or self._reservation_table.bridge_at_s <= now_s
