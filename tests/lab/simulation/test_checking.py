@@ -1,9 +1,12 @@
 import math
 import re
+from dataclasses import replace
+from functools import partial
 
 import numpy as np
 import pytest
 
+from checking.contended_network import AdversarialPlanner
 from checking.dynamic_shares import DynamicShareSchedule
 from checking.exploration import Bounds, explore_executions
 from checking.fuzzing import FaultSchedule
@@ -12,6 +15,7 @@ from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.main import main
+from geltrun.controller.core import Controller
 from geltrun.model.events import FaultChanged, ForwardingChanged
 from geltrun.model.node import Role
 from geltrun.ops.formats.scenario import write_scenario
@@ -26,6 +30,11 @@ COMPLETE_SEEDS = range(0, 1000, 10)
 
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+class ConstantPlanner(AdversarialPlanner):
+    def compute_routings(self, estimate, *arguments):
+        return super().compute_routings(replace(estimate, cycle=0), *arguments)
 
 
 class PartialRolloutSchedule(FaultSchedule):
@@ -43,6 +52,7 @@ class PartialRolloutSchedule(FaultSchedule):
 
         if "partial_rollout" in self._kinds:
             call_at, self.environment.last_fault_end_s = self.cluster.scheduler.call_at, 125
+            self.cluster._build_controller = partial(Controller, planner=ConstantPlanner(0))
             call_at(19.99, block_router)
             call_at(20.9, lambda: set_paused(True))
             call_at(125, lambda: set_paused(False))
