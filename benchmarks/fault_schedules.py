@@ -21,6 +21,7 @@ from checking.exploration import (
 )
 from checking.fuzzing import FaultSchedule
 from checking.invariants import InvariantError
+from checking.loan_schedules import LoanSchedule
 from checking.machine_faults import MachineSchedule
 from checking.operator import MigrationSchedule, OperatorSchedule
 from geltrun.lab.generator.presets import generate_scenario
@@ -60,6 +61,16 @@ def check_schedule(
     return counts, violations
 
 
+def check_loan_schedule(seed: int, kinds: Sequence[str]) -> Outcome:
+    logging.disable()
+    schedule, violations = LoanSchedule(seed, kinds), []
+    try:
+        schedule.run()
+    except InvariantError as error:
+        violations.append("\n".join([f"seed {seed}: {error}", *schedule.notes]))
+    return Counter(schedules=1), violations
+
+
 def check_subtree(bounds: Bounds, deviations: Deviations) -> Outcome:
     logging.disable()
     try:
@@ -89,6 +100,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--migrations", action="store_true", help="--operator with short faults")
     parser.add_argument("--machines", action="store_true", help="only faults with deadlines")
     parser.add_argument("--shares", action="store_true", help="with dynamic shares and an operator")
+    parser.add_argument("--loans", action="store_true", help="only shares, on sparse networks")
     parser.add_argument("--mixed", action="store_true", help="the five kinds in turn, by seed")
     parser.add_argument("--faults", nargs="+", default=(), metavar="KIND", help="draw only these")
     parser.add_argument("--exhaustive", type=int, nargs=3, metavar=("ROUTERS", "CYCLES", "FAULTS"))
@@ -102,9 +114,12 @@ def main(argv: Sequence[str] | None = None) -> None:
     )
     parser.add_argument("--workers", type=int, default=-1)
     arguments = parser.parse_args(argv)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.schedules)
     if arguments.exhaustive:
         bounds = Bounds(*arguments.exhaustive)
         jobs = [joblib.delayed(check_subtree)(bounds, first) for first in list_extensions(bounds)]
+    elif arguments.loans:
+        jobs = [joblib.delayed(check_loan_schedule)(seed, arguments.faults) for seed in seeds]
     else:
         types = [FaultSchedule, OperatorSchedule, DynamicShareSchedule]
         types += [MigrationSchedule, MachineSchedule]
@@ -119,7 +134,7 @@ def main(argv: Sequence[str] | None = None) -> None:
             joblib.delayed(check_schedule)(
                 types[seed % len(types)], seed, network, arguments.faults, arguments.schedules == 1
             )
-            for seed in range(arguments.first_seed, arguments.first_seed + arguments.schedules)
+            for seed in seeds
         ]
     index, shard_count = arguments.shard
     if not 0 <= index < shard_count:

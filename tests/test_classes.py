@@ -92,6 +92,7 @@ def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(
     interactive_gbps, bulk_gbps = get_last_rates(report)
     assert interactive_gbps == expected_gbps
     assert interactive_gbps + bulk_gbps > 93
+    assert bulk_gbps > 2
     assert report["max_utilization"] <= 1
 
 

@@ -1,10 +1,12 @@
 """Bugs in the share protocol that the checks must detect. Each is planted with a MonkeyPatch."""
 
 import math
+from dataclasses import replace
 
 import numpy as np
 
-from geltrun.router.shares import agent
+from checking import share_exploration
+from geltrun.router.shares import agent, owner, revocation, view
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
@@ -13,9 +15,9 @@ from geltrun.router.shares.revocation import RevocationTimer
 from geltrun.router.shares.timing import ShareTiming
 
 
-def change_arguments(monkeypatch, owner, name, change):
-    method = getattr(owner, name)
-    monkeypatch.setattr(owner, name, lambda self, *arguments: method(self, *change(*arguments)))
+def change_arguments(monkeypatch, target, name, change):
+    method = getattr(target, name)
+    monkeypatch.setattr(target, name, lambda self, *arguments: method(self, *change(*arguments)))
 
 
 def grant_without_acknowledgment(monkeypatch):
@@ -88,6 +90,57 @@ def release_leases_at_once(monkeypatch):
     )
 
 
+def acknowledge_from_a_minority(monkeypatch):
+    monkeypatch.setattr(view, "MIN_PROXY_REACH", 0.0)
+
+
+def omit_hold_time_of_a_region(monkeypatch):
+    monkeypatch.setattr(view, "MAX_HOLD_TIME_S", 0.0)
+
+
+def omit_flooding_time_of_an_isolation(monkeypatch):
+    monkeypatch.setattr(view, "FLOODING_BOUND_S", 0.0)
+
+
+def release_leases_as_a_partition_heals(monkeypatch):
+    monkeypatch.setattr(revocation, "FLOODING_BOUND_S", 0.0)
+
+
+def police_a_revocation_at_once(monkeypatch):
+    monkeypatch.setattr(RevocationTimer, "get_policed_until", lambda timer, _: timer.until_s)
+
+
+def omit_clock_margin(monkeypatch):
+    timing = replace(share_exploration.TIMING, clock_margin_s=0.0)
+    monkeypatch.setattr(share_exploration, "TIMING", timing)
+
+
+def omit_revocations(monkeypatch):
+    monkeypatch.setattr(agent, "GRANT_TIMEOUT_S", math.inf)
+
+
+def renew_leases_without_grants(monkeypatch):
+    def renew_all_leases(held, now_s):
+        held._time_s[3] = np.maximum(held._time_s[3], now_s + held._timing.lease_s)
+        return renew_leases(held, now_s)
+
+    renew_leases = HeldGrants.renew_leases
+    monkeypatch.setattr(HeldGrants, "renew_leases", renew_all_leases)
+
+
+def ignore_retained_shares(monkeypatch):
+    change_arguments(monkeypatch, owner, "divide_arcs", lambda share, *rest: (0 * share, *rest))
+
+
+def omit_deployment_hash(monkeypatch):
+    def build_config(*arguments):
+        config = from_config(*arguments)
+        return replace(config, deployment_hash=np.ones_like(config.deployment_hash))
+
+    from_config = view.ShareConfig.from_config
+    monkeypatch.setattr(view.ShareConfig, "from_config", build_config)
+
+
 # The exhaustive check has no link state, and the schedules seldom hit a margin.
 COMMON_BUGS = [
     grant_without_acknowledgment,
@@ -100,7 +153,7 @@ COMMON_BUGS = [
     omit_checksums,
     acknowledge_for_any_member,
 ]
-EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, omit_clock_margin]
 SHARE_BUGS = [
     *COMMON_BUGS,
     omit_reset_after_isolation,

@@ -13,4 +13,4 @@ def test_no_order_of_grants_restarts_relay_bugs_and_expiries_exceeds_the_capacit
 @pytest.mark.parametrize("plant_bug", EXPLORED_BUGS)
 def test_the_exploration_finds_a_planted_bug(plant_bug, monkeypatch):
     plant_bug(monkeypatch)
-    assert explore_transfers(max_depth=6)[1] is not None
+    assert explore_transfers(max_depth=4)[1] is not None

@@ -1,0 +1,37 @@
+import pytest
+
+from checking.invariants import InvariantError
+from checking.loan_schedules import LoanSchedule
+from tests.router.shares import planted_bugs
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+PARTITIONS = "partition", "partition"
+OUTAGE = "share_outage", "reboot"
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_loans_on_a_sparse_network_keep_every_invariant(seed):
+    LoanSchedule(seed, [*OUTAGE, "partition", "flap", "relay_bug"]).run()
+
+
+@pytest.mark.parametrize(
+    ("plant_bug", "seed", "kinds", "invariant"),
+    [
+        (planted_bugs.acknowledge_from_a_minority, 8, PARTITIONS, "division"),
+        (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
+        (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
+        (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "policer"),
+        (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
+        (planted_bugs.release_leases_as_a_partition_heals, 18, PARTITIONS, "policer"),
+        (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),
+        (planted_bugs.omit_deployment_hash, 0, ["migration"], "division"),
+        (planted_bugs.omit_revocations, 12, OUTAGE, "provisioned"),
+        (planted_bugs.renew_leases_without_grants, 12, OUTAGE, "provisioned"),
+    ],
+)
+def test_a_recorded_schedule_detects_a_planted_bug(monkeypatch, plant_bug, seed, kinds, invariant):
+    LoanSchedule(seed, kinds).run()
+    plant_bug(monkeypatch)
+    with pytest.raises(InvariantError, match=invariant):
+        LoanSchedule(seed, kinds).run()

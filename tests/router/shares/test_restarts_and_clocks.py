@@ -1,0 +1,70 @@
+"""What a restart, a wrong clock or one silent router does to a loan on the ring."""
+
+import numpy as np
+import pytest
+
+from checking.share_exploration import CONFIGS, TIMING
+from geltrun.model.events import ClockStepped
+from geltrun.router.shares.grants import HeldGrants
+from tests.router.shares.test_reactions import (
+    LOAN_AT_S,
+    TOPOLOGY,
+    Ring,
+    has_provisioned_shares,
+    provision_ring,
+    restart_router,
+    start_loan,
+)
+
+
+@pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
+def test_a_router_regains_its_loans_within_five_seconds_of_a_restart(site):
+    ring = start_loan()
+    restart_router(ring, site)
+    ring.run_until(LOAN_AT_S + 5)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_an_owner_that_forgot_its_grants_polices_at_the_provisioned_shares():
+    ring = start_loan(lambda receiver, _: receiver == 5)
+    restart_router(ring, 2)
+    ring.run_until(LOAN_AT_S + 4)
+    shares, arcs = ring.cluster.routers[2].core.shares, TOPOLOGY.find_outgoing_arcs(2)
+    assert shares.has_unknown_grants
+    assert shares.policer_share == pytest.approx(provision_ring().share[:, arcs])
+
+
+@pytest.mark.parametrize("step_s", [20.0, -30.0])
+def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_s):
+    ring, reference = (start_loan(lambda receiver, _: receiver == 5) for _ in range(2))
+    for offset_s in range(45):
+        if offset_s in (0, 3):
+            ring.cluster.routers[2].step_clock(-step_s if offset_s else step_s)
+        for each in ring, reference:
+            each.run_until(LOAN_AT_S + offset_s + 1)
+        for site in range(6):
+            assert (ring.get_granted_share(site) == reference.get_granted_share(site)).all()
+    assert not any(isinstance(event, ClockStepped) for _, event in ring.events)
+
+
+def test_relays_that_cannot_reach_each_other_leave_the_provisioned_shares():
+    ring = Ring(lambda receiver, message: {receiver, message.sender} == {0, 1})
+    for time_s in range(10, 200):
+        ring.run_until(time_s)
+        assert all(has_provisioned_shares(ring, site) for site in range(6)), time_s
+
+
+def test_traffic_crosses_an_owner_that_grants_nothing():
+    ring = Ring(lambda _, message: message.sender == 2)
+    ring.run_until(55)
+    assert ring.get_granted_share(1)[4] == pytest.approx(provision_ring().share[1, 4], abs=1e-4)
+    assert ring.get_admitted_gbps(1) == pytest.approx(40)
+
+
+@pytest.mark.parametrize(("issued_at_s", "expected_s"), [(71.0, 71.0), (99.0, 0.0)])
+def test_no_headend_acknowledges_a_grant_from_a_clock_that_is_far_ahead(issued_at_s, expected_s):
+    """After the owner's correction, that would pass for an acknowledgment of its new grants."""
+    held = HeldGrants(CONFIGS[1], TIMING, 0.0)
+    time_s = np.full((3, 1, 3), issued_at_s)
+    held.merge_grants(held._checksum.build_records(time_s, held.provisioned_units[None]), 70.0)
+    assert held.renew_leases(70.0)[0, 0] == expected_s
