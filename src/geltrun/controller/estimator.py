@@ -256,7 +256,7 @@ def _update_filters(
             mean_weight = 0.0
             if change == innovation[pair]:
                 gain = _compute_gain(inflation[pair] * _NOISE_VARIANCE * (1 + state["gain"]))
-                mean_weight = _MEAN_WEIGHT
+                mean_weight = _MEAN_WEIGHT * (rate_gbps > 0)
         state["gain"], state["level_gbps"] = gain, (1 - gain) * level_gbps + gain * rate_gbps
         state["log_mean"] += mean_weight * (math.log(rate_gbps + _IDLE_GBPS) - state["log_mean"])
         excursion = math.log(state["level_gbps"] + _IDLE_GBPS) - state["log_mean"]
