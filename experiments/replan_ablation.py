@@ -13,7 +13,6 @@ from tabulate import tabulate
 from benchmarks.designs import Design
 from benchmarks.throughput import describe_costs, run_window
 from benchmarks.workloads import build_workload, get_provisioning_workload
-from geltrun.model.packing import compute_spare
 from geltrun.te import planner_settings
 from geltrun.te.traffic_change import has_traffic_changed
 
@@ -42,10 +41,6 @@ def accept_partial_grant(rollout, plan):
     return is_granted and plan.bridge_at_s == rollout._bridge_at_s
 
 
-def compute_spare_with_margin(paths, flow_gbps, budget_gbps):
-    return compute_spare(paths, flow_gbps, 0.8 * budget_gbps)
-
-
 SCHEDULER = "controller.scheduler"
 # Name: (changes to the planner's settings, replaced attributes under geltrun).
 VARIANTS = {
@@ -59,7 +54,6 @@ VARIANTS = {
     "replan cost 0.06 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 0.06}),
     "replan cost 1 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 1.0}),
     "partial grants": ({}, {"controller.rollout.Rollout._is_final": accept_partial_grant}),
-    "detours fill 80%": ({}, {"te.policy_paths.compute_spare": compute_spare_with_margin}),
 }
 
 

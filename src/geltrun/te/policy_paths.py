@@ -104,7 +104,8 @@ def _compute_expected_flows(
     """Return ``flow_gbps[class, path]`` without headroom and without needless detours.
 
     Flow above the estimate returns to the spare budget, because a headend pools its headroom. Flow
-    above ``max_stretch`` then moves to its pair's lowest-latency path, as far as that has room.
+    above ``max_stretch`` then moves to its pair's lowest-latency path, if that has room for
+    all such flow. A partial move would fill the path, which would overflow at the next change.
     """
     paths, total_gbps = allocation.paths, allocation.class_flow_gbps.sum(axis=0)
     flow_gbps = limit_flows(paths, total_gbps, finder.demands.rate_gbps)
@@ -119,10 +120,10 @@ def _compute_expected_flows(
         np.array([0, len(detours)], np.int32), shortest[detours]
     )
     spare_gbps = compute_spare(paths, flow_gbps, allocation.budget_gbps)
-    fraction = shrink_flows(targets, flow_gbps[detours], spare_gbps) / flow_gbps[detours]
+    detours = detours[shrink_flows(targets, flow_gbps[detours], spare_gbps) == flow_gbps[detours]]
     for row in class_flow_gbps:
-        np.add.at(row, shortest[detours], row[detours] * fraction)
-        row[detours] *= 1 - fraction
+        np.add.at(row, shortest[detours], row[detours])
+        row[detours] = 0.0
     return class_flow_gbps
 
 
