@@ -126,6 +126,7 @@ class RouterState:
     dropped_byte_count: IntArray  # [outgoing arc], by the policer or for lack of capacity
     delivered_gbps: float  # traffic whose endpoint is this router
     policer_share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned ones
+    ungranted_arc_count: int = 0  # see RouterShares
 
 
 @dataclass(frozen=True)

@@ -190,7 +190,8 @@ class RouterRuntime:
             self._publish_changes(now_s)
         status = replace(self._core.get_status(), clock_s=now_s)
         state = self.data_plane.read_state(status, self._core.allowance, now_s)
-        return replace(state, policer_share=self._policer_share)
+        arc_count = self._core.shares.ungranted_arc_count
+        return replace(state, policer_share=self._policer_share, ungranted_arc_count=arc_count)
 
     async def _save_records(self) -> None:
         while True:

@@ -156,6 +156,20 @@ def test_a_frozen_slice_and_a_migrated_topology_are_shown(tmp_path, capsys):
         assert len(read_view(capsys, "show", directory, "link", B, C)["members"]) == 3
 
 
+def test_a_poll_shows_the_grants_that_a_share_outage_lets_lapse(tmp_path):
+    async def count_ungranted_arcs():
+        cluster = Cluster.from_directory(RunDirectory(directory))
+        async with polling.open_poller(cluster, None) as poller:
+            routers = (await poller.poll_snapshot()).routers
+        return sum(router.ungranted_arc_count for router in routers.values())
+
+    faults, directory = [Fault(FaultKind.SHARE_OUTAGE, 0, 0)], tmp_path / "run"
+    scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 100, faults)
+    with start_command("run", scenario_directory, "--output", directory, "--cycle-seconds", 2):
+        wait_until(lambda: list_events(directory, "controller-0", RolloutFinished))
+        wait_until(lambda: asyncio.run(count_ungranted_arcs()), 60)
+
+
 def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
     directory = tmp_path / "run"
     scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 200)

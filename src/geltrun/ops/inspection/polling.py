@@ -178,6 +178,7 @@ def _build_snapshot(
             if (units := state.status.granted_units)
             else None,
             Intent.from_records(records).share_mode or cluster.manifest.settings.share_mode,
+            state.ungranted_arc_count,
         )
     return Snapshot(
         cluster,

@@ -217,6 +217,7 @@ def encode_state(state: RouterState) -> control_pb2.RouterState:
         delivered_gbps=state.delivered_gbps,
         policer_share=b"" if share is None else pack_array(share, FLOAT64),
         has_classes=state.offered_gbps.ndim == 2,
+        ungranted_arc_count=state.ungranted_arc_count,
     )
 
 
@@ -250,6 +251,7 @@ def decode_state(message: control_pb2.RouterState) -> RouterState:
         dropped_byte_count=unpack_array(message, "dropped_byte_count", UINT64, arc_count),
         delivered_gbps=message.delivered_gbps,
         policer_share=share,
+        ungranted_arc_count=message.ungranted_arc_count,
     )
 
 
