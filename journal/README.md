@@ -79,6 +79,7 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 - [Event log format](event-log.md)
 - [Evaluating a run from its logs](evaluation-from-logs.md)
 - [Verdicts from incomplete logs](incomplete-logs.md)
+- [An evaluation that streams](streaming-evaluation.md)
 - [How the central baseline is replayed](central-baseline.md)
 - [Measuring a failure from the event](failure-loss.md)
 - [The baseline](baseline.md)
