@@ -52,3 +52,23 @@ A standby solves as often as the leader. Solving only at the takeover would save
 
 A controller first counted its own clock as one vote, like a router. It then never followed a slice of one router, and never corrected an error of 1.9 s
 that only one of two routers could detect. It now moves to the routers' median whenever one of them disagrees with it.
+
+## Results
+
+Simulated on `backbone` at its peak, seed 101, in cycles of 300 s, one run each. The loss is the avoidable part of one cycle's traffic.
+
+| Case | All admit or are fenced after | Within 1% of the optimum after | Loss |
+| --- | --- | --- | --- |
+| A router is down, and the rest of its slice loses power | 0.19 s | 3.6 s | 0.139% |
+| A router is down, and the rest of its slice loses its disks | 0.63 s | 3.6 s | 0.142% |
+| The largest site fails | 0.55 s | at once | 0.001% |
+| Every leader is killed, with standbys | 5.6 s | at once | 0.000% |
+| Every leader is killed, and the busiest bundle fails 1 s later, with standbys | 3.6 s after the cut | 1.5 s | 0.032% |
+| The same without standbys | never | 1.5 s | 0.428% |
+
+With 180 router processes and 16 controllers on a busy machine, all eight leaders were killed, paused or cut off at once. The standbys campaigned
+after 3.8 to 4.6 s and had completed a rollout after at most 6.2 s. In that run the revocation of a failed site took 8.7 s, because the routers were short of CPU
+during its floods. On `demo`, a restarted controller process sent plans to two routers with empty disks 2.0 s after the fault, while the third was down.
+
+The cost is code: `controller/` grew by about 300 lines, and nothing that it had became needless. The rule for missing reports must stay,
+since a router can be connected and still unreachable.
