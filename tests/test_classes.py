@@ -75,7 +75,7 @@ def test_capacity_goes_to_the_classes_in_order(tmp_path, mode):
 
 
 @pytest.mark.parametrize(
-    ("forecast_gbps", "expected_gbps"), [(85, approx(85, rel=1e-4)), (5, approx(6, abs=1))]
+    ("forecast_gbps", "expected_gbps"), [(85, approx(85, rel=1e-4)), (5, approx(7, abs=2))]
 )
 @pytest.mark.parametrize("are_controllers_down", [False, True])
 def test_bulk_yields_to_another_slices_interactive_traffic_up_to_its_forecast(

@@ -124,6 +124,7 @@ class SharesChanged(Event, frozen=True):
 class GrantsChanged(Event, frozen=True):
     mode: ShareMode
     ungranted_arc_count: int  # live, undrained and reachable; the headend uses the floor on them
+    is_below_provisioned: bool = False  # on one of those arcs
 
 
 class ControllerStarted(Event, frozen=True):

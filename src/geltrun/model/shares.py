@@ -36,6 +36,7 @@ class RouterShares:
     expires_at_s: float = math.inf  # of the first loan that the router uses
     has_unknown_grants: bool = False  # headends may still use loans from before its restart
     ungranted_arc_count: int = 0  # the usable arcs for which it has no current grant
+    is_below_provisioned: bool = False  # on one of those
 
 
 def quantize_shares(share: FloatArray) -> IntArray:
@@ -94,6 +95,7 @@ class SliceClaims(Message, frozen=True):
     load_root: FloatArray
     price: FloatArray  # [arc], float32; empty in most rounds
     publication_rounds: tuple[int, ...]  # the pending rounds whose claims go to the owners
+    is_flooding: bool = False  # the slice offers some site far more than its links can carry
 
 
 class RelayUpdate(Message, frozen=True):

@@ -40,7 +40,7 @@ class Metric(Enum):
     ROUTER_CLASS_ADMITTED_BYTES_TOTAL = "Admitted traffic, if it has classes.", "traffic_class"
     ROUTER_DELIVERED_BYTES_PER_SECOND = "Traffic whose endpoint is this router."
     ROUTER_POLICER_DROPPED_BYTES_TOTAL = "Traffic dropped by the slice policers.", "traffic_slice"
-    ROUTER_SHARE_MODE = "1 for the share mode in force: static, transition or dynamic.", "mode"
+    ROUTER_SHARE_MODE = "1 for the share mode in force: static or dynamic.", "mode"
     ROUTER_UNGRANTED_ARCS = "Usable bundle directions for which this headend holds no grant."
     ROUTER_EXHAUSTED_SHARES = (
         "Outgoing bundles under 80% utilization on which a slice uses over 95% of its share.",

@@ -91,7 +91,7 @@ class Router:
         self.forwarding_config = migration.build_forwarding_config(config)
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
         self._logged_policer_share: FloatArray = np.zeros(0)
-        self._logged_grants: tuple[ShareMode, int] | None = None
+        self._logged_grants: tuple[ShareMode, int, bool] | None = None
         self._logged_down_links: frozenset[int] = frozenset()
         self._must_save = False
         self._awaits_shares = False
@@ -211,7 +211,8 @@ class Router:
         if self._awaits_shares:
             self._awaits_shares = False
             self._merge_link_state()
-        if (grants := (self.share_mode, shares.ungranted_arc_count)) != self._logged_grants:
+        grants = self.share_mode, shares.ungranted_arc_count, shares.is_below_provisioned
+        if grants != self._logged_grants:
             self._logged_grants = grants
             self._log(events.GrantsChanged(now_s, *grants))
 

@@ -127,7 +127,7 @@ def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
 def test_a_fall_is_retained_at_first_and_after_a_short_dip(load_gbps, expected_gbps):
     reserve = LoadReserve(1)
     for time, change_gbps in enumerate(np.diff(load_gbps)):
-        reserve.record_change(np.array([float(change_gbps)]), time)
+        reserve.record_change(np.array([float(change_gbps)]), np.array(load_gbps[time + 1]), time)
     assert reserve.reserve_gbps[0] == pytest.approx(expected_gbps, abs=1)
 
 

@@ -19,7 +19,6 @@ from geltrun.model.shares import (
 )
 
 MAX_PENDING_ROUNDS = 100
-MAX_ROUND_INDEX = 2**53
 
 Shape = tuple[int | None, ...]  # None for any length
 
@@ -57,8 +56,6 @@ def _check_claims(claims: SliceClaims) -> None:
     _check_array("load_root", claims.load_root, "f2", (None, None))
     _check_class_array("load_root", claims.load_root[:-1], (None,))
     _check_array("price", claims.price, "f4", (claims.price.size and claims.load_root.shape[1],))
-    if not 0 <= claims.round_index <= MAX_ROUND_INDEX:
-        raise InputError(f"round_index is {claims.round_index}; expected 0 to {MAX_ROUND_INDEX}")
     last_round = max(claims.publication_rounds, default=0)
     if last_round > claims.round_index + MAX_PENDING_ROUNDS:
         raise InputError(
@@ -84,7 +81,7 @@ def _check_array(
     is_shaped = array.ndim == len(shape) and all(
         expected in (None, length) for expected, length in zip(shape, array.shape, strict=True)
     )
-    if not array.dtype.str.startswith(kind, 1) or not is_shaped:
+    if not array.dtype.str.startswith(f"<{kind}") or not is_shaped:
         raise InputError(
             f"{name} is {array.dtype}{array.shape}; expected kind {kind!r} and {shape}"
         )

@@ -10,7 +10,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import SHARE_MODE_KEY
 from geltrun.model.link_state import LinkState, LinkStateDatabase
@@ -25,6 +25,7 @@ from geltrun.model.shares import (
     ShareMessage,
     ShareMode,
 )
+from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
@@ -76,7 +77,7 @@ class ShareAgent:
     ) -> None:
         """At the start of cycle 0, every owner implicitly grants the provisioned shares."""
         start_at_s = settings.epoch_s if is_first_start else now_s
-        self._inputs = inputs
+        self._inputs, self._ran_at_s = inputs, now_s
         self._timing = timing = ShareTiming.from_settings(settings)
         self._config = config = ShareConfig.from_config(inputs.config, inputs.selections)
         self._held = HeldGrants(config, timing, start_at_s)
@@ -105,18 +106,18 @@ class ShareAgent:
         if isinstance(message, RelayUpdate):
             self._reports.is_urgent |= self._held.merge_grants(message.grants, now_s)
             self._reports.require_grant(message.required_at_s, now_s)
-            self._owner.receive_update(message)
-            self._owner.issue_at_s = self._shares_change_at_s = now_s
+            self._owner.receive_update(message, now_s)
+            self._shares_change_at_s = now_s
         else:
             # The sender can hear before this router that it is the relay.
             self._relay = self._relay or Relay(self._config, self._view, self._timing, now_s)
             self._relay.receive_message(message, now_s)
 
-    def run_protocol(self, now_s: float) -> list[Envelope]:
+    def run_protocol(self, now_s: float, is_overloaded: bool = False) -> list[Envelope]:
         """Return the messages for other routers. Those between its own roles take no time."""
         remote: list[Envelope] = []
-        while now_s >= self._get_protocol_deadline():
-            for receiver, message in self._run_protocol(now_s):
+        while now_s >= self.get_protocol_deadline():
+            for receiver, message in self._run_protocol(now_s, is_overloaded):
                 if receiver == self._config.site:
                     self.receive_message(message, now_s)
                 else:
@@ -126,6 +127,12 @@ class ShareAgent:
 
     def update_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         """Do what safety needs at once. It takes little time, and sends nothing."""
+        if (
+            self._inputs.is_synchronized > inputs.is_synchronized
+            and now_s > self._ran_at_s + MAX_HOLD_TIME_S
+        ):
+            self._reset_grants(np.ones_like(self._view.is_reachable), now_s)  # It was suspended.
+        self._ran_at_s = now_s
         if inputs != self._inputs:
             self._apply_inputs(inputs, now_s)
         self._update_shares(now_s)
@@ -139,17 +146,21 @@ class ShareAgent:
         return [LoanRevocation(floor_end_s)] if is_needed else []
 
     def get_next_deadline(self) -> float:
-        return min(self._shares_change_at_s, self._revoke_at_s, self._get_protocol_deadline())
+        return min(self.get_safety_deadline(), self.get_protocol_deadline())
+
+    def get_safety_deadline(self) -> float:
+        return min(self._shares_change_at_s, self._revoke_at_s)
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         previous, previous_view, self._inputs = self._inputs, self._view, inputs
-        self._owner.issue_at_s = self._shares_change_at_s = now_s
+        self._shares_change_at_s = now_s
+        self._owner.request_division(now_s)
         if is_new_config := (inputs.config, inputs.selections) != (
             previous.config,
             previous.selections,
         ):
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
-            self._held.set_config(self._config)
+            self._held.set_config(self._config, now_s)
             self._owner.set_config(self._config)
         if is_new_config or inputs.link_state != previous.link_state:
             self._view = self._build_view(now_s)
@@ -160,15 +171,14 @@ class ShareAgent:
             if self._relay:
                 self._relay.set_view(self._config, self._view, now_s)
         previous_relay = previous_view.relays[self._config.slice_index]
-        if previous_relay == self._config.site != self._relay_site or inputs.mode != previous.mode:
+        if previous_relay == self._config.site != self._relay_site:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
         self._reports.is_urgent |= inputs._replace(link_state=previous.link_state) != previous
         delay_s = FLOODING_BOUND_S
         if inputs.mode_record != previous.mode_record:
-            # Other routers may have left their leases for a record that this one never saw.
-            delay_s = MODE_CHANGE_DELAY_S
-            self._revocation.suspend_loans(now_s + delay_s)
+            self._revocation.record_mode_change(self._timing, now_s)
+            self._relay, delay_s = None, MODE_CHANGE_DELAY_S
         self._revocation.set_revocation(inputs.revoked_until_s, delay_s, now_s)
 
     def _build_view(self, now_s: float) -> NetworkView:
@@ -188,13 +198,13 @@ class ShareAgent:
             return
         held, revocation, margin_s = self._held, self._revocation, self._timing.clock_margin_s
         units, expires_at_s, changes_at_s = held.compute_units(
-            now_s, revocation.get_revoked_until(now_s), revocation.compute_released_until(now_s)
+            now_s, revocation.get_revoked_until(), revocation.compute_released_until(now_s)
         )
         # A lender's clock may be ahead, and a borrower returns its loan early.
         policed_at_s = max(now_s + margin_s, revocation.get_policed_until(now_s))
-        granted_units, ungranted_count = units.tobytes(), 0
+        granted_units, ungranted = units.tobytes(), (0, False)
         if self._inputs.mode is ShareMode.DYNAMIC:
-            ungranted_count = self._count_ungranted_arcs(now_s)
+            ungranted = self._count_ungranted_arcs(units, now_s)
         elif self._inputs.mode_record is None:  # The cluster has never had a loan.
             granted_units, policed_at_s = b"", math.inf
         elif np.array_equal(units, held.provisioned_units):
@@ -202,7 +212,7 @@ class ShareAgent:
         share, is_unknown = self._owner.compute_policer_share(policed_at_s)
         if np.array_equal(share, self.shares.policer_share):
             share = self.shares.policer_share
-        values = granted_units, share, expires_at_s, is_unknown, ungranted_count
+        values = granted_units, share, expires_at_s, is_unknown, *ungranted
         if share is not self.shares.policer_share or values != tuple(vars(self.shares).values()):
             self.shares = RouterShares(*values)
         policer_at_s = self._owner.reservations.find_next_change(policed_at_s) - margin_s
@@ -211,12 +221,13 @@ class ShareAgent:
             math.nextafter(now_s, math.inf),
         )
 
-    def _count_ungranted_arcs(self, now_s: float) -> int:
+    def _count_ungranted_arcs(self, units: IntArray, now_s: float) -> tuple[int, bool]:
+        """Also return whether the share of any of them is below the provisioned one."""
         is_ungranted = self._held.find_ungranted_owners(now_s) & self._view.is_reachable
         if not is_ungranted.any():
-            return 0
-        arc_tail = self._config.network.topology.arc_tail
-        return int(np.count_nonzero(self._view.capacity_gbps[is_ungranted[arc_tail]]))
+            return 0, False
+        arcs = is_ungranted[self._config.network.topology.arc_tail] & (self._view.capacity_gbps > 0)
+        return int(arcs.sum()), bool((units < self._held.provisioned_units)[arcs].any())
 
     @property
     def _relay_site(self) -> int:
@@ -229,7 +240,7 @@ class ShareAgent:
         earliest_at_s = math.nextafter(self._owner.reservations.grant.issued_at_s, math.inf)
         return max(min(self._owner.issue_at_s, self._reports.get_renewal_time()), earliest_at_s)
 
-    def _get_protocol_deadline(self) -> float:
+    def get_protocol_deadline(self) -> float:
         if self._inputs.mode is ShareMode.STATIC or not self._inputs.is_synchronized:
             return math.inf
         if self._reports.is_urgent:
@@ -237,15 +248,17 @@ class ShareAgent:
         relay = self._get_active_relay()
         return min(self._get_issue_time(), relay.get_next_deadline() if relay else math.inf)
 
-    def _run_protocol(self, now_s: float) -> list[Envelope]:
+    def _run_protocol(self, now_s: float, is_overloaded: bool) -> list[Envelope]:
         inputs, reports, is_renewal = self._inputs, self._reports, False
         if now_s >= self._get_issue_time():
             is_renewal, self._shares_change_at_s = now_s >= reports.get_renewal_time(), now_s
             reports.is_urgent |= self._owner.issue_grant(
-                self._view, inputs.frozen_slices, inputs.revoked_until_s, now_s
+                self._view, inputs.frozen_slices, self._revocation.get_revoked_until(), now_s
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():
+            if is_overloaded:
+                relay.suspend_pricing(now_s)
             envelopes = relay.advance(self.shares.granted_units, now_s)
         if is_renewal or reports.is_urgent:
             held, self._shares_change_at_s = self._held, now_s

@@ -12,15 +12,15 @@ _SMOOTHING_GAIN = 0.1
 
 
 class BatchTimer:
-    def __init__(self, timing: ShareTiming, now_s: float) -> None:
+    def __init__(self, timing: ShareTiming, link_state_at_s: float) -> None:
         self._timing = timing
         self._base_delays: dict[int, tuple[float, float]] = {}  # by sender: (delay, when measured)
         self._delay_s = self._measured_at_s = 0.0
         self.required_at_s = -math.inf  # some headend waits for grants that are issued later
         self._report_at_s = self._update_at_s = math.inf
         self._is_report_urgent = False
-        self._update_after_s = self._resume_at_s = -math.inf
-        self._link_state_at_s = now_s
+        self._update_after_s = self.resume_at_s = -math.inf
+        self._link_state_at_s = link_state_at_s
         self._pricing_since_s: float | None = None
 
     def record_delay(self, sender: int, delay_s: float, now_s: float) -> None:
@@ -44,7 +44,7 @@ class BatchTimer:
         if self._pricing_since_s is None:
             self._pricing_since_s = now_s
         pause_s = now_s - self._pricing_since_s + 8 * self._get_update_interval(now_s)
-        self._resume_at_s = now_s + min(pause_s, self._timing.peer_timeout_s)
+        self.resume_at_s = now_s + min(pause_s, self._timing.peer_timeout_s)
 
     def record_publication(self, now_s: float) -> None:
         """Send the retained shares now. The members get the claims with those of the others."""
@@ -59,9 +59,6 @@ class BatchTimer:
             self.required_at_s = required_at_s
             self.schedule_reports(True, now_s)
         return is_new
-
-    def get_pricing_time(self, now_s: float) -> float:
-        return max(now_s + self._timing.reading_delay_s, self._resume_at_s)
 
     def schedule_reports(self, is_urgent: bool, now_s: float) -> None:
         self._report_at_s = min(self._report_at_s, self._compute_send_time(is_urgent, now_s))

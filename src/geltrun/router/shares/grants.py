@@ -34,9 +34,9 @@ class HeldGrants:
         self._share_units = self.provisioned_units
         times_s = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
         self._time_s = times_s.repeat(config.network.topology.site_count, axis=1)  # [4, owner]
-        self.required_at_s = -math.inf  # the issue time of the last reset's floor
+        self._min_issued_at_s = self.required_at_s = -math.inf  # it waits for later grants
 
-    def set_config(self, config: ShareConfig) -> None:
+    def set_config(self, config: ShareConfig, now_s: float) -> None:
         """End the loans whose owners assumed other provisioned shares."""
         previous, site_count = self._config, config.network.topology.site_count
         self._load_config(config)
@@ -44,9 +44,14 @@ class HeldGrants:
         self._time_s = np.pad(self._time_s, ((0, 0), (0, missing_count)), constant_values=-np.inf)
         self._time_s = self._time_s[:, :site_count]
         self._share_units = resize_with_zeros(self._share_units, len(self._arc_owner))
-        if not (previous.keeps_shares or config.keeps_shares):
-            previous_hash = resize_with_zeros(previous.deployment_hash, site_count)
-            self._time_s[_LOAN_END, config.deployment_hash != previous_hash] = -math.inf
+        is_changed = config.deployment_hash != resize_with_zeros(
+            previous.deployment_hash, site_count
+        )
+        if is_changed.any() and not (previous.keeps_shares or config.keeps_shares):
+            self._time_s[_LOAN_END, is_changed] = -math.inf
+            # After a rollback, a grant from before the migration would be intact again.
+            self._min_issued_at_s = now_s + self._timing.clock_margin_s
+            self.required_at_s = max(self.required_at_s, self._min_issued_at_s)
 
     def reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
         """The relay acknowledges for an isolated router until it hears of its return."""
@@ -64,7 +69,7 @@ class HeldGrants:
         held_s, time_s = self._time_s, grants.time_s[:, 0]
         is_recall = is_accepted & (time_s[_LOAN_END] == -math.inf)
         is_awaited = is_recall & (held_s[_REVISED] == -math.inf)
-        is_accepted &= held_s[_ISSUED] < time_s[_ISSUED]
+        is_accepted &= np.maximum(held_s[_ISSUED], self._min_issued_at_s) < time_s[_ISSUED]
         is_accepted &= time_s[_ISSUED] <= now_s + self._timing.clock_margin_s
         is_awaited |= is_accepted & (time_s[_REVISED] != held_s[_REVISED])
         np.copyto(held_s[:_LEASE_END], time_s, where=is_accepted)

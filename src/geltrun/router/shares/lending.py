@@ -9,7 +9,8 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.bidder import SliceBidder
@@ -21,6 +22,7 @@ from geltrun.te.traffic_change import has_traffic_changed
 MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs
 MAX_EXPECTED_SHORTFALL = 0.05  # likewise, by bids whose prices have not converged
 MIN_RESERVE_CHANGE = 0.02  # likewise
+FLOOD_FACTOR = 3.0
 # In leases: how long a shortfall is tolerated, and how long the slice then lends nothing.
 SHORTFALL_DURATION = 0.6
 SUSPENSION_DURATION = 8.0
@@ -31,23 +33,30 @@ class SliceLending:
         self.view, self._config, self._timing = view, config, timing
         self.bidder = SliceBidder(config.network, config.slice_index, config.min_share)
         self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
+        topology = config.network.topology
+        self._site_gbps = FLOOD_FACTOR * sum_by_index(
+            topology.arc_head, topology.compute_arc_capacity(), topology.site_count
+        )
         self._reserve = LoadReserve(len(view.capacity_gbps))
         self._rate_gbps: FloatArray = np.zeros(0)  # [class, source, site]
         self._bid_rate_gbps: FloatArray | None = None
         self._bid_reserve_gbps = self._reserve.reserve_gbps
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
+        self._load_gbps: FloatArray = np.zeros(len(view.capacity_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
+        self.is_recalling = False  # it retains that load without waiting for a publication
         self.published_bid: FloatArray | None = None  # [row, slice, arc], of usable capacity
 
     def set_rates(
         self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
-    ) -> bool:
-        """Return whether the last bid is out of date."""
+    ) -> None:
         timing, load_gbps = self._timing, self.bidder.compute_claims(rate_gbps, price).sum(axis=0)
         if self._rate_gbps.shape == rate_gbps.shape:
-            change_gbps = self.bidder.compute_offered_load(rate_gbps, price)
-            change_gbps -= self.bidder.compute_offered_load(self._rate_gbps, price)
-            self._reserve.record_change(change_gbps, now_s / timing.reading_interval_s)
+            offered_gbps = self.bidder.compute_offered_load(rate_gbps, price)
+            change_gbps = offered_gbps - self.bidder.compute_offered_load(self._rate_gbps, price)
+            self._reserve.record_change(
+                change_gbps, offered_gbps, now_s / timing.reading_interval_s
+            )
         self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
         shortfall_gbps = np.maximum(load_gbps - share * self.view.capacity_gbps, 0.0).sum()
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
@@ -57,29 +66,46 @@ class SliceLending:
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
             self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
-        was_suspended, self._is_suspended = self._is_suspended, now_s < self._suspended_until_s
-        change_gbps = np.abs(self._reserve.reserve_gbps - self._bid_reserve_gbps)
-        return (
-            self._is_suspended != was_suspended
-            or change_gbps.sum() > MIN_RESERVE_CHANGE * total_gbps
-            or has_traffic_changed(self._bid_rate_gbps, rate_gbps)
-        )
+        if self._is_suspended != (now_s < self._suspended_until_s or self._reserve.is_volatile):
+            self._is_suspended, self._bid_rate_gbps = not self._is_suspended, None
+        self._load_gbps = load_gbps
+        self.is_recalling = bool(shortfall_gbps > MAX_EXPECTED_SHORTFALL * total_gbps)
+
+    @property
+    def is_flooding(self) -> bool:
+        """Whether the slice offers a site, or from a site, far more than its links carry."""
+        network, rate_gbps = self._config.network, self._rate_gbps.sum(axis=0)
+        sources = network.site_slice == self._config.slice_index
+        is_flooded = rate_gbps.sum(axis=0) > self._site_gbps
+        return bool(is_flooded.any() or (rate_gbps.sum(axis=1) > self._site_gbps[sources]).any())
+
+    def is_bid_stale(self) -> bool:
+        change_gbps = np.abs(self._reserve.reserve_gbps - self._bid_reserve_gbps).sum()
+        has_reserve_changed = change_gbps > MIN_RESERVE_CHANGE * self._load_gbps.sum()
+        return has_reserve_changed or has_traffic_changed(self._bid_rate_gbps, self._rate_gbps)
 
     def compute_bid(
-        self, view: NetworkView, price: FloatArray, has_unknown_bids: bool
+        self, view: NetworkView, price: FloatArray, has_faulty_peer: bool
     ) -> FloatArray:
         if view is not self.view:
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
             self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
         reserve_gbps = math.inf if self._is_suspended else self._reserve.reserve_gbps
-        return self.bidder.compute_bid(self._rate_gbps, price, reserve_gbps, has_unknown_bids)
+        return self.bidder.compute_bid(
+            self._rate_gbps, price, reserve_gbps, self._reserve.soft_reserve_gbps, has_faulty_peer
+        )
 
-    def publish_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
+    def publish_bids(
+        self, bid_gbps: FloatArray, capacity_gbps: FloatArray, deadband: float
+    ) -> None:
         """Overwrite ``bid_gbps``, and publish it if it differs enough."""
+        self.is_recalling = False
         divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
-        if exceeds_deadband(self.published_bid, bid, self._config.min_share, capacity_gbps):
+        if exceeds_deadband(
+            self.published_bid, bid, self._config.min_share, capacity_gbps, deadband
+        ):
             self.published_bid = bid
         claim, index = bid[:-1].sum(axis=0), self._config.slice_index
         unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)
@@ -93,4 +119,8 @@ class SliceLending:
         is_lending = not (self._is_suspended or self._expects_shortfall)
         share = self.published_bid[-1] if is_lending else self._config.max_share
         own_share: FloatArray = share[self._config.slice_index]
+        if self.is_recalling:
+            return np.maximum(
+                own_share, compute_utilization(self._load_gbps, self.view.capacity_gbps)
+            )
         return own_share

@@ -11,10 +11,12 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.shares import SHARE_UNIT_COUNT, Records, RelayUpdate, quantize_shares
 from geltrun.router.shares.records import OwnerSet, RecordChecksum
-from geltrun.router.shares.reservations import ShareReservations
+from geltrun.router.shares.reservations import SUM_TOLERANCE, ShareReservations
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.division import divide_arcs
+
+_MAX_CLAIM = 100.0  # of an arc's capacity; it keeps the division's sums finite
 
 
 class ShareOwner:
@@ -29,7 +31,8 @@ class ShareOwner:
         self._claim: FloatArray = np.zeros_like(self._min_share)[None]
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
-        self.issue_at_s = -math.inf  # when time alone can next change the grant
+        self._is_settled = False  # every slice lends, and the grant is the target of the inputs
+        self.issue_at_s = -math.inf  # when the grant can next change
 
     def set_config(self, config: ShareConfig) -> None:
         self._load_config(config)
@@ -39,9 +42,10 @@ class ShareOwner:
             for each in (self._claim, self._target, self._retained_share)
         )
 
-    def receive_update(self, update: RelayUpdate) -> None:
+    def receive_update(self, update: RelayUpdate, now_s: float) -> None:
+        claim, retained_share = self._claim, self._retained_share
         if update.claim is not None and update.claim.shape[-1] == len(self._arcs):
-            self._claim = update.claim
+            self._claim = np.minimum(update.claim, _MAX_CLAIM)
         is_intact = self._acknowledgment_checksum.find_intact(update.acknowledgments)[:, 0]
         if is_intact.any():
             time_s = update.acknowledgments.time_s[:, :, 0]
@@ -50,6 +54,15 @@ class ShareOwner:
             self._retained_at_s = np.where(is_newer, time_s[0], self._retained_at_s)
             share = (update.acknowledgments.share_units + 1.0) / SHARE_UNIT_COUNT
             self._retained_share = np.where(is_newer[:, None], share, self._retained_share)
+        if not (
+            self._is_settled
+            and np.array_equal(claim, self._claim)
+            and np.array_equal(retained_share, self._retained_share)
+        ):
+            self.request_division(now_s)
+
+    def request_division(self, now_s: float) -> None:
+        self._is_settled, self.issue_at_s = False, now_s
 
     def issue_grant(
         self, view: NetworkView, frozen_slices: frozenset[int], revoked_until_s: float, now_s: float
@@ -59,12 +72,14 @@ class ShareOwner:
         isolated_at_s = self._acknowledge_isolated_slices(view, now_s)
         lease_end_s = reservations.lease_end_s
         is_lending = (lease_end_s - timing.min_lease_s > now_s) & (lease_end_s > revoked_until_s)
-        self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
+        if not (self._is_settled and is_lending.all()):
+            self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
         first_end_s = float(lease_end_s[is_lending].min(initial=math.inf))
         reservations.issue_grant(self._target, first_end_s, now_s)
         changes_at_s = reservations.find_next_change(now_s)
         self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s, isolated_at_s)
         grant, revoked_s = reservations.grant, revoked_until_s - timing.clock_margin_s
+        self._is_settled = bool(is_lending.all()) and np.array_equal(grant.share, self._target)
         return previous.loan_end_s <= revoked_s < grant.loan_end_s or not np.array_equal(
             quantize_shares(grant.share), quantize_shares(previous.share)
         )
@@ -80,7 +95,11 @@ class ShareOwner:
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
         """Return the reservations at ``time_s``, and whether they are unknown."""
         reserved = self.reservations.compute_reservations(time_s)
-        return (self._max_share, True) if np.isinf(reserved).any() else (reserved, False)
+        if np.isinf(total := reserved.sum(axis=0)).any():
+            return self._max_share, True
+        # Only the loans that a migration has ended can exceed the capacity.
+        np.minimum(reserved, self._max_share, out=reserved, where=total > 1 + SUM_TOLERANCE)
+        return reserved, False
 
     def _load_config(self, config: ShareConfig) -> None:
         network, slices = config.network, np.arange(config.network.slice_count)
@@ -101,6 +120,7 @@ class ShareOwner:
                 time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
                 self.reservations.record_acknowledgments(time_s, slices == index)
                 self._retained_share = self._retained_share * (slices != index)[:, None]
+                self._is_settled = False
         return next_at_s
 
     def _compute_target(

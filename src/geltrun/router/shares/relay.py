@@ -32,21 +32,21 @@ class Relay:
     ) -> None:
         self._view, self._timing = view, timing
         self._tables = RelayTables(config)
-        self._batches = BatchTimer(timing, now_s)
+        self._batches = BatchTimer(timing, -math.inf if view.is_reachable.all() else now_s)
         self._rounds: PricingRounds | None = None  # None until it has rates, and after a failure
         self._rates: dict[int, FloatArray] = {}  # by member; kept for one that returns
         # [site], since when each member has been reachable without sending rates.
         self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = self._proxied_at_s = now_s
-        self._failed_at_s = -math.inf
-        self._rates_at_s = math.inf
+        self._suspended_until_s = -math.inf
+        self._rates_at_s = self._rounds_at_s = math.inf
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
         self._read_at_s[~self._view.is_reachable] = now_s
         self._view = view
-        if config is not self._tables.config:
-            self._tables = RelayTables(config)
+        if not np.array_equal(config.min_share, self._tables.config.min_share):
+            self._tables, self._started_at_s = RelayTables(config), now_s
             self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._batches.record_link_state_change(now_s)
         self._rates_at_s = now_s
@@ -72,8 +72,12 @@ class Relay:
         self._batches.schedule_reports(is_urgent, now_s)
         if message.rate_gbps is not None:
             if not np.array_equal(message.rate_gbps, self._rates.get(message.sender, ())):
-                self._rates_at_s = min(self._rates_at_s, self._batches.get_pricing_time(now_s))
+                self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
             self._rates[message.sender], self._read_at_s[message.sender] = message.rate_gbps, now_s
+
+    def suspend_pricing(self, now_s: float) -> None:
+        """Only forward records, so that the slice returns to its provisioned shares."""
+        self._rounds, self._suspended_until_s = None, now_s + self._timing.renewal_delay_s
 
     def advance(self, granted_units: bytes, now_s: float) -> list[Envelope]:
         """``granted_units`` are the slice's shares, as the relay's own headend holds them."""
@@ -87,7 +91,7 @@ class Relay:
                 envelopes += [(site, claims) for site in view.relays.values()]
         except Exception:
             logger.exception("pricing failed; the slice lends nothing for one lease")
-            self._rounds, self._failed_at_s = None, now_s
+            self._rounds, self._suspended_until_s = None, now_s + self._timing.lease_s
         if now_s >= self._get_proxy_time():
             self._proxied_at_s = now_s
             batches.schedule_reports(True, now_s)
@@ -106,7 +110,9 @@ class Relay:
     def get_next_deadline(self) -> float:
         rounds_at_s = self._rounds.get_next_deadline() if self._rounds else math.inf
         batch_at_s = self._batches.get_next_deadline()
-        return min(self._rates_at_s, rounds_at_s, batch_at_s, self._get_proxy_time())
+        return min(
+            self._rates_at_s, self._rounds_at_s, rounds_at_s, batch_at_s, self._get_proxy_time()
+        )
 
     def _get_proxy_time(self) -> float:
         isolated_at_s = self._view.isolated_at_s.take(self._tables.member_sites).tolist()
@@ -116,8 +122,13 @@ class Relay:
         if now_s >= self._rates_at_s:
             self._rates_at_s = math.inf
             self._update_rates(share, now_s)
+            self._rounds_at_s = self._batches.resume_at_s
+        if is_due := now_s >= self._rounds_at_s:
+            self._rounds_at_s = math.inf
         if not (rounds := self._rounds):
             return None
+        if is_due:
+            rounds.start_needed_rounds(now_s)
         timing, published_bid = self._timing, rounds.lending.published_bid
         is_heard = self._heard_at_s > now_s - timing.peer_timeout_s
         lease_end_s = self._tables.find_lease_ends().clip(
@@ -134,7 +145,9 @@ class Relay:
     def _update_rates(self, share: FloatArray, now_s: float) -> None:
         """Without the rates of a reachable member, the relay does not know what it can lend."""
         config, sites = self._tables.config, self._tables.member_sites
-        if now_s < self._failed_at_s + self._timing.lease_s or not self._rates:
+        if now_s < self._suspended_until_s:
+            self._rates_at_s = self._suspended_until_s
+        if now_s < self._suspended_until_s or not self._rates:
             return
         is_complete = self._rates.keys() >= set(sites[self._view.is_reachable[sites]].tolist())
         if not is_complete and now_s < self._started_at_s + ROUND_TIMEOUT_S / 2:
@@ -148,6 +161,8 @@ class Relay:
         if not self._rounds or self._rounds.config is not config:
             self._rounds = PricingRounds(config, self._view, self._timing, self._rounds)
         self._rounds.set_rates(rate_gbps, share, now_s)
+        if self._rounds.lending.is_recalling:
+            self._batches.schedule_reports(True, now_s)
 
     def _get_retained_share(self, share: FloatArray, now_s: float) -> FloatArray:
         """A new relay continues its predecessor's loans until it has prices."""

@@ -10,7 +10,7 @@ from geltrun.router.shares.timing import ShareTiming
 from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
 
 # Of the renewal interval. A reading this much before or after a renewal is due goes out with it.
-_RENEWAL_TOLERANCE = 0.1
+_RENEWAL_TOLERANCE = 0.05
 
 
 class ReportSchedule:
@@ -30,7 +30,7 @@ class ReportSchedule:
         if self._rate_gbps.shape != reading_gbps.shape:
             self._rate_gbps = np.zeros(reading_gbps.shape)
         self._rate_gbps, self._read_at_s = smooth_rates(self._rate_gbps, reading_gbps), now_s
-        is_due = self._renew_at_s - now_s < 2 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
+        is_due = self._renew_at_s - now_s < 4 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
         if is_due or has_traffic_changed(self._reported_gbps, self._rate_gbps):
             earliest_at_s = self._issued_at_s + timing.reading_interval_s / 10
             self._renew_at_s = min(self._renew_at_s, max(now_s, earliest_at_s))

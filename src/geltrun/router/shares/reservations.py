@@ -23,7 +23,7 @@ from geltrun.router.shares.timing import ShareTiming
 from geltrun.te.shares.division import raise_shares
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
-_SUM_TOLERANCE = 1e-9
+SUM_TOLERANCE = 1e-9
 
 
 @dataclass(frozen=True, eq=False)
@@ -127,8 +127,10 @@ class ShareReservations:
         if np.isinf(total).any():
             return np.full_like(target, math.nan)
         # In a migration, the provisioned shares of two deployments can exceed the capacity.
-        share = raise_shares(reserved, target)
-        if (is_overbooked := total > 1 + _SUM_TOLERANCE).any():
+        share = np.maximum(reserved, target)
+        if (is_full := share.sum(axis=0) > 1).any():
+            np.copyto(share, raise_shares(reserved, target), where=is_full)
+        if (is_overbooked := total > 1 + SUM_TOLERANCE).any():
             reserved = self.compute_reservations(time_s, is_lower_bound=True)
             np.minimum(reserved, self._min_share, out=share, where=is_overbooked)
         return share

@@ -9,12 +9,14 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
-from geltrun.router.shares.timing import FLOODING_BOUND_S
+from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+
+_POLICER_DELAY = 0.8  # of the flooding bound
 
 
 class RevocationTimer:
     def __init__(self) -> None:
-        self.until_s = self._resume_at_s = -math.inf
+        self.until_s = self._unheard_until_s = -math.inf
         # (when, until_s) of each revocation, for the policers and for the leases.
         self._policer_steps: list[tuple[float, float]] = []
         self._lease_steps: list[tuple[float, float]] = []
@@ -24,12 +26,21 @@ class RevocationTimer:
         """Every headend has heard of it after ``delay_s``."""
         if until_s != self.until_s:
             self.until_s = until_s
-            for steps, fraction in (self._policer_steps, 0.5), (self._lease_steps, 1.0):
-                steps[:] = [(at_s, min(end_s, until_s)) for at_s, end_s in steps if end_s > now_s]
-                steps.append((now_s + fraction * delay_s, until_s))
+            policer_delay_s = _POLICER_DELAY * FLOODING_BOUND_S
+            for steps, step_s in (
+                (self._policer_steps, policer_delay_s),
+                (self._lease_steps, delay_s),
+            ):
+                steps[:] = [(at_s, end_s) for at_s, end_s in steps if end_s > now_s]
+                steps.append((now_s + step_s, until_s))
 
-    def suspend_loans(self, resume_at_s: float) -> None:
-        self._resume_at_s = resume_at_s
+    def record_mode_change(self, timing: ShareTiming, now_s: float) -> None:
+        """Static shares may have ended any lease so far, even unheard by this router."""
+        end_s = math.nextafter(now_s + timing.lease_s, 0.0)
+        self._unheard_until_s = end_s + FLOODING_BOUND_S + timing.clock_margin_s
+        self.until_s = -math.inf
+        for steps in self._policer_steps, self._lease_steps:
+            steps[:] = [(at_s, min(until_s, end_s)) for at_s, until_s in steps]
 
     def set_reachable(self, is_reachable: BoolArray, now_s: float) -> None:
         """The users of an owner's arcs may hear of a revocation only when it becomes reachable."""
@@ -38,8 +49,8 @@ class RevocationTimer:
         flooded_at_s = np.where(was_reachable, known_s, now_s + FLOODING_BOUND_S)
         self._flooded_at_s = np.where(is_reachable, flooded_at_s, math.inf)
 
-    def get_revoked_until(self, now_s: float) -> float:
-        return self.until_s if now_s >= self._resume_at_s else math.inf
+    def get_revoked_until(self) -> float:
+        return max(self.until_s, self._unheard_until_s)
 
     def get_policed_until(self, now_s: float) -> float:
         return _find_latest(self._policer_steps, now_s)
@@ -50,10 +61,10 @@ class RevocationTimer:
         return np.where(self._flooded_at_s <= now_s, until_s, -math.inf)
 
     def find_next_change(self, now_s: float) -> float:
-        if self.get_revoked_until(now_s) <= now_s:
+        if self.get_revoked_until() <= now_s:
             return math.inf
         steps_s = [at_s for at_s, _ in self._policer_steps + self._lease_steps]
-        times_s = np.append(self._flooded_at_s, [*steps_s, self._resume_at_s])
+        times_s = np.append(self._flooded_at_s, steps_s)
         return float(times_s[times_s > now_s].min(initial=math.inf))
 
 

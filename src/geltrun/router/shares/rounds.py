@@ -30,8 +30,12 @@ TRAFFIC_ROUNDS = (21,)
 LINK_STATE_ROUNDS = (4, 22, 58)
 # Rounds end early at this residual. If they end above it, the next readings continue them.
 MAX_RESIDUAL = 0.004
-# After this many reading intervals without a round, one checks that the published bids still hold.
+# The fraction of the claims that must be unmet for a publication to move shares.
+TRAFFIC_DEADBAND = 0.008
+REPAIR_DEADBAND = 0.002
+# After this many renewal intervals without a round, one checks that the published bids still hold.
 MAX_IDLE_INTERVAL_COUNT = 9
+MAX_ROUNDS_PER_S = 1e5  # since time 0; a faulty relay cannot exhaust the indexes
 
 
 class Participants(NamedTuple):
@@ -67,7 +71,7 @@ class PricingRounds:
             self._prices.price = resize_with_zeros(previous._prices.price, arc_count)
             self._finished_at_s = previous._finished_at_s
         self._participants: Participants | None = None
-        self._is_settled = False
+        self._is_settled, self._last_repair_index = False, -1
         self._publication_rounds: set[int] = set()
         self._claims: dict[int, list[SliceClaims]] = {}  # by slice: at most two, oldest first
         self._late_slices: set[int] = set()
@@ -79,15 +83,20 @@ class PricingRounds:
         return bool(self._publication_rounds)
 
     def set_rates(self, rate_gbps: FloatArray, share: FloatArray, now_s: float) -> None:
-        has_changed = self.lending.set_rates(rate_gbps, self._prices.price, share, now_s)
-        idle_s = MAX_IDLE_INTERVAL_COUNT * self._timing.reading_interval_s
-        is_needed = has_changed or not self._is_settled or now_s > self._finished_at_s + idle_s
-        if is_needed and not self.is_running:
+        self.lending.set_rates(rate_gbps, self._prices.price, share, now_s)
+
+    def start_needed_rounds(self, now_s: float) -> None:
+        interval_count = MAX_IDLE_INTERVAL_COUNT if self._is_settled else 0.5
+        is_due = now_s > self._finished_at_s + interval_count * self._timing.renewal_interval_s
+        last_index = self._round.index + TRAFFIC_ROUNDS[0] + PUBLICATION_PERIOD
+        is_scheduled = min(self._publication_rounds, default=math.inf) <= last_index
+        if (is_due or self.lending.is_bid_stale()) and not is_scheduled:
             self._schedule_publications(TRAFFIC_ROUNDS)
 
     def receive_claims(self, slice_index: int, claims: SliceClaims, now_s: float) -> None:
         current = self._round
-        if claims.load_root.shape[1] != len(self._prices.price):
+        is_valid = 0 <= claims.round_index <= MAX_ROUNDS_PER_S * (now_s + self._timing.lease_s)
+        if not is_valid or claims.load_root.shape[1] != len(self._prices.price):
             return
         is_ahead = claims.round_index > current.index + (current.timeout_at_s < math.inf)
         is_late = claims.round_index + 1 < current.index or (is_ahead and not len(claims.price))
@@ -110,13 +119,14 @@ class PricingRounds:
             self._round = current = _Round(claims.round_index)
             self._publication_rounds = {max(r, current.index) for r in self._publication_rounds}
             if self._finished_at_s == -math.inf:  # For one bid, until it has the median.
-                self._prices.price = claims.price.astype(np.float64)
+                self._prices.adopt_median([claims.price])
         self._publication_rounds |= {r for r in claims.publication_rounds if r >= current.index}
 
     def advance(self, participants: Participants, now_s: float) -> SliceClaims | None:
         """Finish the round if the participants' bids are in. Return any bid to send."""
-        if participants != self._participants:
+        if self._participants and participants != self._participants:
             self._schedule_publications(LINK_STATE_ROUNDS)
+            self._last_repair_index = max(self._publication_rounds)
         self._participants, self._has_input = participants, False
         if self._round.timeout_at_s < math.inf:
             missing_slices = participants.slices - self._late_slices
@@ -145,10 +155,12 @@ class PricingRounds:
         current, price = self._round, self._prices.price.astype(np.float32)
         current.timeout_at_s = now_s + ROUND_TIMEOUT_S
         has_price = current.index % PUBLICATION_PERIOD == 0 or not current.follows_round
-        has_unknown_bids = bool(self._late_slices & participants.lenders)
-        bid_gbps = self.lending.compute_bid(
-            participants.view, self._prices.price, has_unknown_bids or self._filter.is_active
+        has_faulty_peer = self._filter.is_active or any(
+            index in self._late_slices
+            or any(each.is_flooding for each in self._claims.get(index, ()))
+            for index in participants.lenders - {self.config.slice_index}
         )
+        bid_gbps = self.lending.compute_bid(participants.view, self._prices.price, has_faulty_peer)
         return SliceClaims(
             self.config.site,
             now_s,
@@ -156,6 +168,7 @@ class PricingRounds:
             np.sqrt(bid_gbps).clip(max=6e4).astype(np.float16),
             price if has_price and self._finished_at_s > -math.inf else price[:0],
             tuple(sorted(self._publication_rounds)),
+            self.lending.is_flooding,
         )
 
     def _finish_round(self, participants: Participants, now_s: float) -> None:
@@ -167,14 +180,23 @@ class PricingRounds:
         }
         current = [each for each in round_claims.values() if each.round_index == index]
         if prices := [claims.price for claims in current if len(claims.price)]:
-            self._prices.price = np.sort(prices, axis=0)[(len(prices) - 1) // 2].astype(np.float64)
+            missing_count = (len(participants.slices) - len(prices)) * (
+                self._finished_at_s > -math.inf
+            )
+            self._prices.adopt_median(prices + [self._prices.price.astype("f4")] * missing_count)
         bid_gbps = self._collect_bids(round_claims, participants)
         is_converged = self._prices.update(bid_gbps, capacity_gbps) <= MAX_RESIDUAL
         self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
         is_converged &= self.lending.view is participants.view
         if index in self._publication_rounds or is_converged:
-            self.lending.publish_bids(bid_gbps, capacity_gbps)
+            self.lending.publish_bids(
+                bid_gbps,
+                capacity_gbps,
+                REPAIR_DEADBAND if index <= self._last_repair_index else TRAFFIC_DEADBAND,
+            )
         self._publication_rounds -= self._publication_rounds if is_converged else {index}
+        if is_converged:
+            self._last_repair_index = -1
         # A late relay may have decided otherwise, and so published other bids.
         self._is_settled = is_converged and len(current) == len(round_claims)
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s

@@ -29,17 +29,18 @@ class SliceBidder:
     ) -> None:
         """Call ``set_capacity`` first."""
         self._slice_index = slice_index
-        self._provisioned_share = provisioned_share[slice_index]
+        self._slice_share = provisioned_share
         self._settings = settings
         self._model = ClaimModel(network.topology, network.find_slice_sites(slice_index), settings)
         self.drop_price = self._model.drop_price
         self._static_prices = Prices(network.topology.arc_count, settings)
         self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]
         self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
+        self._requested_gbps: FloatArray | float = 0.0  # [arc], the loans that others ask for
         self._displacing_gbps: FloatArray | None = None
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
-        self._provisioned_gbps = (self._provisioned_share + _MIN_SHARE) * capacity_gbps
+        self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
         self._settled_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
 
@@ -50,9 +51,8 @@ class SliceBidder:
 
     def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc if no traffic were dropped."""
-        load_gbps: FloatArray = self._model.compute_claims(rate_gbps, price, rate_gbps)[0].sum(
-            axis=0
-        )
+        claim_gbps, _ = self._model.compute_claims(rate_gbps, price, rate_gbps)
+        load_gbps: FloatArray = claim_gbps.sum(axis=0)
         return load_gbps
 
     def compute_bid(
@@ -60,28 +60,46 @@ class SliceBidder:
         rate_gbps: FloatArray,
         price: FloatArray,
         reserve_gbps: FloatArray | float = 0.0,
-        has_unknown_bids: bool = False,
+        soft_reserve_gbps: FloatArray | float = 0.0,
+        has_faulty_peer: bool = False,
     ) -> FloatArray:
-        """Return ``bid_gbps[row, arc]`` (see ``prices``) for one round."""
+        """Return ``bid_gbps[row, arc]`` (see ``prices``) for one round.
+
+        With ``has_faulty_peer``, the slice lends only where it is far from needing its share.
+        """
         settings = self._settings
         for _ in range(_STATIC_STEPS_PER_ROUND):
             if rate_gbps is not self._settled_gbps:
                 self._update_static_fraction(rate_gbps)
-        claim_gbps = self.compute_claims(rate_gbps, price)
-        margin = np.interp(price, [0.0, settings.contended_price], [1.0, settings.contended_margin])
-        if has_unknown_bids:  # The prices do not show what another slice may take.
-            margin[:] = 1 + settings.headroom
-        retained_gbps = margin * claim_gbps.sum(axis=0) + reserve_gbps
+        static_gbps = self._static_fraction * rate_gbps
+        claim_gbps, carried_gbps = self._model.compute_claims(rate_gbps, price, static_gbps)
+        lost_gbps = np.maximum(static_gbps - carried_gbps, 0.0).sum()
+        if lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
+            reserve_gbps = np.inf  # Another slice has driven the prices beyond the model's range.
+        error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
+        margin, max_price = error / (carried_gbps.sum() + EPSILON_GBPS), settings.max_price
+        if has_faulty_peer:
+            margin, max_price = settings.headroom, settings.contended_price
+        load_gbps = (1 + margin) * claim_gbps.sum(axis=0)
+        unclaimed_gbps = self._provisioned_gbps - self._requested_gbps - load_gbps
+        retained_gbps = load_gbps + np.maximum(
+            reserve_gbps, np.minimum(soft_reserve_gbps, unclaimed_gbps)
+        )
+        retained_gbps[price >= max_price] = np.inf
         retained_gbps = np.minimum(retained_gbps, self._provisioned_gbps)
         if self._displacing_gbps is not None and len(claim_gbps) > 1:
             lower_gbps = np.maximum(retained_gbps - claim_gbps[:-1].sum(axis=0), 0.0)
             ceded_gbps = np.minimum(lower_gbps, self._displacing_gbps)
-            max_gbps = settings.max_displaced_fraction * (self._static_fraction * rate_gbps).sum()
+            max_gbps = settings.max_displaced_fraction * static_gbps.sum()
             retained_gbps -= ceded_gbps * min(max_gbps / (ceded_gbps.sum() + EPSILON_GBPS), 1.0)
         return np.vstack([claim_gbps, retained_gbps])
 
     def record_bids(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
-        """Note the interactive claims that do not fit beside the retained shares and this slice."""
+        """Note what others would borrow, and their interactive claims that do not fit."""
+        requested_gbps = (1 + self._settings.reading_error) * bid_gbps[:-1].sum(axis=0)
+        requested_gbps -= self._slice_share * capacity_gbps
+        requested_gbps[self._slice_index] = 0.0
+        self._requested_gbps = requested_gbps.clip(min=0).sum(axis=0)
         if len(bid_gbps) > 2:
             needed_gbps = np.maximum(self._settings.claim_margin[1] * bid_gbps[0], bid_gbps[-1])
             own_gbps = bid_gbps[:-1, self._slice_index].sum(axis=0)

@@ -104,6 +104,7 @@ class ClaimModel:
         carried_gbps = rate_gbps.T[self._row_site] * np.minimum(upstream / drop_weight, 1.0)
         carried_gbps = self._is_routed * np.maximum(carried_gbps, min_rate_gbps.T[self._row_site])
         unit_gbps = carried_gbps / (upstream + _MIN_WEIGHT)
+        carried_gbps = unit_gbps * upstream  # less if the weights underflow
         downstream = self._sum_walks(weight, unit_gbps)
         upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
         upstream += self._is_source

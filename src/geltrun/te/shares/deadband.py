@@ -5,9 +5,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, list_blocks
 from geltrun.te.shares.division import divide_arcs
 
-# Bids are published only if this fraction of some class's claims would not fit the present shares,
-# or this fraction of one arc's capacity.
-MIN_UNMET_CLAIM = 0.002
+# One arc is enough if a slice lacks this fraction of its capacity, and half of its share there.
 MIN_UNMET_ARC_CLAIM = 0.04
 READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
 
@@ -17,8 +15,12 @@ def exceeds_deadband(
     bid: FloatArray,
     provisioned_share: FloatArray,
     capacity_gbps: FloatArray,
+    min_unmet_claim: float,
 ) -> bool:
-    """The bids are ``[row, slice, arc]``, as fractions of capacity."""
+    """Return whether ``min_unmet_claim`` of some class's claims would not fit the present shares.
+
+    The bids are ``[row, slice, arc]``, as fractions of capacity.
+    """
     if published_bid is None or published_bid.shape != bid.shape:
         return True
     row_count, slice_count, arc_count = bid.shape
@@ -32,8 +34,8 @@ def exceeds_deadband(
         needed = READING_MARGIN * cumulative_claim
         np.maximum(needed[-1], bid[-1, :, arcs], out=needed[-1])
         unmet = np.maximum(np.minimum(needed, proposed) - present, 0.0)
-        if unmet.max() > MIN_UNMET_ARC_CLAIM:
+        if (unmet > np.maximum(MIN_UNMET_ARC_CLAIM, present / 2)).any():
             return True
-        excess = (unmet - MIN_UNMET_CLAIM * cumulative_claim).sum(axis=1)
+        excess = (unmet - min_unmet_claim * cumulative_claim).sum(axis=1)
         excess_gbps += excess @ capacity_gbps[arcs]
     return bool((excess_gbps > 0).any())

@@ -20,6 +20,11 @@ class Prices:
         self._penalty: FloatArray = np.zeros(arc_count)
         self._step: FloatArray = np.zeros(arc_count)
 
+    def adopt_median(self, prices: list[FloatArray]) -> None:
+        """Of two, adopt the lower, which cannot make a slice give anything up."""
+        median = np.sort(prices, axis=0)[(len(prices) - 1) // 2]
+        self.price = np.minimum(median, self._settings.max_price, dtype=np.float64)
+
     def update(self, bid_gbps: FloatArray, capacity_gbps: FloatArray) -> float:
         """Take one step from ``bid_gbps[row, slice, arc]``. Return the residual over all claims."""
         settings, claim_gbps = self._settings, bid_gbps[:-1].sum(axis=0)

@@ -1,8 +1,8 @@
 """The load that a slice retains beyond its claims, because its traffic may soon return.
 
 A loan takes a reading and a transfer to come back, so it loses traffic if the lender was idle only
-briefly. A slice therefore retains what it needed in its last readings. On an arc whose load has
-fallen and quickly risen again, it also retains later falls of up to that size.
+briefly. So after a large fall of its load, a slice retains the earlier load for two readings.
+Where its load has fallen and quickly risen again, it retains later falls of up to that size.
 """
 
 import math
@@ -16,6 +16,7 @@ from geltrun.model.arrays import FloatArray
 HOLD_TIME = 1.5
 MAX_DIP_DURATION = 6.5
 DIP_HALF_LIFE = 90.0
+LARGE_CHANGE = 0.5  # of the load; smaller changes average out over a slice's arcs
 
 
 class LoadReserve:
@@ -23,14 +24,20 @@ class LoadReserve:
         self._level_gbps: FloatArray = np.zeros(arc_count)  # the sum of all changes
         self._levels: deque[tuple[float, FloatArray]] = deque()  # with the time of their end
         self._dip_gbps = self._fall_gbps = self.reserve_gbps = self._level_gbps
+        # Any large fall. It is lent for other slices' claims, but not for their headroom.
+        self._past_fall_gbps = self.soft_reserve_gbps = self._level_gbps
+        self._peak_gbps = 0.0  # of the total load
+        self.is_volatile = False  # most of that comes and goes quickly, so nothing should be lent
 
-    def record_change(self, change_gbps: FloatArray, time: float) -> None:
+    def record_change(self, change_gbps: FloatArray, load_gbps: FloatArray, time: float) -> None:
         """``change_gbps[arc]`` is due to traffic alone; rerouting leaves no reserve behind."""
         levels = self._levels
         elapsed = time - levels[-1][0] if levels else math.inf
         if elapsed > 0.5:
             levels.append((time, self._level_gbps))
-            self._dip_gbps = self._dip_gbps * 0.5 ** (elapsed / DIP_HALF_LIFE)
+            decay = 0.5 ** (elapsed / DIP_HALF_LIFE)
+            self._dip_gbps, self._peak_gbps = decay * self._dip_gbps, decay * self._peak_gbps
+            self._past_fall_gbps = decay * self._past_fall_gbps
         while levels[0][0] < time - MAX_DIP_DURATION:
             levels.popleft()
         self._level_gbps = level_gbps = self._level_gbps + change_gbps
@@ -38,5 +45,11 @@ class LoadReserve:
         rebound_gbps = np.minimum(np.maximum.accumulate(past_gbps), level_gbps) - past_gbps
         self._dip_gbps = np.maximum(self._dip_gbps, rebound_gbps.max(axis=0))
         self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, self._dip_gbps)
-        recent_gbps = [each - level_gbps for end, each in levels if end > time - HOLD_TIME]
-        self.reserve_gbps = np.max([self._fall_gbps, *recent_gbps], axis=0)
+        recent_gbps = np.max([each for end, each in levels if end > time - HOLD_TIME], axis=0)
+        fall_gbps = np.maximum(self._fall_gbps, recent_gbps - level_gbps)
+        self._peak_gbps = max(self._peak_gbps, float(load_gbps.sum()))
+        self.is_volatile = bool(self._dip_gbps.sum() > LARGE_CHANGE * self._peak_gbps)
+        self._past_fall_gbps = np.maximum(self._past_fall_gbps - change_gbps, 0.0)
+        self.reserve_gbps, self.soft_reserve_gbps = (
+            each * (each > LARGE_CHANGE * load_gbps) for each in (fall_gbps, self._past_fall_gbps)
+        )

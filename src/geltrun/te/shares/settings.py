@@ -27,10 +27,9 @@ class ShareRuleSettings:
     penalty_gain: float = 0.2  # per round; at 1, arcs in series oscillate
     min_penalized_utilization: float = 0.3
     max_dominant_share: float = 0.95
-    # On an arc above this price others would take all that a slice leaves, so it retains a margin
-    # for the errors of its readings.
-    contended_price: float = 14.0
-    contended_margin: float = 1.08
+    reading_error: float = 0.1  # of one pair's smoothed readings: two standard deviations
+    # On an arc above this price, other slices take all that a slice does not retain.
+    contended_price: float = 5.0
     # By class. Traffic without classes has the last value of each.
     price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
     claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
