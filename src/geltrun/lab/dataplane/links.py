@@ -5,6 +5,9 @@ import numpy as np
 from geltrun.model.arrays import FloatArray
 from geltrun.model.policer import POLICER_TOLERANCE
 
+# Replaced flows must not read as an overload, also once a log has rounded them to single precision.
+MAX_REPLACED_UTILIZATION = 1 - 1e-6
+
 
 def compute_pass_fraction(load_gbps: FloatArray, limit_gbps: FloatArray) -> FloatArray:
     """Return the fraction of each load that fits its limit; exactly 1 if all of it does."""
@@ -31,7 +34,7 @@ def limit_replaced_load(
 ) -> FloatArray:
     """Return the part of ``replaced_gbps[slice, arc]`` that fits beside ``load_gbps``."""
     fitting_gbps = np.clip(share * capacity_gbps - load_gbps, 0.0, replaced_gbps)
-    spare_gbps = np.maximum(capacity_gbps - load_gbps.sum(axis=0), 0.0)
+    spare_gbps = np.maximum(MAX_REPLACED_UTILIZATION * capacity_gbps - load_gbps.sum(axis=0), 0.0)
     return fitting_gbps * compute_pass_fraction(fitting_gbps.sum(axis=0), spare_gbps)
 
 
