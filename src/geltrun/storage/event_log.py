@@ -69,7 +69,9 @@ HEADER = struct.Struct("<IdBII")  # type ID, time_s, compression, base checksum,
 _RECORD_START = struct.Struct("<3sxIIdBII")  # PREFIX without the version, and HEADER
 KEYFRAME_INTERVAL = 64
 HEARTBEAT_INTERVAL_S = 5.0
-MIN_HEARTBEAT_INTERVAL_S = 1.0  # in compressed cycles
+# In compressed cycles. Each heartbeat costs an fsync and three wake-ups.
+MIN_HEARTBEATS_PER_CYCLE = 5
+MIN_HEARTBEAT_INTERVAL_S = 1.0
 # A reader maps the file once per batch. An open mapping per log would take a descriptor each.
 _BATCH_BYTES = 1 << 16
 _MAX_LENGTH_CHANGE = 8  # between two events whose arrays have equal lengths
@@ -155,7 +157,7 @@ class EventLogWriter:
 
     async def log_heartbeats(self, settings: ClusterSettings) -> None:
         """Bound the time whose records a power loss can drop to about one interval."""
-        interval_s = HEARTBEAT_INTERVAL_S * min(settings.reaction_scale, 1.0)
+        interval_s = min(HEARTBEAT_INTERVAL_S, settings.cycle_s / MIN_HEARTBEATS_PER_CYCLE)
         while True:
             await asyncio.sleep(max(interval_s, MIN_HEARTBEAT_INTERVAL_S))
             if self._clock_offset_s is not None:

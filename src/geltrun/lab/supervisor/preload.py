@@ -3,6 +3,10 @@
 # ruff: noqa: F401 (imported for the children)
 import gc
 
+# numpy and Tornado import these on first use, which costs each router up to 80 ms.
+import numpy.ma
+import tornado.platform.asyncio
+
 import geltrun.cli.main
 import geltrun.lab.dataplane.emulated
 import geltrun.lab.supervisor.processes
