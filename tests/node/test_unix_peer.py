@@ -1,7 +1,8 @@
 import asyncio
 import os
 
-from geltrun.protocols.rpc.unix_streams import get_socket_path, serve_unix_streams
+from geltrun.model.node import NodeId
+from geltrun.protocols.rpc.unix_streams import get_socket_path, run_unix_stream, serve_unix_streams
 from tests.router.loopback_cluster import run_in_event_loop
 
 
@@ -13,3 +14,20 @@ async def test_a_stream_of_another_user_is_closed(monkeypatch):
         reader, writer = await asyncio.open_unix_connection(get_socket_path(address))
         assert await reader.read() == b""
         writer.close()
+
+
+@run_in_event_loop
+async def test_nothing_is_sent_to_a_socket_of_another_user(tmp_path, monkeypatch):
+    async def read_stream(reader, writer):
+        received.put_nowait(await reader.read())
+        writer.close()
+
+    cluster, received = LoopbackCluster(tmp_path, []), asyncio.Queue()
+    monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
+    path, context = (
+        get_socket_path(cluster.get_address("router-1")),
+        cluster._build_context("router-0"),
+    )
+    async with await asyncio.start_unix_server(read_stream, path):
+        await run_unix_stream(context, NodeId.from_name("router-1"), "StreamFlows", None)
+        assert await received.get() == b""

@@ -160,5 +160,5 @@ class LoopbackCluster:
             EventLogWriter(self.directory.get_event_log_path(name)),
             self._build_connector(name),
             self.get_address(name),
-            has_unix_streams=self._has_unix_streams,
+            unix_peers=frozenset(NODES if self._has_unix_streams else ()),
         )

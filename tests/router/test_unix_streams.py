@@ -28,7 +28,7 @@ async def test_flows_are_withdrawn_and_return_with_a_transit_router(tmp_path):
 @pytest.mark.parametrize(
     ("content", "expected"),
     [
-        (encode_frames(b"StreamConditions"), "is not one of"),
+        (encode_frames(b"ExchangeLinkState"), "is not one of"),
         (encode_frames(b"\xff"), "can't decode"),
         (encode_frames(b"StreamFlows", b"router-3"), "may not make this call"),
         (encode_frames(b"StreamFlows", b"router-1", b"\xff"), "Error parsing message"),

@@ -34,7 +34,7 @@ class NodeContext:
     connector: Connector
     listen_address: str
     sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
-    has_unix_streams: bool = False  # see protocol.unix_streams
+    unix_peers: frozenset[NodeId] = frozenset()  # see protocols.rpc.unix_streams
 
     @property
     def store_path(self) -> Path:

@@ -46,7 +46,7 @@ class NodeOptions:
     node: NodeId
     listen_host: str | None = None  # default: the host in the inventory
     is_insecure: bool = False
-    has_unix_streams: bool = False  # only if every router is on this machine and has it set
+    unix_peers: frozenset[NodeId] = frozenset()  # the nodes of its supervisor, including itself
     retained_log_mib: int = DEFAULT_RETAINED_MIB
 
     @property
@@ -139,7 +139,7 @@ def _run_locked_node(
             event_log,
             connector,
             listen_address,
-            has_unix_streams=options.has_unix_streams,
+            unix_peers=options.unix_peers,
         )
         context.sample_sources.append(partial(collect_node_samples, settings, message_counts))
         context.sample_sources.append(event_log.collect_samples)

@@ -38,12 +38,8 @@ from geltrun.protocols.rpc.generated import (
     operations_pb2_grpc,
 )
 from geltrun.protocols.rpc.share_streams import ShareSender, ShareService
-from geltrun.protocols.rpc.streams import (
-    ForwardingClient,
-    authorize_sender,
-    consume_stream,
-)
-from geltrun.protocols.rpc.unix_streams import UnixForwardingClient, serve_unix_streams
+from geltrun.protocols.rpc.streams import authorize_sender, consume_stream
+from geltrun.protocols.rpc.unix_streams import build_forwarding_client, serve_unix_streams
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
 from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MAX_LOCAL_HELLO_ARCS
@@ -108,6 +104,7 @@ async def serve_router(
         lambda: collect_router_samples(data_plane.config, runtime.get_state())
     )
     forwarding = ForwardingService(context, runtime)
+    shares = ShareService(context, lambda: data_plane.config.network, runtime.receive_share_message)
 
     def add_services(server: grpc.aio.Server) -> None:
         control_pb2_grpc.add_RouterServicer_to_server(
@@ -119,9 +116,7 @@ async def serve_router(
         )
         GnmiService(context, lambda: data_plane.config, runtime.get_state).add_to_server(server)
         DeploymentFileService(context).add_to_server(server)
-        ShareService(
-            context, lambda: data_plane.config.network, runtime.receive_share_message
-        ).add_to_server(server)
+        shares.add_to_server(server)
 
     async with (
         context.serve(add_services),
@@ -129,8 +124,9 @@ async def serve_router(
         share_sender.tasks,
         asyncio.TaskGroup() as tasks,
     ):
-        if context.has_unix_streams:
-            await stack.enter_async_context(serve_unix_streams(context.listen_address, forwarding))
+        if context.unix_peers:
+            address = context.connector.inventory.get_entry(context.node).address
+            await stack.enter_async_context(serve_unix_streams(address, forwarding, shares))
         tasks.create_task(runtime.run_forever())
         tasks.create_task(_fetch_deployments(context, incomplete_selections))
         tasks.create_task(context.event_log.log_heartbeats(context.settings))
@@ -163,10 +159,7 @@ async def _run_adjacency(
     elif runtime.topology.arc_count <= MAX_LOCAL_HELLO_ARCS:
         adjacency.liveness.hello_interval_s = LOCAL_HELLO_INTERVAL_S
     async with context.open_channel(node) as channel, asyncio.TaskGroup() as tasks:
-        client = ForwardingClient(channel, context.node)
-        if context.has_unix_streams:
-            address = context.connector.inventory.get_entry(node).address
-            client = UnixForwardingClient(channel, context.node, address)
+        client = build_forwarding_client(context, node, channel)
         tasks.create_task(adjacency.run_streams(client))
         tasks.create_task(runtime.data_plane.run_adjacency(neighbour, client))
 

@@ -82,9 +82,7 @@ async def run_cluster(
         write_json(inventory, directory.inventory_path)
         write_targets(directory)
         options = [
-            NodeOptions(
-                directory, inventory, node, has_unix_streams=True, retained_log_mib=retained_log_mib
-            )
+            NodeOptions(directory, inventory, node, retained_log_mib=retained_log_mib)
             for node in nodes
         ]
         async with supervise_nodes(options, SUPERVISOR_NAME, write_settings, load_shadow_role):

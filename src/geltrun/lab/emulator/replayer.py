@@ -19,8 +19,8 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.generated import telemetry_pb2, telemetry_pb2_grpc
-from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.protocols.rpc.telemetry_messages import encode_telemetry
+from geltrun.protocols.rpc.unix_streams import build_forwarding_client
 from geltrun.storage.deployment import read_network
 
 MAX_CYCLES_PER_READ = 64
@@ -111,8 +111,8 @@ async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, 
             await _sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
-    async with context.open_channel(NodeId(Role.ROUTER, site)) as channel:
-        await ForwardingClient(channel, context.node).stream_conditions(generate_conditions)
+    async with context.open_channel(node := NodeId(Role.ROUTER, site)) as channel:
+        await build_forwarding_client(context, node, channel).stream_conditions(generate_conditions)
 
 
 async def _sleep_until(time_s: float) -> None:

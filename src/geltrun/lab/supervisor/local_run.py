@@ -55,7 +55,7 @@ async def run_local_cluster(
     with reserve_loopback_ports(nodes) as inventory:
         write_json(inventory, directory.inventory_path)
         write_targets(directory)
-        options = [NodeOptions(directory, inventory, node, has_unix_streams=True) for node in nodes]
+        options = [NodeOptions(directory, inventory, node) for node in nodes]
         async with supervise_nodes(options, RUN_SUPERVISOR_NAME, set_epoch) as supervisor:
             settings = directory.read_manifest().settings
             reporter = asyncio.create_task(_report_cycles(directory, on_cycle_end))
@@ -70,7 +70,8 @@ async def run_local_cluster(
 
 def _estimate_connect_time(arc_count: int, router_load_s: float) -> float:
     """Return how long the loaded nodes need before cycle 0, on their part of this machine."""
-    load_per_core = os.getloadavg()[0] / (os.cpu_count() or 1)
+    # The load average also counts threads that wait for other cores than this process may use.
+    load_per_core = min(os.getloadavg()[0] / (os.cpu_count() or 1), 1.0)
     core_count = len(os.sched_getaffinity(0)) / (1 + load_per_core)
     return MIN_CONNECT_TIME_S + max(router_load_s, CONNECT_CPU_S_PER_ARC * arc_count / core_count)
 

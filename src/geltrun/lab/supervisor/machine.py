@@ -109,8 +109,9 @@ class Supervisor:
     async def start_nodes(self, nodes: Sequence[NodeOptions], on_loaded: OnLoaded | None) -> None:
         barriers, started_at_s, router_load_s = [], time.monotonic(), 0.0
         nodes = sorted(nodes, key=lambda options: options.node.role is not Role.ROUTER)
+        unix_peers = frozenset(options.node for options in nodes)
         for options in nodes:
-            child = await self._add_child(options)
+            child = await self._add_child(replace(options, unix_peers=unix_peers))
             barrier, child_barrier = multiprocessing.Pipe()
             with child_barrier:
                 child.process = self._group.start_node(child.options, child_barrier, child.faults)

@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable
 from contextlib import suppress
 from dataclasses import dataclass
 from functools import cached_property
@@ -23,6 +23,7 @@ from geltrun.protocols.rpc.streams import (
     authorize_sender,
     consume_stream,
 )
+from geltrun.protocols.rpc.unix_streams import run_unix_stream
 
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
@@ -70,10 +71,14 @@ class ShareSender:
         node = NodeId(Role.ROUTER, receiver)
         if str(node) not in self._context.connector.inventory.entries:
             self._context = self._context.reload_inventory()
+        mailbox = self._mailboxes[receiver]
+        while node in self._context.unix_peers:  # An idle Unix socket costs no keepalives.
+            await run_unix_stream(self._context, node, "StreamLoans", mailbox.generate_envelopes)
+            await asyncio.sleep(REOPEN_DELAY_S)
         async with self._context.open_channel(node) as channel:
             with suppress(TimeoutError):
                 while True:
-                    await self._run_stream(channel, self._mailboxes[receiver])
+                    await self._run_stream(channel, mailbox)
                     await asyncio.sleep(REOPEN_DELAY_S)
             del self._mailboxes[receiver]
 
@@ -102,6 +107,10 @@ class _Mailbox:
     def __init__(self) -> None:
         self.envelopes: dict[type, _Envelope] = {}
         self.has_messages = asyncio.Event()
+
+    async def generate_envelopes(self) -> AsyncGenerator[bytes]:
+        while await self.has_messages.wait():
+            yield self.take_envelope()
 
     def take_envelope(self) -> bytes:
         envelope = self.envelopes.pop(next(iter(self.envelopes)))
