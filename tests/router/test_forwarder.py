@@ -103,6 +103,20 @@ def test_flows_of_a_paused_headend_expire_with_its_lease():
     assert (network.get_peak_load(4, 5), network.get_load(4, 5)) == (100, 60)
 
 
+def test_flows_count_as_delivered_until_their_headend_stops_renewing_them():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 50, expires_at_s=10)
+    network.run_for(6)
+    network.delay_s[2, 4] = 20.0
+    network.send_traffic([0, 2, 4, 5], 50, expires_at_s=30)
+    network.run_for(6)
+    network.send_traffic([1, 3, 4, 5], 10)
+    network.run_for(6)
+    assert network.get_delivered(5) == 60
+    network.run_for(40)
+    assert network.get_delivered(5) == 10
+
+
 @pytest.mark.parametrize("seed", range(101, 106))
 def test_no_delay_makes_a_correct_rollout_read_as_an_overload(seed):
     generator = np.random.default_rng(seed)

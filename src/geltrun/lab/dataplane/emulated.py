@@ -26,7 +26,6 @@ from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient, authorize_sender, consume_stream
 from geltrun.router.data_plane import DataPlane, DataPlaneListener
-from geltrun.router.pauses import MAX_READING_INTERVAL_S
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -71,9 +70,7 @@ class EmulatedDataPlane(DataPlane):
             self._wake_at_s = self._get_next_deadline()
             self._deadline_moved.clear()
             with suppress(TimeoutError):
-                async with asyncio.timeout(
-                    min(self._wake_at_s - node_clock.read_time(), MAX_READING_INTERVAL_S)
-                ):
+                async with asyncio.timeout(self._wake_at_s - node_clock.read_time()):
                     await self._deadline_moved.wait()
 
     async def run_adjacency(self, neighbour: int, client: ForwardingClient) -> None:
@@ -107,7 +104,9 @@ class EmulatedDataPlane(DataPlane):
     def set_policies(self, policies: PolicyTable, expires_at_s: float, now_s: float) -> None:
         self.policies, self._expires_at_s = policies, expires_at_s
         self._update_ingress(now_s)
-        self._reschedule_timer()
+        # The event loop's timer follows neither a suspend nor a correction of the clock.
+        if not now_s < self._wake_at_s <= self._forwarder.get_next_deadline():
+            self._deadline_moved.set()
 
     def set_policer_share(self, policer_share: FloatArray, now_s: float) -> None:
         self._forwarder.set_policer_share(policer_share, now_s)

@@ -17,7 +17,8 @@ What remains is a subset of a causally consistent state of the headends, whateve
 rules read neither capacity nor shares, so an overload that the headends do cause is measured in
 full. Only those flows can cause a drop. Replaced flows are still on the wire, so a reading adds
 them as far as they fit the share and the capacity. Deliveries and byte counters are integrated over
-time, where delays cancel, so they apply rule 3 only. See journal/data-plane.md.
+time, where delays cancel, so they apply no rule. A paused headend cannot withdraw its expired
+flows, so its neighbours do. See journal/data-plane.md.
 """
 
 import itertools
@@ -48,6 +49,7 @@ from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import EventSink, LinkLoadChanged
 from geltrun.model.flows import FLOW_HEADER, MAX_GENERATION, NO_FLOWS, Flows, FlowUpdate
+from geltrun.model.limits import MAX_TIME_S
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.settings import ClusterSettings, Mode
@@ -80,7 +82,7 @@ class Forwarder:
         self.generation = max(int(now_s * 1e6), 0)
         self._min_generation = np.zeros(topology.site_count, np.int64)
         self._policies = NO_POLICIES
-        self._expires_at_s = math.inf
+        self._expires_at_s = self._sent_expires_at_s = math.inf
         self._received = {config.site: NO_FLOWS}  # by sending site
         self._sent = [NO_FLOWS] * port_count
 
@@ -118,6 +120,7 @@ class Forwarder:
         self.offered.set_rates(offered_gbps, now_s)
         self.admitted.set_rates(policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s)
         self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
+        self._pacer.limit_backoff(self._sent_expires_at_s, now_s)
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Keep the flows and the counters. A migration adds or removes only the last ports."""
@@ -193,7 +196,8 @@ class Forwarder:
         """Run a step if one is due, and return the updates to send, by neighbour."""
         if now_s < self.get_next_deadline():
             return {}
-        is_full_step = self._pacer.start_step(now_s)
+        if is_full_step := self._pacer.start_step(now_s):
+            self._sent_expires_at_s = self._expires_at_s
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):
             sent = self._sent[port]
@@ -241,10 +245,7 @@ class Forwarder:
 
     def _forward_flows(self, now_s: float) -> Iterator[Flows]:
         """Update the reading, and return the flows that leave by each port."""
-        # A cut-off neighbour's stream, and so its last update, outlives its links.
-        flows = Flows.from_parts(
-            [flows for site, flows in self._received.items() if site not in self._cut_sites]
-        )
+        flows = self._collect_flows(now_s)
         is_delivered = flows.header["segment_count"] == 0
         port = np.full(len(is_delivered), -1, np.int16)
         port[~is_delivered] = self._arc_port[
@@ -262,8 +263,8 @@ class Forwarder:
         shape = (class_count, *self._config.policer_share.shape)
         queue = (flow_class * shape[1] + flow_slice) * self._port_count + port
         load_gbps = sum_by_index(queue, rate_gbps * is_current[transit], math.prod(shape))
-        delivered_gbps = float(flows.rate_gbps[is_delivered & is_unexpired].sum())
-        is_replaced = (is_unexpired & ~is_current)[transit]
+        delivered_gbps = float(flows.rate_gbps[is_delivered].sum())
+        is_replaced = ~is_current[transit]
         replaced_gbps = sum_by_index(queue, rate_gbps * is_replaced, math.prod(shape))
         pass_fraction = self._apply_links(
             load_gbps.reshape(shape),
@@ -274,11 +275,26 @@ class Forwarder:
 
         # A replaced flow is forwarded as before: each arc decides for itself what to count.
         rate_gbps *= pass_fraction.ravel()[queue]
-        sent_gbps = sum_by_index(port, rate_gbps * is_unexpired[transit], self._port_count)
+        sent_gbps = sum_by_index(port, rate_gbps, self._port_count)
         self.transmitted.set_rates(np.minimum(sent_gbps, self._capacity_gbps), now_s)
         has_passed = rate_gbps > 0
         port_offset = np.searchsorted(port[has_passed], np.arange(self._port_count + 1))
         return _pop_segments(flows, transit[has_passed], rate_gbps[has_passed], port_offset)
+
+    def _collect_flows(self, now_s: float) -> Flows:
+        """Return the flows that arrive. Those of an adjacent headend stop when they expire."""
+        # A cut-off neighbour's stream, and so its last update, outlives its links.
+        parts = {site: part for site, part in self._received.items() if site not in self._cut_sites}
+        flows = Flows.from_parts(list(parts.values()))
+        sender = np.repeat(list(parts), [len(part.header) for part in parts.values()])
+        ends_at_s = np.where(
+            sender == flows.header["headend"], flows.header["expires_at_s"], np.inf
+        )
+        ends_at_s += 2 * self._pacer.backoff_s  # The step that sends a renewal is postponed too.
+        flows.rate_gbps[ends_at_s <= now_s] = 0.0
+        if (next_end_s := ends_at_s[ends_at_s > now_s].min(initial=math.inf)) < MAX_TIME_S:
+            self._pacer.request_step(next_end_s, is_urgent=False)
+        return flows
 
     def _find_current_flows(self, flows: Flows, port: IntArray) -> BoolArray:
         """Apply rules 1 and 2 of the module docstring. Port -1 is local delivery."""

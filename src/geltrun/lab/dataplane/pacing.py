@@ -11,9 +11,11 @@ from geltrun.model.settings import ClusterSettings
 # A change crosses the longest segment list within this fraction of a cycle.
 PROPAGATION_CYCLES = 0.5
 MAX_STEP_INTERVAL_S = 1.0
-# A step that starts late shows a starved CPU. The next one waits this many times as long.
-BACKOFF_FACTOR = 3
-MAX_BACKOFF_S = 2.0
+# A step that starts later than this shows a starved CPU. The next one is postponed by this many
+# steps per second of excess. See journal/scarce-cpu.md.
+TOLERATED_LATENESS_S = 0.03
+BACKOFF_STEPS_PER_S = 30
+MAX_BACKOFF_STEPS = 8
 # An urgent step, between two full ones, sends only the flows that cross a newly failed link.
 URGENT_STEP_INTERVAL_S = 0.02
 
@@ -23,15 +25,20 @@ class StepPacer:
         self._epoch_s = settings.epoch_s
         hop_s = PROPAGATION_CYCLES * settings.cycle_s / max_segment_depth
         self._interval_s = min(hop_s, MAX_STEP_INTERVAL_S)
-        self._backoff_s = 0.0
+        self.backoff_s = 0.0
         self._full_step_at_s = self._urgent_step_at_s = math.inf
 
     def request_step(self, now_s: float, is_urgent: bool) -> None:
-        earliest_s = now_s + self._backoff_s
+        earliest_s = now_s + self.backoff_s
         index = math.floor((earliest_s - self._epoch_s) / self._interval_s) + 1
         self._full_step_at_s = min(self._full_step_at_s, self._epoch_s + index * self._interval_s)
         if is_urgent:
             self._urgent_step_at_s = min(self._urgent_step_at_s, now_s + URGENT_STEP_INTERVAL_S)
+
+    def limit_backoff(self, expires_at_s: float, now_s: float) -> None:
+        """Request a step whose updates arrive before the sent flows expire."""
+        remaining_s = max(expires_at_s - 2 * self._interval_s - now_s, 0.0)
+        self.request_step(now_s - max(self.backoff_s - remaining_s, 0.0), is_urgent=False)
 
     def get_next_deadline(self) -> float:
         return min(self._full_step_at_s, self._urgent_step_at_s)
@@ -41,6 +48,8 @@ class StepPacer:
         self._urgent_step_at_s = math.inf
         lateness_s = now_s - self._full_step_at_s
         if lateness_s >= 0:
-            self._backoff_s = min(BACKOFF_FACTOR * lateness_s, MAX_BACKOFF_S)
+            excess_s = max(lateness_s - TOLERATED_LATENESS_S, 0.0)
+            step_count = min(BACKOFF_STEPS_PER_S * excess_s, MAX_BACKOFF_STEPS)
+            self.backoff_s = step_count * self._interval_s
             self._full_step_at_s = math.inf
         return lateness_s >= 0
