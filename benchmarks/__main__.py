@@ -52,6 +52,11 @@ BENCHMARKS = {
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),
     "scaling": Arguments("", "--sizes demo --cycles 2"),
+    "scarce_cpu": Arguments(
+        "{scenario} {deployment} {root}/scarce --cores 2",
+        "{scenario} {deployment} {root}/scarce --start-delay 15 --cycle-seconds 6"
+        " --starve-at 3 --starve-seconds 2 --recovery-seconds 4",
+    ),
     "shadow": Arguments(
         "--scenario {scenario} --deployment {deployment}",
         "--duration-seconds 2 --scrape-ms 500 --cycle-seconds 2",
