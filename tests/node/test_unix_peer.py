@@ -3,7 +3,7 @@ import os
 
 from geltrun.model.node import NodeId
 from geltrun.protocols.rpc.unix_streams import get_socket_path, run_unix_stream, serve_unix_streams
-from tests.router.loopback_cluster import run_in_event_loop
+from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 
 
 @run_in_event_loop

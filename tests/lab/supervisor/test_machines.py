@@ -117,7 +117,7 @@ def test_standby_on_another_machine_takes_over_with_its_own_certificate(
 def test_node_that_cannot_restart_stops_no_other_node(configure_cluster):
     cluster = configure_cluster(["127.0.0.2", "127.0.0.2"])
     with start_command("start", cluster, "--host", "127.0.0.2") as machine:
-        wait_until(lambda: list_events(cluster, "router-0", RouterStarted))
+        wait_until(lambda: list_events(cluster, "router-0", PlanAccepted))
         process_ids = wait_until(lambda: read_process_ids(cluster))
         store_path = cluster / "data/router-0/store.sqlite"
         store_path.unlink()
