@@ -5,7 +5,6 @@ import logging
 import math
 import secrets
 import time
-from collections import deque
 from collections.abc import AsyncGenerator, Callable, Collection
 from contextlib import suppress
 from dataclasses import replace
@@ -31,6 +30,7 @@ from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
 from geltrun.router.liveness import POLLS_PER_HELLO
+from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
 from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
@@ -78,7 +78,7 @@ class RouterRuntime:
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
         self._sequencer = Sequencer(self._core, settings, log.append, node_clock)
-        self._share_messages: deque[ShareMessage] = deque()
+        self._overload = OverloadDetector()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
         self._is_synchronized = asyncio.Event()
@@ -152,8 +152,8 @@ class RouterRuntime:
         if causal_context:
             self.data_plane.merge_causal_context(causal_context)
         if self.data_plane.filter_share_message(message):
-            self._share_messages.append(message)
-            self._deadline_moved.set()
+            self._sequencer.receive_share_message(message)
+            self._reschedule_timers()
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         now_s = self._read_clock()
@@ -210,13 +210,16 @@ class RouterRuntime:
     async def _run_timers(self) -> None:
         while True:
             now_s = self._read_clock()
-            while self._share_messages:
-                self._sequencer.receive_share_message(self._share_messages.popleft(), now_s)
-            poll_interval_s = self._poll_neighbours(now_s)
+            probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
+            self._sequencer.is_overloaded = self._overload.is_overloaded
+            poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             self._update_own_links(now_s)
             self._merge_due_advertisements(now_s)
             self._publish_changes(now_s)
-            self._wake_at_s = min(self._get_next_deadline(), now_s + poll_interval_s)
+            if now_s >= self._sequencer.get_share_deadline():
+                await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
+                self._publish_changes(now_s := self._read_clock(), defers_shares=False)
+            self._wake_at_s = min(self._get_next_deadline(), poll_at_s)
             self._deadline_moved.clear()
             with suppress(TimeoutError):
                 async with asyncio.timeout(
@@ -291,9 +294,9 @@ class RouterRuntime:
         if synchronizer.is_synchronized:
             self._is_synchronized.set()
 
-    def _publish_changes(self, now_s: float) -> None:
+    def _publish_changes(self, now_s: float, defers_shares: bool = True) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
-        output = self._sequencer.advance(now_s)
+        output = self._sequencer.advance(now_s, defers_shares)
         if self.data_plane.config is not self._core.forwarding_config:
             self._follow_config(now_s)
         if output.record is not None:

@@ -6,6 +6,9 @@ A request passes through these stages, and at most one is being written::
 
 The adapter takes each ``now_s`` from ``observe_clock``. It calls ``advance`` after each input to
 the sequencer or its router, and at ``get_next_deadline()``, and acts on the ``Output``.
+
+Share work has the lowest priority. A share message waits in an inbox, where a newer one replaces
+it. An overloaded router empties the inbox less often, and as a relay it neither prices nor lends.
 """
 
 import logging
@@ -21,13 +24,16 @@ from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import Envelope, ShareMessage
+from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
 from geltrun.router.shares.agent import ShareAgent
 from geltrun.router.witnesses import CONFIRMATION_TIMEOUT_S
 
 MAX_QUEUED_REQUESTS = 16
+# An overloaded router runs the share protocol this often. It also waits this long for its witnesses
+# before it asks all neighbours, which multiplies the messages per plan.
+OVERLOADED_INTERVAL_S = 2.0
 
 SendReply = Callable[[RouterReply], None]
 
@@ -79,6 +85,9 @@ class Sequencer:
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # only on a confirmed clock
         self._reading_gbps: FloatArray | None = None
+        self._share_inbox: dict[object, ShareMessage] = {}
+        self._shares_ran_at_s = -math.inf
+        self.is_overloaded = False  # set by the adapter
         self._advance_shares(clock.read_time())
 
     def observe_clock(self, cpu_s: float) -> float:
@@ -91,6 +100,7 @@ class Sequencer:
             self._log(events.ClockStepped(clock.read_time(), step_s))
             self._router.record_clock_step(step_s, clock.read_time())
             self._held_replies.clear()
+            self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
         if is_pause and now_s > self._settings.epoch_s:
@@ -112,9 +122,12 @@ class Sequencer:
         """Push the status even if it has not changed, because a watcher has connected."""
         self._pushed_status = None
 
-    def receive_share_message(self, message: ShareMessage, now_s: float) -> None:
+    def receive_share_message(self, message: ShareMessage) -> None:
+        # Another relay can be one round ahead, and the claims of both rounds are needed.
+        parity = message.round_index % 2 if isinstance(message, SliceClaims) else 0
         if self.share_agent:
-            self.share_agent.receive_message(message, now_s)
+            self._share_inbox.pop(key := (message.sender, type(message), parity), None)
+            self._share_inbox[key] = message
 
     def receive_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
         self._reading_gbps = reading_gbps
@@ -131,7 +144,8 @@ class Sequencer:
             reply = self._router.finish_request(pending, is_durable, now_s)
             self._hold_reply(reply, send_reply, now_s)
 
-    def advance(self, now_s: float) -> Output:
+    def advance(self, now_s: float, defers_shares: bool = False) -> Output:
+        """With ``defers_shares``, only what safety needs is done for the shares."""
         self._router.advance(now_s)
         record = None
         if self._write is None:
@@ -140,16 +154,27 @@ class Sequencer:
         self._release_replies(now_s)
         self._advance_shares(now_s)
         envelopes: list[Envelope] = []
-        if agent := self.share_agent:
-            envelopes = agent.run_protocol(now_s)
+        if (agent := self.share_agent) and not defers_shares and now_s >= self.get_share_deadline():
+            for message in self._share_inbox.values():
+                agent.receive_message(message, now_s)
+            self._share_inbox, self._shares_ran_at_s = {}, now_s
+            envelopes = agent.run_protocol(now_s, self.is_overloaded)
             self._router.set_shares(agent.shares, now_s)
         return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
         deadlines_s = [-math.inf if self._router.synchronizer.correction_s else self._overdue_at_s]
         if self.share_agent:
-            deadlines_s.append(self.share_agent.get_next_deadline())
+            deadlines_s += self.share_agent.get_safety_deadline(), self.get_share_deadline()
         return min([self._router.get_next_deadline(), *deadlines_s])
+
+    def get_share_deadline(self) -> float:
+        """Return when the work that ``defers_shares`` omits is next due."""
+        if not self.share_agent:
+            return math.inf
+        due_at_s = -math.inf if self._share_inbox else self.share_agent.get_protocol_deadline()
+        interval_s = OVERLOADED_INTERVAL_S * self.is_overloaded
+        return max(due_at_s, self._shares_ran_at_s + interval_s)
 
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
@@ -160,7 +185,7 @@ class Sequencer:
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""
         if self._has_share_agent and self._router.synchronizer.is_starting:
-            self.share_agent = None
+            self.share_agent, self._share_inbox = None, {}
             self._router.clear_shares()
         elif self._has_share_agent and not self.share_agent:
             self._start_share_agent(now_s)
@@ -188,7 +213,8 @@ class Sequencer:
             return
         sequence = self._router.synchronizer.witnesses.sequence
         self._held_replies.append(_HeldReply(reply, send_reply, sequence))
-        self._overdue_at_s = min(self._overdue_at_s, now_s + CONFIRMATION_TIMEOUT_S)
+        timeout_s = OVERLOADED_INTERVAL_S if self.is_overloaded else CONFIRMATION_TIMEOUT_S
+        self._overdue_at_s = min(self._overdue_at_s, now_s + timeout_s)
 
     def _release_replies(self, now_s: float) -> None:
         witnesses, neighbours = (

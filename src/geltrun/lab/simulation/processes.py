@@ -213,7 +213,7 @@ class RouterProcess(Process):
         self.run_step(apply_response)
 
     def receive_share_message(self, message: ShareMessage) -> None:
-        self.run_step(partial(self.sequencer.receive_share_message, message))
+        self.run_step(lambda _: self.sequencer.receive_share_message(message))
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self.run_step(partial(self.sequencer.receive_reading, reading_gbps))

@@ -1,0 +1,104 @@
+"""What a router does when it is short of CPU time."""
+
+import pytest
+from msgspec import structs
+
+from geltrun.lab.dataplane.pacing import MAX_BACKOFF_STEPS, StepPacer
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import RelayUpdate, SliceClaims
+from geltrun.router.overload import OverloadDetector
+from geltrun.router.sequencer import OVERLOADED_INTERVAL_S
+from tests.router.shares.test_reactions import LOAN_AT_S, has_provisioned_shares, start_loan
+
+
+class ProbedThread:
+    def __init__(self):
+        self.detector, self.time_s, self.cpu_s = OverloadDetector(), 0.0, 0.0
+
+    def run_for(self, duration_s, wait_s=0.0, run_s=0.0):
+        """Each timer is late by ``wait_s`` without a CPU and ``run_s`` with one."""
+        end_s, states = self.time_s + duration_s, []
+        while self.time_s < end_s:
+            self.time_s += self.detector.record_wakeup(self.time_s, self.cpu_s) + wait_s + run_s
+            self.cpu_s += run_s
+            states.append(self.detector.is_overloaded)
+        return states
+
+
+def set_overloaded(ring, is_overloaded):
+    for router in ring.cluster.routers.values():
+        router.sequencer.is_overloaded = is_overloaded
+
+
+@pytest.mark.parametrize("wait_s", [0.2, 1.0])
+def test_late_timers_are_an_overload_that_ends_within_15_seconds(wait_s):
+    thread = ProbedThread()
+    assert thread.run_for(7, wait_s)[-1]
+    assert all(thread.run_for(600, wait_s))
+    assert all(thread.run_for(8))
+    assert not thread.run_for(6)[-1]
+
+
+def test_one_stall_is_no_overload():
+    thread = ProbedThread()
+    assert not any(thread.run_for(1, wait_s=30.0) + thread.run_for(10))
+
+
+def test_the_own_computations_of_a_router_are_no_overload():
+    assert not any(ProbedThread().run_for(60, run_s=0.4))
+
+
+def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_then_resume():
+    ring = start_loan()
+    set_overloaded(ring, True)
+    for time_s in range(int(LOAN_AT_S) + 1, 190):
+        ring.run_until(time_s)
+        routers = ring.cluster.routers.values()
+        assert not any(each.core.shares.ungranted_arc_count for each in routers), time_s
+    assert ring.messages[SliceClaims][1].sent_at_s <= LOAN_AT_S
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+    set_overloaded(ring, False)
+    ring.run_until(205)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_share_work_is_deferred_and_handles_only_the_newest_message(monkeypatch):
+    ring = start_loan()
+    receiver, update = ring.messages[RelayUpdate]
+    sequencer, received = ring.cluster.routers[receiver].sequencer, []
+    monkeypatch.setattr(
+        sequencer.share_agent, "receive_message", lambda each, _: received.append(each.sent_at_s)
+    )
+    for index in range(100):
+        sequencer.receive_share_message(structs.replace(update, sent_at_s=index))
+    assert not sequencer.advance(LOAN_AT_S, defers_shares=True).envelopes
+    assert received == []
+    sequencer.advance(LOAN_AT_S)
+    assert received == [99]
+
+    sequencer.is_overloaded = True
+    sequencer.receive_share_message(update)
+    sequencer.advance(LOAN_AT_S + 1)
+    assert received == [99]
+    assert sequencer.get_share_deadline() == LOAN_AT_S + OVERLOADED_INTERVAL_S
+
+
+def test_a_loan_ends_on_time_although_share_work_is_deferred():
+    router = (ring := start_loan()).cluster.routers[2]
+    expires_at_s = router.core.shares.expires_at_s
+    router.sequencer.advance(expires_at_s - 1, defers_shares=True)
+    assert router.core.shares.expires_at_s > expires_at_s
+    assert 0 < ring.get_admitted_gbps(2) < 150
+
+
+@pytest.mark.parametrize(("lateness_s", "skipped_count"), [(0.02, 0), (0.5, MAX_BACKOFF_STEPS)])
+def test_a_late_step_of_the_data_plane_postpones_only_the_next(lateness_s, skipped_count):
+    pacer = StepPacer(ClusterSettings(), max_segment_depth=8)
+    pacer.request_step(0.5, is_urgent=False)
+    pacer.start_step(1 + lateness_s)
+    pacer.request_step(1 + lateness_s, is_urgent=False)
+    step_at_s = pacer.get_next_deadline()
+    assert step_at_s == 2 + skipped_count
+    pacer.start_step(step_at_s)
+    pacer.request_step(step_at_s, is_urgent=False)
+    assert pacer.get_next_deadline() == step_at_s + 1
