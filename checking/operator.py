@@ -35,7 +35,7 @@ from geltrun.model.intent import (
     Version,
     select_latest,
 )
-from geltrun.model.migration import Selection, Step
+from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import LEASE_CYCLES
@@ -86,7 +86,7 @@ class OperatedCluster(CheckedCluster):
         super().start_nodes()
         self._follow_routers()
 
-    def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
+    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
         other = self.deployment.deployments.get(selection.other_id)
         return replace(
             self.deployment.deployments[selection.active_id].build_router_config(site),

@@ -17,7 +17,7 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerIdle, EventSink
 from geltrun.model.messages import RouterRequest
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
@@ -69,7 +69,7 @@ async def serve_controller(
             )
             try:
                 config = read_config(deployment_id)
-                catalog.write_selection(node, Selection(deployment_id))
+                catalog.write_selection(node, LoadedDeployments(deployment_id))
             except (InputError, OSError) as error:
                 logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
                 await fetch_deployment(context, deployment_id)

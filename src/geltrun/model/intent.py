@@ -11,7 +11,7 @@ from enum import StrEnum
 from typing import NamedTuple
 
 from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.shares import ShareMode
 
 MAX_SEQUENCE = 2**62
@@ -59,7 +59,7 @@ class IntentRecord:
     key: IntentKey
     version: Version
     is_set: bool = False  # of a drain, a freeze or a proposal
-    selections: tuple[Selection, ...] = ()  # of kind DEPLOYMENT, by slice
+    selections: tuple[LoadedDeployments, ...] = ()  # of kind DEPLOYMENT, by slice
     share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
 
     @property
@@ -78,7 +78,7 @@ class Intent:
     drained_links: frozenset[int] = frozenset()
     drained_sites: frozenset[int] = frozenset()
     frozen_slices: frozenset[int] = frozenset()
-    selections: tuple[Selection, ...] = ()  # by slice; empty before the first migration
+    selections: tuple[LoadedDeployments, ...] = ()  # by slice; empty before the first migration
     share_mode: ShareMode | None = None  # None for that of the cluster's settings
 
     @classmethod
@@ -114,7 +114,7 @@ class IntentWrite:
 class OperationalState:
     """What an operator's commands read from one router."""
 
-    selection: Selection  # in force
+    selection: LoadedDeployments  # in force
     has_foreign_lease: bool  # it forwards by a plan of a deployment that is not its active one
     avoided_links: frozenset[int]  # the drained links that its policies leave out
     transit_sites: frozenset[int]  # the sites that its policies can send traffic through

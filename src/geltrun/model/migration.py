@@ -26,7 +26,7 @@ class Step(StrEnum):
 
 
 @dataclass(frozen=True, order=True)
-class Selection:
+class LoadedDeployments:
     """The deployments that one node has loaded."""
 
     active_id: str
@@ -36,14 +36,14 @@ class Selection:
     def is_ready_for(self, target_id: str) -> bool:
         return self.active_id == target_id or (self.is_prepared and self.other_id == target_id)
 
-    def apply_step(self, step: Step, target_id: str) -> "Selection":
+    def apply_step(self, step: Step, target_id: str) -> "LoadedDeployments":
         """Return the next selection. A repeated step changes nothing."""
         if self.active_id == target_id:
-            return Selection(target_id) if step is Step.FINISH else self
+            return LoadedDeployments(target_id) if step is Step.FINISH else self
         if step is Step.PREPARE and self.other_id in ("", target_id):
-            return Selection(self.active_id, target_id, is_prepared=True)
+            return LoadedDeployments(self.active_id, target_id, is_prepared=True)
         if step is Step.COMMIT and self.is_ready_for(target_id):
-            return Selection(target_id, self.active_id)
+            return LoadedDeployments(target_id, self.active_id)
         raise InputError(f"cannot {step} deployment {target_id} from {self}")
 
 

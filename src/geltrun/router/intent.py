@@ -20,19 +20,19 @@ from geltrun.model.intent import (
     IntentWrite,
 )
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.migration import Selection, Step
+from geltrun.model.migration import LoadedDeployments, Step
 
 RETRY_DELAY_S = 1.0  # after a failed write or a failed load
 # For a record to reach every router, or for the links of one that is paused to go down.
 FLOODING_TIME_S = 5.0
 
 # Raises ``InputError`` or ``OSError`` if this machine lacks a deployment's files.
-LoadConfig = Callable[[Selection], RouterConfig]
+LoadConfig = Callable[[LoadedDeployments], RouterConfig]
 
 logger = logging.getLogger(__name__)
 
 
-def refuse_migration(selection: Selection) -> RouterConfig:
+def refuse_migration(selection: LoadedDeployments) -> RouterConfig:
     raise InputError(f"this router has only one deployment, and cannot load {selection}")
 
 
@@ -50,10 +50,12 @@ class IntentReplica:
         self._log = log
         self.saved_records = saved_records
         other_id = config.other.deployment_id if config.other else ""
-        self.selection = Selection(config.deployment_id, other_id, config.is_prepared)  # loaded
+        self.selection = LoadedDeployments(
+            config.deployment_id, other_id, config.is_prepared
+        )  # loaded
         self.load_at_s = math.inf  # finite while the selected deployments fail to load
         self.settle_at_s = math.inf
-        self._followed: Selection | None = None
+        self._followed: LoadedDeployments | None = None
         self._save_at_s = math.inf
         self._logged_flags: tuple[frozenset[int], ...] = (frozenset(),) * 3
 
@@ -140,7 +142,7 @@ class IntentReplica:
         )
 
 
-def _is_within_one_step(previous: Selection, selection: Selection) -> bool:
+def _is_within_one_step(previous: LoadedDeployments, selection: LoadedDeployments) -> bool:
     if previous == selection:
         return True
     for step, target_id in product(Step, (selection.active_id, selection.other_id)):

@@ -4,7 +4,7 @@ import grpc
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -37,7 +37,7 @@ class OperationsService:
             if write.required_deployment_id:
                 active_id = self._runtime.get_operational_state().selection.active_id
                 read_usable_config(
-                    self._context, Selection(active_id, write.required_deployment_id)
+                    self._context, LoadedDeployments(active_id, write.required_deployment_id)
                 )
         except InputError as error:
             await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
@@ -45,7 +45,7 @@ class OperationsService:
         return encode_operational_state(self._runtime.get_operational_state())
 
 
-def read_usable_config(context: NodeContext, selection: Selection) -> RouterConfig:
+def read_usable_config(context: NodeContext, selection: LoadedDeployments) -> RouterConfig:
     """Raise ``InputError`` if this machine lacks a file, or the address of a neighbour."""
     site = context.node.index
     config = DeploymentCatalog(context.deployment_directory).read_router_config(site, selection)

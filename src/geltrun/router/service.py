@@ -12,7 +12,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import LinkStatusChanged, MigrationStepApplied
 from geltrun.model.link_state import select_own_links
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
@@ -73,9 +73,9 @@ async def serve_router(
     catalog = DeploymentCatalog(context.deployment_directory)
     config = catalog.read_router_config(context.node.index, catalog.read_selection(context.node))
 
-    incomplete_selections: asyncio.Queue[Selection] = asyncio.Queue(1)
+    incomplete_selections: asyncio.Queue[LoadedDeployments] = asyncio.Queue(1)
 
-    def load_config(selection: Selection) -> RouterConfig:
+    def load_config(selection: LoadedDeployments) -> RouterConfig:
         try:
             next_config = read_usable_config(context, selection)
         except InputError:
@@ -143,7 +143,9 @@ async def serve_router(
                     running[adjacency] = tasks.create_task(connection)
 
 
-async def _fetch_deployments(context: NodeContext, selections: asyncio.Queue[Selection]) -> None:
+async def _fetch_deployments(
+    context: NodeContext, selections: asyncio.Queue[LoadedDeployments]
+) -> None:
     while True:
         selection = await selections.get()
         for deployment_id in filter(None, [selection.active_id, selection.other_id]):

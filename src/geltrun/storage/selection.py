@@ -16,7 +16,7 @@ from typing import Literal
 
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.errors import InputError
-from geltrun.model.migration import Selection, check_compatible
+from geltrun.model.migration import LoadedDeployments, check_compatible
 from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
@@ -34,7 +34,7 @@ MIRRORS_PER_SLICE = 2
 
 @dataclass(frozen=True)
 class _SelectionFile:
-    selection: Selection
+    selection: LoadedDeployments
     format_version: Literal[1] = 1
 
 
@@ -54,10 +54,10 @@ class DeploymentCatalog:
             raise InputError(f"deployment ID {deployment_id[:40]!r} is not 16 hexadecimal digits")
         return self._directory / deployment_id
 
-    def read_selection(self, node: NodeId) -> Selection:
+    def read_selection(self, node: NodeId) -> LoadedDeployments:
         path = self._directory / f"{node}.json"
         if not path.exists():
-            return Selection(self._first_id)
+            return LoadedDeployments(self._first_id)
         return read_json(path, _SelectionFile).selection
 
     def read_active_network(self) -> Network:
@@ -65,7 +65,7 @@ class DeploymentCatalog:
         selection = self.read_selection(NodeId(Role.ROUTER, 0))
         return read_network(self.get_directory(selection.active_id))
 
-    def write_selection(self, node: NodeId, selection: Selection) -> None:
+    def write_selection(self, node: NodeId, selection: LoadedDeployments) -> None:
         """The selection is durable on return."""
         if selection != self.read_selection(node):
             with stage_files(self._directory) as staging_directory:
@@ -100,7 +100,7 @@ class DeploymentCatalog:
         manifest_paths = sorted(self._directory.glob(f"*/{MANIFEST_NAME}"))
         return [self._first_directory, *(path.parent for path in manifest_paths)]
 
-    def read_router_config(self, site: int, selection: Selection) -> RouterConfig:
+    def read_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
         config = read_router_config(self.get_directory(selection.active_id), site)
         if not selection.other_id:
             return config

@@ -15,7 +15,7 @@ from geltrun.lab.simulation.environment import Environment, WriteOutcome
 from geltrun.model import events
 from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentKey, IntentKind, Version
-from geltrun.model.migration import Selection, Step
+from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.shares import ShareMode
@@ -134,7 +134,7 @@ def test_machine_restored_from_before_a_migration_catches_up(cluster, has_store)
     migrate_cluster(cluster)
     restart_routers(cluster, backup)
     cluster.run_until_recovered(2)
-    assert {state.selection for state in list_states(cluster)} == {Selection("reversed")}
+    assert {state.selection for state in list_states(cluster)} == {LoadedDeployments("reversed")}
 
 
 def test_router_without_the_later_deployment_admits_nothing_until_it_loads(cluster, monkeypatch):
@@ -204,7 +204,7 @@ def race_commit_with_finish(cluster):
 
 def test_later_ballot_fences_a_racing_commit(cluster):
     assert "a later command has taken over" in race_commit_with_finish(cluster)
-    assert {state.selection for state in list_states(cluster)} == {Selection("contended")}
+    assert {state.selection for state in list_states(cluster)} == {LoadedDeployments("contended")}
 
 
 def test_race_overloads_a_link_without_ballots(cluster, monkeypatch):
@@ -418,7 +418,7 @@ def test_migration_skips_only_a_router_that_is_drained_and_switched_off(cluster)
     migrate_cluster(cluster)
     cluster.start_router(5)
     cluster.run_until_recovered(2)
-    assert {state.selection for state in list_states(cluster)} == {Selection("reversed")}
+    assert {state.selection for state in list_states(cluster)} == {LoadedDeployments("reversed")}
 
 
 def test_shares_become_static_while_a_router_is_down_and_it_follows_on_its_return(cluster):

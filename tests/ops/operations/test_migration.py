@@ -12,7 +12,7 @@ from geltrun.model.events import MigrationStepApplied
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.migration import (
-    Selection,
+    LoadedDeployments,
     Step,
     check_compatible,
     extend_slices,
@@ -79,10 +79,10 @@ def test_command_that_no_router_stores_is_found_lost(monkeypatch):
 @pytest.mark.parametrize(
     ("selection", "step"),
     [
-        (Selection("old"), Step.COMMIT),
-        (Selection("old", "new", is_prepared=True), Step.FINISH),
-        (Selection("old", "third", is_prepared=True), Step.PREPARE),
-        (Selection("old", "new"), Step.COMMIT),
+        (LoadedDeployments("old"), Step.COMMIT),
+        (LoadedDeployments("old", "new", is_prepared=True), Step.FINISH),
+        (LoadedDeployments("old", "third", is_prepared=True), Step.PREPARE),
+        (LoadedDeployments("old", "new"), Step.COMMIT),
     ],
 )
 def test_router_refuses_a_step_out_of_order(selection, step):
@@ -99,7 +99,7 @@ def test_fence_is_refused_if_the_router_migrates_during_its_write():
         config.deployment_id, 0, headend=2, election_id=7, previous_election_id=0, request_id=1
     )
     pending = router.begin_request(fence, 1.0)
-    selections = (Selection("new", config.deployment_id),)
+    selections = (LoadedDeployments("new", config.deployment_id),)
     router.receive_advertisements([IntentRecord(DEPLOYMENT_KEY, Version(), False, selections)], 2.0)
     reply = router.finish_request(pending, True, 3.0)
     assert (reply.refusal, reply.routing) == (Refusal.FOREIGN, None)

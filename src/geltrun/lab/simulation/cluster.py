@@ -25,7 +25,7 @@ from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import EventSink, FaultChanged
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
@@ -209,7 +209,7 @@ class SimulatedCluster:
             return router_core.build_initial_record(deployment.build_router_config(node.index))
         return b""  # a controller has no store
 
-    def load_router_config(self, site: int, selection: Selection) -> RouterConfig:
+    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
         """A cluster with several deployments overrides this."""
         return refuse_migration(selection)
 

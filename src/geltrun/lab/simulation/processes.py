@@ -29,7 +29,7 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
@@ -63,7 +63,7 @@ class ProcessHost(Protocol):
 
     def create_nonce(self, node: NodeId) -> int: ...
 
-    def load_router_config(self, site: int, selection: Selection) -> RouterConfig: ...
+    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig: ...
 
     def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None: ...
 

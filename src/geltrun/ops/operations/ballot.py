@@ -19,7 +19,7 @@ from geltrun.model.intent import (
     OperationalState,
     Version,
 )
-from geltrun.model.migration import Selection, Step
+from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.ops.operations.commands import (
     Command,
     Round,
@@ -41,7 +41,7 @@ class Ballot:
         self._can_skip_drained_sites = can_skip_drained_sites
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
-        self.selections: tuple[Selection, ...] = ()  # by slice
+        self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
 
     def read_states(self) -> Command[None]:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
@@ -56,7 +56,7 @@ class Ballot:
         self._read_values()
         yield from self.write_step(self.selections)
 
-    def write_step(self, selections: tuple[Selection, ...]) -> Command[None]:
+    def write_step(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
         self._version = self._version._replace(step=self._version.step + 1)
         record = IntentRecord(DEPLOYMENT_KEY, self._version, selections=selections)
@@ -164,7 +164,7 @@ def apply_migration_step(
             yield from _write_selections(ballot, {index: selection})
 
 
-def _write_selections(ballot: Ballot, changes: Mapping[int, Selection]) -> Command[None]:
+def _write_selections(ballot: Ballot, changes: Mapping[int, LoadedDeployments]) -> Command[None]:
     selections = tuple(changes.get(*entry) for entry in enumerate(ballot.selections))
     yield from ballot.write_step(selections)
 

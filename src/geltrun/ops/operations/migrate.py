@@ -6,7 +6,7 @@ from collections.abc import Collection, Mapping
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
 from geltrun.model.messages import ControllerState
-from geltrun.model.migration import Selection, Step, check_compatible
+from geltrun.model.migration import LoadedDeployments, Step, check_compatible
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
 from geltrun.ops.operations.ballot import (
@@ -139,5 +139,5 @@ class Migration:
         for site, slice_index in enumerate(self._all_slices):
             node, selection = NodeId(Role.ROUTER, site), self._ballot.selections[slice_index]
             if site >= len(self._common_slices):
-                selection = Selection(selection.active_id)
+                selection = LoadedDeployments(selection.active_id)
             catalog.write_selection(node, selection)

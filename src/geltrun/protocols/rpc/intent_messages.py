@@ -5,7 +5,7 @@ from collections.abc import Iterable
 from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.messages import Advertisement
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.shares import ShareMode
 from geltrun.protocols.rpc.generated import control_pb2
 
@@ -40,7 +40,7 @@ def _decode_record(message: control_pb2.IntentRecord) -> IntentRecord:
         Version(message.sequence, message.nonce, message.step),
         message.is_set,
         tuple(
-            Selection(each.active_id, each.other_id, each.is_prepared)
+            LoadedDeployments(each.active_id, each.other_id, each.is_prepared)
             for each in message.selections
         ),
         ShareMode(message.share_mode or ShareMode.STATIC),

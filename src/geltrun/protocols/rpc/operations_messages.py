@@ -2,7 +2,7 @@
 
 from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentWrite, OperationalState
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.shares import ShareMode
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
@@ -42,7 +42,9 @@ def encode_operational_state(state: OperationalState) -> operations_pb2.Operatio
 
 def decode_operational_state(message: operations_pb2.OperationalState) -> OperationalState:
     return OperationalState(
-        Selection(message.active_deployment_id, message.other_deployment_id, message.is_prepared),
+        LoadedDeployments(
+            message.active_deployment_id, message.other_deployment_id, message.is_prepared
+        ),
         message.has_foreign_lease,
         frozenset(message.avoided_links),
         frozenset(message.transit_sites),

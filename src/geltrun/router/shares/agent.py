@@ -15,7 +15,7 @@ from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import SHARE_MODE_KEY
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Advertisement, LoanRevocation
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
     Envelope,
@@ -42,7 +42,7 @@ MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
 
 class ShareInputs(NamedTuple):
     config: RouterConfig
-    selections: tuple[Selection, ...]
+    selections: tuple[LoadedDeployments, ...]
     link_state: LinkState
     mode: ShareMode
     mode_record: Advertisement | None  # None if no operator has selected a mode

@@ -10,7 +10,7 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.link_state import LinkState
-from geltrun.model.migration import Selection
+from geltrun.model.migration import LoadedDeployments
 from geltrun.model.topology import Topology
 from geltrun.router import migration
 from geltrun.router.liveness import MAX_HOLD_TIME_S
@@ -40,7 +40,9 @@ class ShareConfig:
     keeps_shares: bool = False  # it is in a migration that changes no provisioned share
 
     @classmethod
-    def from_config(cls, config: RouterConfig, selections: Sequence[Selection]) -> "ShareConfig":
+    def from_config(
+        cls, config: RouterConfig, selections: Sequence[LoadedDeployments]
+    ) -> "ShareConfig":
         network = migration.build_forwarding_config(config).network
         arc_count = network.topology.arc_count
         own_share = resize_with_zeros(migration.compute_usable_share(config), arc_count)
