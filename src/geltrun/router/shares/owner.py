@@ -74,7 +74,9 @@ class ShareOwner:
         is_lending = (lease_end_s - timing.min_lease_s > now_s) & (lease_end_s > revoked_until_s)
         if not (self._is_settled and is_lending.all()):
             self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
-        first_end_s = float(lease_end_s[is_lending].min(initial=math.inf))
+        # Late acknowledgments would otherwise shorten, and so multiply, grants that hold no loan.
+        has_lent = (self._target < self._min_share - 1e-9).any(axis=1)
+        first_end_s = float(lease_end_s[is_lending & has_lent].min(initial=math.inf))
         reservations.issue_grant(self._target, first_end_s, now_s)
         changes_at_s = reservations.find_next_change(now_s)
         self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s, isolated_at_s)
