@@ -99,8 +99,10 @@ class ShareOwner:
         reserved = self.reservations.compute_reservations(time_s)
         if np.isinf(total := reserved.sum(axis=0)).any():
             return self._max_share, True
-        # Only the loans that a migration has ended can exceed the capacity.
-        np.minimum(reserved, self._max_share, out=reserved, where=total > 1 + SUM_TOLERANCE)
+        if (is_overbooked := total > 1 + SUM_TOLERANCE).any():
+            # After a migration, the excess is loans that its last step has ended.
+            is_overbooked &= (self._min_share == self._max_share).all(axis=0)
+            np.minimum(reserved, self._max_share, out=reserved, where=is_overbooked)
         return reserved, False
 
     def _load_config(self, config: ShareConfig) -> None:
