@@ -78,6 +78,8 @@ class CheckedCluster(SimulatedCluster):
         self.history: list[tuple[float, str, events.Event]] = []  # (true time, writer, event)
         self._notes: list[tuple[float, str]] = []
         self.event_count = 0
+        self.revoked_sites: set[int] = set()  # since their last plan
+        self.clock_correction_count = 0  # by more than the tolerated error
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
@@ -228,6 +230,10 @@ class CheckedCluster(SimulatedCluster):
                 if event.kind is FaultKind.LINK_DOWN:
                     self._failed_at_s[event.target] = self.scheduler.now_s
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
+            case events.RoutersRevoked():
+                self.revoked_sites.update(event.sites)
+            case events.ClockStepped():
+                self.clock_correction_count += abs(event.step_s) > self.settings.clock_error_s
             case events.RouterStarted() | events.PlanAccepted() | events.FenceAccepted():
                 self._check_router_event(NodeId.from_name(writer), event)
 
@@ -254,6 +260,7 @@ class CheckedCluster(SimulatedCluster):
             is_lease_valid = event.safe_at_s == safe_at_s and event.cycle <= self.get_cycle()
             self._check_invariant(is_lease_valid, "lease", *details)
             facts.accepted_version = event.version
+            self.revoked_sites.discard(node.index)
             self._accepted_plans[node.index].append(event)
             self._plan_facts[node.index, event.election_id, event.version] = facts
 

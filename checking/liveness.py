@@ -5,8 +5,9 @@ takeover    Within 10 s, those plans are from an instance that still reaches the
             A second instance that the inventory does not list has one cycle more.
 continuity  No controller's fault and no step of a wall clock makes a router stop admitting traffic.
 stability   While no fault starts or ends, a router changes from one instance to another only once.
+floor       Within 5 s, no router of a connected network is left on the floor of its shares.
 resumption  Without controllers, a router that restarts with its disk admits traffic within 5 s, if
-            it is connected to all of its neighbours but one.
+            it is connected to all of its neighbours but one and no controller has revoked it.
 
 A router is *connected* to a neighbour if both run and a link between them is up and not damped.
 No deadline holds for one cycle after a lost or late message, write, read or solve. Nor does one
@@ -16,12 +17,15 @@ hold next to a wrong clock, unless some router there has right clocks at most of
 import math
 from collections import Counter, defaultdict
 
+import numpy as np
+
 from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
 from checking.random_environment import RandomEnvironment
 from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.session import MAX_RETRY_DELAY_S
 from geltrun.lab.simulation.flooding import PAUSE_DETECTION_DELAY_S
 from geltrun.lab.simulation.processes import ControllerProcess, RouterProcess
+from geltrun.model.shares import decode_granted_share
 
 PLAN_DEADLINE_S = 5.0
 TAKEOVER_DEADLINE_S = 10.0
@@ -68,6 +72,7 @@ class LivenessChecker:
                 routers = [cluster.routers[site] for site in sites if site in self._neighbours]
                 for router in routers:
                     self._check_admission(router)
+                    self._check_floor(router)
                 if now_s >= self._controller_deadline_s:
                     self._check_control(index, routers)
 
@@ -93,6 +98,7 @@ class LivenessChecker:
         router_states = {
             "routers": ((speakers, down_links, set(environment.full_disks)), PLAN_DEADLINE_S),
             "clocks": (list(map(self._has_right_clock, cluster.routers)), PLAN_DEADLINE_S),
+            "corrections": (cluster.clock_correction_count, PLAN_DEADLINE_S),
             "intent": (intent, PLAN_DEADLINE_S),
             "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + PAUSE_DETECTION_DELAY_S),
         }
@@ -126,6 +132,8 @@ class LivenessChecker:
 
     def _check_admission(self, router: RouterProcess) -> None:
         site, is_admitting = router.node.index, self._is_admitting(router)
+        if site in self._cluster.revoked_sites:
+            self._resumable_records.pop(site, None)
         if site in self._admitting_sites:
             self._check_router(is_admitting, "continuity", router)
         if self._resumable_records.get(site, b"") is router.machine.record and len(
@@ -136,6 +144,16 @@ class LivenessChecker:
             self._admitting_sites.add(site)
             if self._cluster.scheduler.now_s >= self._controller_deadline_s:
                 self._resumable_records[site] = router.machine.record
+
+    def _check_floor(self, router: RouterProcess) -> None:
+        """The arcs of a router that is down carry nothing, so they do not count."""
+        sites, topology = [router.node.index], self._cluster.scenario.topology
+        if units := router.core.shares.granted_units:
+            for site in sites:
+                sites.extend(set(self._neighbours[site]) - set(sites))
+            if len(sites) == len(self._neighbours) > 1:
+                share = decode_granted_share(units, topology.arc_count)
+                self._check_router(share[np.isin(topology.arc_tail, sites)].all(), "floor", router)
 
     def _check_control(self, index: int, routers: list[RouterProcess]) -> None:
         """``routers`` are those of the slice that run."""
