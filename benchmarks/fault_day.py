@@ -114,10 +114,17 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
     parser.add_argument("--seed", type=int, default=101)
     parser.add_argument("--cycles", type=int, default=288)
+    parser.add_argument(
+        "--constant-traffic",
+        action="store_true",
+        help="otherwise an event's figures include the loss at each cycle's change of traffic",
+    )
     Design.add_arguments(parser)
     arguments = parser.parse_args(argv)
     design = Design.from_arguments(arguments)
     scenario = build_workload(arguments.workload, arguments.seed, arguments.cycles)
+    if arguments.constant_traffic:
+        scenario.traffic.rate_gbps[:] = scenario.traffic.rate_gbps[0]
     day = FaultDay(scenario, arguments.seed)
     scenario = replace(scenario, faults=tuple(day.faults), controllers_per_slice=INSTANCE_COUNT)
     options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)

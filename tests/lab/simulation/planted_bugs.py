@@ -166,6 +166,10 @@ def report_foreign_lease_forever(monkeypatch):
     monkeypatch.setattr(Router, "get_operational_state", get_state_with_lease)
 
 
+def omit_loan_revocation(monkeypatch):
+    monkeypatch.setattr("geltrun.router.shares.agent.ShareAgent.take_revocations", lambda *_: [])
+
+
 def omit_quorum(monkeypatch):
     def find_any_stamp(election):
         return max(session.confirmed for session in election.sessions.values())

@@ -77,10 +77,14 @@ def test_a_pause_extends_no_repair_deadline_if_another_router_can_flood():
         cluster.run_until(15)
 
 
-def reboot_without_controller_and_one_neighbour():
-    cluster = start_cluster()
+def check_liveness(cluster):
     liveness = LivenessChecker(cluster, RandomEnvironment(random.Random(0), float, SETTINGS, {}))
     cluster.extra_checks.append(liveness.check_state)
+
+
+def reboot_without_controller_and_one_neighbour():
+    cluster = start_cluster()
+    check_liveness(cluster)
     cluster.stop_controller(cluster.controllers[0][0])
     cluster.stop_router(HUBS[0])
     cluster.run_until(50)
@@ -94,6 +98,21 @@ def test_a_router_that_waits_for_every_neighbour_violates_resumption(monkeypatch
     planted_bugs.wait_for_every_neighbour(monkeypatch)
     with pytest.raises(InvariantError, match=r"resumption violated at 55\.000"):
         reboot_without_controller_and_one_neighbour()
+
+
+def restart_without_share_messages():
+    cluster = start_cluster(DynamicShareCluster, SHARE_SETTINGS, has_share_agents=True)
+    check_liveness(cluster)
+    cluster.environment.draw_share_delays = lambda *_: ()
+    cluster.crash_process(cluster.routers[SITE])
+    cluster.run_until(19)
+
+
+def test_a_router_that_does_not_revoke_loans_violates_floor(monkeypatch):
+    restart_without_share_messages()
+    planted_bugs.omit_loan_revocation(monkeypatch)
+    with pytest.raises(InvariantError, match="floor violated"):
+        restart_without_share_messages()
 
 
 def migrate_without_paused_router():
