@@ -1,13 +1,16 @@
 # Journal
 
 Each entry records a decision, the options that were rejected, and the measurements behind it. An entry describes the code of its
-time, so its names and conclusions may be superseded. The [manual](../docs/README.md) describes the current version.
+time, and the [manual](../docs/README.md) describes the current version. An entry whose decision was reversed says so at its top, and in this list.
+
+Older entries use terms that have since been replaced. A *ledger* is a reservation table, a *wave* is a phase of a rollout, and *pooling* is a
+headend's refit. A *hedge* is headroom, and a path that is called a *standby* is a backup path.
 
 ## Shares and provisioning
 
 - [The share rule: logit claims over all walks](share-rule.md)
 - [Moving shares: relays, revisions and leases](share-transfer.md)
-- [Shares that change at run time](dynamic-shares.md)
+- [Shares that change at run time](dynamic-shares.md) (reversed)
 - [How much better can static shares be?](static-share-limits.md)
 - [Training the shares](share-training.md)
 - [The minimum share, and surges on a small network](minimum-share.md)
@@ -17,15 +20,16 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 ## Planner and headend
 
 - [Allowances and hedging](allowances-and-hedging.md)
-- [Dividing allowances on sampled demands](sampled-allowances.md)
-- [How a headend fits its policies](headend-fitting.md)
+- [Dividing allowances on sampled demands](sampled-allowances.md) (reversed except for safe plans)
+- [How a headend fits its policies](headend-fitting.md) (partly reversed)
 - [Backup paths, their allowances, and detours](backup-paths.md)
 - [A floor that evicts nobody](starvation-floor.md)
 - [The speed of a planning step and of a refit](planner-speed.md)
-- [The weights of the regularizer](regularizer.md)
+- [Faster planning and evaluation with equal results](speed-with-equal-results.md)
+- [The weights of the regularizer](regularizer.md) (partly reversed)
 - [Estimating demand from counters](counter-estimator.md)
-- [Traffic classes](traffic-classes.md)
-- [The scavenger class was a switch, and is now an experiment](scavenger-class.md)
+- [Traffic classes](traffic-classes.md) (partly reversed)
+- [The scavenger class was a switch, and is now an experiment](scavenger-class.md) (reversed)
 
 ## Solver
 
@@ -36,21 +40,21 @@ time, so its names and conclusions may be superseded. The [manual](../docs/READM
 
 ## Rollout and recovery
 
-- [The rollout protocol](rollout-protocol.md)
+- [The rollout protocol](rollout-protocol.md) (partly reversed)
 - [Continuing without a router or a controller](revocation-and-takeover.md)
-- [Checking the protocol by simulation](fault-simulation.md)
-- [Stores that are rolled back or cloned](rolled-back-stores.md)
+- [Checking the protocol by simulation](fault-simulation.md) (partly reversed)
+- [Stores that are rolled back or cloned](rolled-back-stores.md) (partly reversed)
 - [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md) (reversed for the store and the clock)
 - [Verifying a store after everything has rebooted](durable-write-marker.md)
 - [A clock that does not step](node-clock.md)
 - [A first start after cycle 0 has begun](late-first-start.md)
-- [Detecting a silent neighbour, and surviving the flood](failure-detection.md)
+- [Detecting a silent neighbour, and surviving the flood](failure-detection.md) (partly reversed)
 
 ## Operations
 
 - [One mechanism for drains, freezes and deployments](operator-intent.md)
 - [Moving a running cluster to a new deployment](migration.md)
-- [Authentication by default](authentication.md)
+- [Authentication by default](authentication.md) (partly reversed)
 - [Inspection and monitoring](inspection.md)
 - [One reading of the logs](reading-the-logs.md)
 - [A page that cannot mix two runs](web-page.md)

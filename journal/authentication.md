@@ -1,5 +1,7 @@
 # Authentication by default
 
+**Partly reversed.** A cluster without a key no longer accepts every caller: its nodes do not start.
+
 At 9beb04d a cluster without certificates accepted a plan from any local user, and a command run in
 another cluster's directory with the same ports drained the wrong site. Certificates alone do not
 prevent the second, because two clusters can share an authority.

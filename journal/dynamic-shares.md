@@ -1,5 +1,7 @@
 # Shares that change at run time
 
+**Reversed.** Shares now follow traffic. The routers compute them from their own readings, by [the share rule](share-rule.md), and [transfer them](share-transfer.md) without the controllers.
+
 ## The problem
 
 [Trained static shares](share-training.md) leave two cases near or below 95% of central: whole

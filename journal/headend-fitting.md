@@ -1,5 +1,7 @@
 # How a headend fits its policies
 
+**Partly reversed.** A refit no longer runs thirty rounds. It [ends as soon as the loads fit](planner-speed.md#the-headend), and after 22 rounds at most.
+
 ## The problem
 
 A router knows its true offered rates, and may use its allowance as it likes. That is a small

@@ -1,5 +1,7 @@
 # The weights of the regularizer
 
+**Partly reversed.** The default mode no longer solves the whole network. [The last section](#the-penalty-in-the-default-mode) has the penalty that replaced that solve.
+
 ## The problem
 
 The published design reports 14 times less excess traffic from a squared-utilization penalty. Our first

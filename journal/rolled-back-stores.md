@@ -1,5 +1,8 @@
 # Stores that are rolled back or cloned
 
+**Partly reversed.** A router now verifies its store by [a write marker](durable-write-marker.md), and its replies wait for two witnesses instead of one.
+A controller still stores no ledger, but can now [revoke](revocation-and-takeover.md) a router that is down.
+
 ## Problem
 
 The [fault simulation](fault-simulation.md) put a slice at 180% of its share with a router restored from a backup, and at

@@ -1,9 +1,9 @@
 # The rollout protocol
 
+**Partly reversed.** The stored ledger, the inode check and the smallest-member rule were [replaced](rolled-back-stores.md).
+
 The problem: keep a slice's allowances inside its share at every instant, with any message lost and any node stopped. Of the starting
 rules only the lease rule had been checked. Counterexamples are marked as found by reasoning or by the fault simulation.
-
-The stored ledger, the inode check and the smallest-member rule were [replaced later](rolled-back-stores.md).
 
 ## One bridge time per slice
 

@@ -1,5 +1,7 @@
 # Dividing allowances on sampled demands
 
+**Reversed** for controllers' plans, which now [follow traffic by replanning](planner-speed.md). Safe plans still use sampled allowances.
+
 ## The problem
 
 The loss breakdown puts 0.7 points at peak load, and 2.4 under overload, on `estimate` and `lag`: a share

@@ -1,5 +1,7 @@
 # The scavenger class was a switch, and is now an experiment
 
+**Reversed.** The switch was [removed](#removed-with-traffic-classes), and only an experiment remains.
+
 ## Problem
 
 Rate limits drop traffic at the headend even when the links behind them have room. On `backbone` at its peak

@@ -57,7 +57,7 @@ processors differ in speed by up to a factor of two.
 
 ## The third run, with dynamic shares
 
-It ran commit ab34d9f, and [scaling.md](../docs/benchmarks/scaling.md#growth-on-1000-machines) has its figures. Of two
+It ran commit ab34d9f. Of two
 rehearsals, 32 machines of 8 cores lacked CPU and collapsed; 125 machines of 7 cores were healthy and followed a step in
 demand in about 15 s.
 
@@ -69,3 +69,23 @@ The run has no report, and must be repeated. We made two mistakes:
   workers had finished one cycle of five when we released the machines, and the logs with them.
 
 A router's CPU time and memory are the only targets that the run measured.
+
+### Figures of the third run
+
+One run, [started from an inventory](../docs/guides/deployment.md) with mutual TLS: five cycles of 120 s in real time, with
+30 s rows and round trips of 90 ms. Each VM ran one router. 968 had one core, and 32 larger ones also ran a controller and
+a replayer. Traffic shifted between slices at 60 s, a group of 30 links was down from 155 to 275 s, and 250 machines were
+partitioned from about 308 to 428 s.
+
+| measure | result |
+| --- | --- |
+| delivered, of offered, by one `geltrun status` at 155 s | 99.6% of 2,581 Tbps |
+| worst link in that sample | 99.2% |
+| a router's peak memory: median, p99, largest | 80, 130, 134 MiB; 16 routers above 128 |
+| a router's CPU time in 600 s: median, largest | 33 s, 103 s |
+| largest controller | 735 MiB |
+| event logs | 6.4 GiB |
+
+**This run has no verdict on the promises, on throughput against central or on settling times.** `geltrun report` did not
+finish: without baselines a worker needed 8.8 GiB, and 170 s for the first cycle. The nodes also started late, so cycle 0
+began at the floor shares and delivered 11% at 12 s.

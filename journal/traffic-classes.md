@@ -1,5 +1,8 @@
 # Traffic classes
 
+**Partly reversed.** Priority across slices is no longer strict, because one slice could then take another's capacity.
+It now comes from [provisioning](../docs/design/provisioning.md#training-the-shares). Priority inside a slice is unchanged.
+
 ## Problem
 
 A headend limited requests and backups alike. The goal was three classes with strict priority across slices:
