@@ -249,6 +249,23 @@ def test_cycle_latency_ends_at_the_last_acknowledgment(tmp_path):
     assert [(fault.target, fault.origin) for fault in report.faults] == [("slice 0", "inferred")]
 
 
+@pytest.mark.parametrize(
+    ("rollouts", "expected_count"),
+    [
+        pytest.param([(10, 10.2, (1, 2)), (10.2, 11, ())], 0, id="superseded"),
+        pytest.param([(10, 10.2, (1, 2)), (10.2, 11, (2,))], 1, id="successor lacks a router"),
+        pytest.param([(10, 10, (1, 2, 3)), (20, 21, ())], 1, id="planner failed"),
+        pytest.param([(10, 40, (2,)), (40, 70, (2,)), (70, 71, ())], 2, id="lasting delay"),
+    ],
+)
+def test_a_promptly_superseded_rollout_is_not_incomplete(tmp_path, rollouts, expected_count):
+    run = RecordedRun(tmp_path, [[1, 1]])
+    for start_s, end_s, sites in rollouts:
+        event = events.RolloutFinished(end_s, 0, "telemetry", start_s, start_s, sites, {})
+        run.log_controller(1, event)
+    assert run.compute_report().incomplete_rollout_count == expected_count
+
+
 def test_the_trace_has_scenario_seconds_and_site_paths(tmp_path):
     run = RecordedRun(tmp_path, [[1, 1]] * 3, epoch_s=1000, cycle_s=10)
     run.change_table(1, 999, SAFE_TABLES[1])

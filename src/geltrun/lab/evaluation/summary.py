@@ -22,12 +22,13 @@ from geltrun.lab.verification.traffic import (
 )
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_NAMES, get_class_name
-from geltrun.model.events import PlanRefused
+from geltrun.model.events import PlanRefused, RolloutFinished
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.model.traffic import Demands
 from geltrun.ops.history.faults import FaultInterval
 from geltrun.ops.history.history import History
+from geltrun.ops.history.rollouts import count_incomplete_rollouts
 
 LISTED_ITEM_COUNT = 10
 
@@ -105,7 +106,7 @@ class RunSummary:
             log_gap_counts=self.checks.log_gap_counts,
             unknown_intervals=self.checks.unknown_intervals,
             refusal_counts=self._count_refusals(),
-            incomplete_rollout_count=sum(bool(rollout.silent_sites) for rollout in rollouts),
+            incomplete_rollout_count=self._count_incomplete_rollouts(),
             slowest_rollouts=slowest[:LISTED_ITEM_COUNT],
             cycles=cycles,
             slices=[
@@ -228,6 +229,13 @@ class RunSummary:
         )
         known_end_cycle = end_cycle if math.isfinite(end_cycle) else None
         return schema.ObservedFault(fault.kind, target, start_cycle, known_end_cycle, fault.origin)
+
+    def _count_incomplete_rollouts(self) -> int:
+        history, cycle_s = self.history, self.history.manifest.settings.cycle_s
+        logs = map(history.logs.get_controller_log, range(history.network.slice_count))
+        return sum(
+            count_incomplete_rollouts(log.select_events(RolloutFinished), cycle_s) for log in logs
+        )
 
     def _count_refusals(self) -> dict[str, int]:
         logs = self.history.logs.by_writer.values()

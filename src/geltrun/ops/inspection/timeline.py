@@ -15,10 +15,9 @@ from geltrun.model.node import NodeId, Role
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent
+from geltrun.ops.history.rollouts import list_overdue_series
 from geltrun.ops.inspection.recording import Recording
 
-# A newer plan often replaces a rollout in progress, so a shorter delay is no fault.
-MAX_ROLLOUT_CYCLES = 0.5
 # A router gets its first grants within this time of its start or of a change of share mode.
 FIRST_GRANT_TIMEOUT_S = 30.0
 
@@ -149,22 +148,9 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
             )
         for start_s, end_s in _list_grant_lapses(history, site):
             yield build_interval("grants_lapsed", "no current grant", start_s, end_s), site
-        for start_s, end_s in _list_unacknowledged_periods(rollouts, site):
-            if end_s - start_s > MAX_ROLLOUT_CYCLES * history.manifest.settings.cycle_s:
-                detail = "plan not acknowledged"
-                yield build_interval("rollout_incomplete", detail, start_s, end_s), site
-
-
-def _list_unacknowledged_periods(
-    rollouts: Iterable[events.RolloutFinished], site: int
-) -> Iterator[tuple[float, float]]:
-    """Yield the start and end of each series of ``rollouts`` that ``site`` did not complete."""
-    for is_incomplete, group in itertools.groupby(
-        rollouts, lambda rollout: site in rollout.unacknowledged_sites
-    ):
-        if is_incomplete:
-            series = list(group)
-            yield series[0].planned_at_s, series[-1].time_s
+        for series in list_overdue_series(rollouts, site, history.manifest.settings.cycle_s):
+            times_s = series[0].planned_at_s, series[-1].time_s
+            yield build_interval("rollout_incomplete", "plan not acknowledged", *times_s), site
 
 
 def _list_grant_lapses(history: History, site: int) -> Iterator[tuple[float, float]]:
