@@ -6,7 +6,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from geltrun.controller.scheduler import SECOND_READ_TIMEOUT_S, PlanningScheduler
+from geltrun.controller.scheduler import PlanningScheduler
 from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.te.planner import Planner
@@ -82,7 +82,7 @@ def test_a_cycle_is_planned_from_its_first_read_if_that_shows_a_loss():
 def test_a_cycle_is_otherwise_planned_from_its_second_read_or_after_a_timeout():
     scheduler = start_scheduler()
     set_rates(scheduler, 2, 10, 300)
-    assert scheduler.get_start_time(300) == 300 + SECOND_READ_TIMEOUT_S
+    assert scheduler.get_start_time(300) == 311
     set_rates(scheduler, 2, 10, 310)
     job = start_job(scheduler, 310)
     assert (job.trigger, job.triggered_at_s, job.cycle) == ("telemetry", 310, 1)

@@ -33,7 +33,7 @@ from geltrun.te.replan_gain import InstalledRoutings
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 from geltrun.te.traffic_change import has_traffic_changed
 
-# How long after a cycle's start a replan waits for that cycle's telemetry.
+# How long a plan waits for a read that is due.
 TELEMETRY_WAIT_S = 1.0
 MAX_PAUSE_S = 2.0
 # In scenario seconds: how long both phases of a share transfer take over wide-area delays, and how
@@ -47,8 +47,7 @@ REPLAN_COST_S = 0.015
 FAILURE_REPLAN_COST_S = 0.001  # for one cycle after a failure
 RECENT_PLAN_COUNT = 3
 # If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
-# plan of its own. It waits at most this many scenario seconds, and this fraction of the cycle.
-SECOND_READ_TIMEOUT_S = 1.2 * MIN_READ_INTERVAL_S
+# plan of its own. It does so only if that read is overdue within this fraction of the cycle.
 MAX_DEFERRED_FRACTION = 0.1
 
 
@@ -87,7 +86,7 @@ class PlanningScheduler:
         self._record_change("demand", now_s)
         if estimate.cycle != self._inputs.cycle:
             self._inputs = replace(self._inputs, cycle=estimate.cycle)
-            self._request_job("telemetry", now_s, SECOND_READ_TIMEOUT_S * self._can_defer(now_s))
+            self._request_job("telemetry", now_s, self._compute_deferral(now_s))
         elif "telemetry" in self._requests and self._requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = _Request(now_s, now_s)
 
@@ -210,14 +209,15 @@ class PlanningScheduler:
         added_gbps = self._compute_added_budget()
         return self._installed.estimate_gain(matrix_gbps, self._compute_capacity(), added_gbps)
 
-    def _can_defer(self, now_s: float) -> bool:
-        """Return whether the plan of the new cycle can wait for its second read."""
+    def _compute_deferral(self, now_s: float) -> float:
+        """Return the scenario seconds that the new cycle's plan may wait for the second read."""
         settings, cycle, result = self._settings, self._inputs.cycle, self._result
         if result is None or not result.routings or result.inputs.cycle != cycle - 1:
-            return False
+            return 0.0
         latest_s = settings.get_cycle_start(cycle) + MAX_DEFERRED_FRACTION * settings.cycle_s
-        due_at_s = now_s + SECOND_READ_TIMEOUT_S * settings.reaction_scale
-        return due_at_s <= min(latest_s, self._replan_at_s)
+        delay_s = MIN_READ_INTERVAL_S + TELEMETRY_WAIT_S / settings.reaction_scale
+        due_at_s = now_s + delay_s * settings.reaction_scale
+        return delay_s if due_at_s <= min(latest_s, self._replan_at_s) else 0.0
 
     def _compute_added_budget(self) -> float:
         return float(np.maximum(self._share - self._planned_share, 0.0) @ self._capacity_gbps)

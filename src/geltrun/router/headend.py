@@ -1,7 +1,7 @@
 """The headend's local step: fit its policies to its budget and to the traffic that it is offered.
 
-One function covers shrinking, the bridge, local repair, pooling and spill-over. It changes weights
-and rate limits only; the paths are always the controller's.
+One function covers a smaller allowance, the bridge, local repair and bursts. It changes weights and
+rate limits only; the paths are always the controller's.
 """
 
 from dataclasses import dataclass, replace
