@@ -156,6 +156,12 @@ class RouterRuntime:
             self._reschedule_timers()
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
+        confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
+        is_hello = not (update.advertisements or update.needs_confirmation)
+        if is_hello and update.witnessed_sequence == confirmed_sequence:
+            # Nothing waits for it, so the next poll publishes any consequence.
+            self._synchronizer.record_update(neighbour, update, node_clock.read_time())
+            return
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
         if update.advertisements:
