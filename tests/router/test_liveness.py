@@ -6,6 +6,7 @@ from geltrun.router.liveness import (
     INITIAL_HOLD_TIME_S,
     LOCAL_HELLO_INTERVAL_S,
     MAX_HOLD_TIME_S,
+    OVERLOADED_HELLO_INTERVAL_S,
     PAUSE_DETECTION_DELAY_S,
     Liveness,
 )
@@ -79,3 +80,21 @@ def test_a_slow_neighbour_or_a_restarting_process_does_not_expire():
     send_hellos(liveness, [HELLO_INTERVAL_S] * 200)
     liveness.count_streams(outbound_change=-1)
     assert measure_hold_time(liveness) == HOLD_TIME_S
+
+
+def test_an_overload_slows_the_hellos_of_both_ends_and_expires_neither():
+    ends = [connect_neighbour(HELLO_INTERVAL_S) for _ in range(2)]
+    send_at_s, sent_times_s = [0.0, 0.0], ([], [])
+    for now_s in (step / 20 for step in range(20 * 140)):
+        ends[0].is_overloaded = 60 <= now_s < 80
+        for index, (sender, receiver) in enumerate([ends, ends[::-1]]):
+            if now_s >= send_at_s[index] - 1e-9:
+                send_at_s[index] = now_s + sender.get_hello_interval()
+                receiver.record_message(now_s, sender.is_overloaded)
+                sent_times_s[index].append(now_s)
+            receiver.advance(0.05, now_s)
+            assert receiver.is_alive, now_s
+    for liveness, times_s in zip(ends, sent_times_s, strict=True):
+        assert sum(61 <= each < 79 for each in times_s) == 18 / OVERLOADED_HELLO_INTERVAL_S
+        liveness.advance(PAUSE_DETECTION_DELAY_S, 140.0)
+        assert not liveness.is_alive

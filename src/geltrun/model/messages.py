@@ -64,6 +64,7 @@ class LinkStateUpdate:
     needs_confirmation: bool = False  # the sender waits for an update in return
     clock_s: float = 0.0  # the sender's
     is_clock_provisional: bool = False  # see ``model.clock``
+    is_overloaded: bool = False  # the sender sends, and asks for, fewer hellos
 
     @property
     def is_synchronized(self) -> bool:

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import suppress
+from dataclasses import replace
 
 import grpc
 
@@ -96,11 +97,13 @@ class Adjacency:
             while True:
                 self._advertisements_changed.clear()
                 advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
-                yield self._synchronizer.build_update(
+                update = self._synchronizer.build_update(
                     self._neighbour, node_clock.read_time(), advertisements.values()
                 )
+                hello_interval_s = self.liveness.get_hello_interval()
+                yield replace(update, is_overloaded=self.liveness.is_overloaded)
                 with suppress(TimeoutError):
-                    async with asyncio.timeout(self.liveness.hello_interval_s):
+                    async with asyncio.timeout(hello_interval_s):
                         await self._advertisements_changed.wait()
         finally:
             self.liveness.count_streams(outbound_change=-1)

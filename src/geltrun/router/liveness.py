@@ -5,6 +5,9 @@ router's own stall expires no neighbour.
 
 A paused router still forwards traffic, but floods no failure. Its neighbours must therefore take
 its links down within the one second for which a failure may overload a bundle.
+
+While either end is short of CPU time, both send fewer hellos. Queued hellos would delay link state,
+and each false timeout costs every router a repair. See journal/scarce-cpu.md.
 """
 
 import math
@@ -13,6 +16,7 @@ HELLO_INTERVAL_S = 0.2
 # Routers on one host share its CPUs, and a hello costs 0.6 ms. In a larger network they send none.
 LOCAL_HELLO_INTERVAL_S = 1.0
 MAX_LOCAL_HELLO_ARCS = 500
+OVERLOADED_HELLO_INTERVAL_S = 2.0
 # The links to a neighbour are down after this many hello intervals without a message.
 DETECTION_MULTIPLIER = 3
 POLLS_PER_HELLO = 2
@@ -33,12 +37,17 @@ class Liveness:
         self.hello_interval_s = math.inf  # without hellos, open streams are enough
         self.heard_at_s = -math.inf  # node clock at the last evidence that it was alive
         self._inbound_count = self._outbound_count = 0
-        self._expects_hellos = False
+        self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
 
     @property
     def is_alive(self) -> bool:
         return self._silence_s < self._hold_time_s
+
+    def get_hello_interval(self) -> float:
+        """Return the interval after an update that states the current ``is_overloaded``."""
+        is_slow = self.is_overloaded or self._is_neighbour_overloaded
+        return max(self.hello_interval_s, OVERLOADED_HELLO_INTERVAL_S * is_slow)
 
     def count_streams(self, inbound_change: int = 0, outbound_change: int = 0) -> None:
         if self._is_connected() and self.is_alive:
@@ -51,10 +60,11 @@ class Liveness:
         if inbound_change + outbound_change > 0 and self._is_connected():
             self._silence_s, self._hold_time_s = 0.0, HOLD_TIME_S
 
-    def record_message(self, now_s: float) -> None:
+    def record_message(self, now_s: float, is_neighbour_overloaded: bool = False) -> None:
+        self._is_neighbour_overloaded = is_neighbour_overloaded
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s < math.inf
         if self._is_connected() and self._expects_hellos:
-            min_hold_time_s = DETECTION_MULTIPLIER * self.hello_interval_s
+            min_hold_time_s = DETECTION_MULTIPLIER * self.get_hello_interval()
             hold_time_s = max(
                 min_hold_time_s, HOLD_TIME_DECAY * self._hold_time_s, 2 * self._silence_s
             )

@@ -262,12 +262,15 @@ class RouterRuntime:
     def _poll_neighbours(self, now_s: float) -> float:
         """Return the time until the next poll."""
         intervals_s = (
-            each.liveness.hello_interval_s / POLLS_PER_HELLO for each in self.adjacencies.values()
+            each.liveness.get_hello_interval() / POLLS_PER_HELLO
+            for each in self.adjacencies.values()
         )
         interval_s = min([MAX_READING_INTERVAL_S, *intervals_s])
         previous_s, self._polled_at_s = self._polled_at_s, time.monotonic()
         for neighbour, adjacency in self.adjacencies.items():
-            if (liveness := adjacency.liveness).is_alive and now_s >= self._epoch_s:
+            liveness = adjacency.liveness
+            liveness.is_overloaded = self._overload.is_overloaded
+            if liveness.is_alive and now_s >= self._epoch_s:
                 liveness.advance(min(self._polled_at_s - previous_s, interval_s), now_s)
                 if not liveness.is_alive:
                     self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))

@@ -226,7 +226,7 @@ class ForwardingService:
         self, messages: AsyncIterator[forwarding_pb2.LinkStateUpdate], call: Call
     ) -> forwarding_pb2.StreamSummary:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
-            liveness.record_message(node_clock.read_time())
+            liveness.record_message(node_clock.read_time(), message.is_overloaded)
             self._runtime.receive_link_state(sender.index, decode_link_state(message))
 
         sender = await authorize_sender(self._context, call, self._neighbours)

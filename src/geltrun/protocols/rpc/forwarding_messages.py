@@ -77,6 +77,7 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
         needs_confirmation=update.needs_confirmation,
         clock_s=update.clock_s,
         is_clock_provisional=update.is_clock_provisional,
+        is_overloaded=update.is_overloaded,
     )
 
 
@@ -95,6 +96,7 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
         message.needs_confirmation,
         message.clock_s,
         message.is_clock_provisional,
+        message.is_overloaded,
     )
 
 
