@@ -40,3 +40,12 @@ the variance that it learns is the uncertainty that the planner hedges against. 
 the estimate plus two deviations for 96.2%, 92.3% and 95.2% of pairs, against 97.7% for a normal error.
 
 One update and estimate take 5 ms for 30,000 pairs and 33 ms for 250,000.
+
+## With a read every 10 s
+
+This reverses the learned gain. With 30 reads per cycle the noise does matter. On three slices of `heavy-drift-1.3` (seed 1), 1.13% of the traffic
+was lost. Without the reads' noise that was 0.98%, and without their bias too, 0.57%. No filter can remove the bias, so 0.15 points was the most to gain.
+
+The gain now falls to 0.1 while a source's rates are constant, and rises when its pairs change together or one innovation is an outlier.
+The mean error from noise fell from 2.2% to 1.3% on `peak`, and from 2.5% to 2.1% on `fluctuation`. The loss fell to 1.05%.
+`experiments.estimator_filters` now compares this gain with the fixed ones.
