@@ -167,7 +167,7 @@ def report_foreign_lease_forever(monkeypatch):
 
 
 def omit_loan_revocation(monkeypatch):
-    monkeypatch.setattr("geltrun.router.shares.agent.ShareAgent.take_revocations", lambda *_: [])
+    monkeypatch.setattr("geltrun.router.shares.agent.GRANT_TIMEOUT_S", math.inf)
 
 
 def omit_quorum(monkeypatch):
