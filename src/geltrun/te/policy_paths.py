@@ -114,9 +114,8 @@ def _compute_expected_flows(
     )
     shortest = paths.demand_offset.take(paths.path_demand)
     latency_ms = paths.sum_along_paths(finder.network.topology.arc_latency_ms)
-    detours = np.flatnonzero(
-        (flow_gbps > 0) & (latency_ms > max_stretch * latency_ms.take(shortest))
-    )
+    is_active = (flow_gbps > 0) & (allocation.traffic.resume_factor == 1).take(paths.path_demand)
+    detours = np.flatnonzero(is_active & (latency_ms > max_stretch * latency_ms.take(shortest)))
     targets = compile_paths(paths).gather_paths(
         np.array([0, len(detours)], np.int32), shortest[detours]
     )
