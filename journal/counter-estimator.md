@@ -48,4 +48,4 @@ was lost. Without the reads' noise that was 0.98%, and without their bias too, 0
 
 The gain now falls to 0.1 while a source's rates are constant, and rises when its pairs change together or one innovation is an outlier.
 The mean error from noise fell from 2.2% to 1.3% on `peak`, and from 2.5% to 2.1% on `fluctuation`. The loss fell to 1.05%.
-`experiments.estimator_filters` now compares this gain with the fixed ones.
+The fixed gains of `experiments.estimator_filters` have no effect on the compiled filter.
