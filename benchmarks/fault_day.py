@@ -2,16 +2,21 @@
 
 Each slice has two controller instances. A fault of a machine affects one to six nearby routers, a
 partition cuts off up to a tenth of the sites, and a controller's fault affects the active instance.
+The day is simulated in independent parts, because one simulation of the shares uses one core.
 """
 
 import argparse
+import json
 import random
+import statistics
 import tempfile
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import replace
+from dataclasses import asdict, dataclass, replace
 from pathlib import Path
 
+import msgspec
+from joblib import Parallel, delayed
 from tabulate import tabulate
 
 from benchmarks.designs import Design
@@ -22,9 +27,9 @@ from benchmarks.fault_events import (
     find_nearest_sites,
 )
 from benchmarks.faults import summarize_safety
-from benchmarks.workloads import WORKLOADS, build_workload
+from benchmarks.workloads import WORKLOADS, build_workload, select_cycles
+from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
-from geltrun.lab.evaluation.schema import Report
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, Scenario
 
@@ -35,12 +40,12 @@ MAX_DURATION_CYCLES = 6  # longer than a lease
 MIN_EVENT_SPACING_S = 20.0
 
 
-class FaultDay:
+class RandomFaults:
     """One fault starts in each cycle after the first."""
 
-    def __init__(self, scenario: Scenario, seed: int) -> None:
+    def __init__(self, scenario: Scenario) -> None:
         self._scenario = scenario
-        self._generator = random.Random(seed)
+        self._generator = random.Random(scenario.seed)
         self.faults: list[Fault] = []
         self._events: dict[float, tuple[str, str]] = {}  # the kind and phase, by time
         for cycle in range(1, scenario.cycle_count):
@@ -84,20 +89,52 @@ class FaultDay:
         return [replace(fault, target=target) for target in targets]
 
 
-def print_results(day: FaultDay, report: Report) -> None:
-    summary = {
-        "cycles": report.cycle_count,
-        "of the optimum": f"{report.throughput_vs_optimum:.2%}",
-    } | summarize_safety(report)
+@dataclass(frozen=True)
+class PartResult:
+    cycle_ratios: dict[int, float]  # of the optimum, by cycle of the day
+    events: list[tuple[str, str, NetworkEvent]]  # each with its kind and phase
+    safety: dict[str, str]
+
+
+def measure_part(
+    arguments: argparse.Namespace, first_cycle: int, deployment: Path, result_path: Path
+) -> None:
+    design = Design.from_arguments(arguments)
+    scenario = build_workload(arguments.workload, arguments.seed, arguments.cycles)
+    scenario = select_cycles(scenario, first_cycle, first_cycle + arguments.part_cycles)
+    if arguments.constant_traffic:
+        scenario.traffic.rate_gbps[:] = scenario.traffic.rate_gbps[0]
+    faults = RandomFaults(scenario)
+    scenario = replace(scenario, faults=tuple(faults.faults), controllers_per_slice=INSTANCE_COUNT)
+    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
+    with design.simulate_scenario(scenario, deployment) as directory:
+        report = compute_report(directory, write_trace=False, options=options)
+    result = PartResult(
+        {first_cycle + c.cycle: c.delivered_gbps / c.optimum_gbps for c in report.cycles},
+        [
+            (*faults.find_event(e.cycle, e.offset_s), replace(e, cycle=first_cycle + e.cycle))
+            for e in report.network_events
+        ],
+        summarize_safety(report),
+    )
+    result_path.write_text(json.dumps(asdict(result)))
+
+
+def print_results(parts: list[PartResult]) -> None:
     cases, cycle_events = defaultdict(list), defaultdict(list)
-    for event in report.network_events:
-        case = day.find_event(event.cycle, event.offset_s)
-        cases[case].append(event)
-        cycle_events[event.cycle].append(f"{' '.join(case)} at {event.offset_s:.0f} s")
-    ratios = sorted((c.delivered_gbps / c.optimum_gbps, c.cycle) for c in report.cycles)
+    for kind, phase, event in (each for part in parts for each in part.events):
+        cases[kind, phase].append(event)
+        cycle_events[event.cycle].append(f"{kind} {phase} at {event.offset_s:.0f} s")
+    ratios = {cycle: ratio for part in parts for cycle, ratio in part.cycle_ratios.items()}
+    summary = {
+        "cycles": len(ratios),
+        "mean, of the optimum": f"{statistics.mean(ratios.values()):.2%}",
+        "cycles below 98.5%": sum(ratio < 0.985 for ratio in ratios.values()),
+    }
+    safety = [{"first cycle": min(part.cycle_ratios)} | part.safety for part in parts]
     worst_cycles = [
-        {"cycle": cycle, "of the optimum": f"{ratio:.2%}", "events": ", ".join(cycle_events[cycle])}
-        for ratio, cycle in ratios[:5]
+        {"cycle": c, "of the optimum": f"{ratios[c]:.2%}", "events": ", ".join(cycle_events[c])}
+        for c in sorted(ratios, key=ratios.get)[:5]
     ]
     kinds = [
         describe_events(kind, phase, cases[kind, phase])
@@ -105,34 +142,40 @@ def print_results(day: FaultDay, report: Report) -> None:
         for phase in ("start", "end")
         if cases[kind, phase]
     ]
-    for rows in [summary], worst_cycles, kinds:
+    for rows in [summary], safety, worst_cycles, kinds:
         print(tabulate(rows, "keys", "github", disable_numparse=True), "\n")
 
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
-    parser.add_argument("--seed", type=int, default=101)
-    parser.add_argument("--cycles", type=int, default=288)
-    parser.add_argument(
-        "--constant-traffic",
-        action="store_true",
-        help="otherwise an event's figures include the loss at each cycle's change of traffic",
-    )
+    add = parser.add_argument
+    add("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
+    add("--seed", type=int, default=101)
+    add("--cycles", type=int, default=288)
+    add("--part-cycles", type=int, default=18, help="per simulation")
+    add("--parts", type=int, nargs="+", metavar="INDEX", help="simulate only these")
+    add("--results", type=Path, help="keep each part's result in this directory, and reuse it")
+    add("--constant-traffic", action="store_true", help="so that only faults cause a loss")
     Design.add_arguments(parser)
     arguments = parser.parse_args(argv)
-    design = Design.from_arguments(arguments)
-    scenario = build_workload(arguments.workload, arguments.seed, arguments.cycles)
-    if arguments.constant_traffic:
-        scenario.traffic.rate_gbps[:] = scenario.traffic.rate_gbps[0]
-    day = FaultDay(scenario, arguments.seed)
-    scenario = replace(scenario, faults=tuple(day.faults), controllers_per_slice=INSTANCE_COUNT)
-    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
+    first_cycles = range(0, arguments.cycles, arguments.part_cycles)
+    name = f"{arguments.workload}-{arguments.seed}"
     with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
-        deployment = Path(arguments.deployments or root, f"{arguments.workload}-{arguments.seed}")
-        design.provision_scenario(scenario, deployment)
-        with design.simulate_scenario(scenario, deployment) as directory:
-            print_results(day, compute_report(directory, write_trace=False, options=options))
+        deployment = Path(arguments.deployments or root, name)
+        result_directory = Path(arguments.results or root)
+        result_directory.mkdir(parents=True, exist_ok=True)
+        paths = {
+            cycle: result_directory / f"{name}-{cycle}.json"
+            for index, cycle in enumerate(first_cycles)
+            if not arguments.parts or index in arguments.parts
+        }
+        if missing_cycles := [cycle for cycle, path in paths.items() if not path.exists()]:
+            scenario = build_workload(arguments.workload, arguments.seed)
+            Design.from_arguments(arguments).provision_scenario(scenario, deployment)
+            Parallel(arguments.jobs, batch_size=1)(
+                delayed(measure_part)(arguments, c, deployment, paths[c]) for c in missing_cycles
+            )
+        print_results([msgspec.json.decode(p.read_text(), type=PartResult) for p in paths.values()])
 
 
 if __name__ == "__main__":
