@@ -33,7 +33,8 @@ from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.solver.throughput import maximize_throughput
 
 KINDS = "bundle", "group", "power-loss", "pause", "partition", "region-outage"
-FAILURES_PER_RUN = 5
+REGION_KINDS = KINDS[-2:]
+FAILURES_PER_RUN = 5  # a region's failure takes minutes to simulate, and has a run of its own
 
 
 @dataclass(frozen=True)
@@ -96,7 +97,7 @@ def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ..
         targets = bundles if kind == "bundle" else topology.group_links
         return sorted(targets.items(), key=lambda item: -link_gbps[list(item[1])].sum())
     site_gbps = np.bincount(topology.arc_tail, load_gbps, topology.site_count)
-    site_count = topology.site_count // 4 if kind in ("partition", "region-outage") else 1
+    site_count = topology.site_count // 4 if kind in REGION_KINDS else 1
     regions: dict[tuple[int, ...], str] = {}
     for site in np.argsort(-site_gbps):
         regions.setdefault(find_nearest_sites(topology, site, site_count), names[site])
@@ -110,10 +111,11 @@ def list_runs(arguments: argparse.Namespace) -> list[Run]:
     runs = []
     for workload, kind in itertools.product(arguments.workloads, arguments.kinds):
         targets = rank_targets(build_workload(workload, arguments.seed, 1), kind)[: arguments.count]
+        step = 1 if kind in REGION_KINDS else FAILURES_PER_RUN
         runs += [
-            Run(workload, arguments.seed, kind, state, dict(targets[i : i + FAILURES_PER_RUN]))
+            Run(workload, arguments.seed, kind, state, dict(targets[i : i + step]))
             for state in arguments.controllers
-            for i in range(0, len(targets), FAILURES_PER_RUN)
+            for i in range(0, len(targets), step)
         ]
     return runs
 
