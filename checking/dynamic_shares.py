@@ -28,7 +28,7 @@ from checking.relay_bugs import RELAY_BUGS
 from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.lab.simulation.share_network import ShareNetwork
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.link_state import select_own_links
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.shares import Envelope, RouterShares, ShareMode, decode_granted_share
@@ -81,9 +81,8 @@ class DynamicShareCluster(OperatedCluster):
                 total += allowance
                 if allowance.any():
                     share = decode_granted_share(core.shares.granted_units, len(total))
-                    share = (
-                        share if core.shares.granted_units else compute_usable_share(core.config)
-                    )
+                    if not core.shares.granted_units:
+                        share = resize_with_zeros(compute_usable_share(core.config), len(total))
                     held[router.slice_index] = np.maximum(held[router.slice_index], share)
             for name, used in ("capacity", total[arcs]), ("division", held.sum(axis=0)[arcs]):
                 self._check_invariant(used.max() <= 1 + TOLERANCE, name, site, used)

@@ -195,7 +195,7 @@ class CheckedCluster(SimulatedCluster):
         for synchronizer in (each.synchronizer for each in speakers.values()):
             stopped_sites = synchronizer.bundles.keys() - speakers.keys()
             links.update(synchronizer.blocked_links, *map(synchronizer.bundles.get, stopped_sites))
-        return frozenset(links)
+        return frozenset(links).intersection(range(self._topology.link_count))
 
     def _check_invariant(self, condition: bool, invariant: str, *details: object) -> None:
         if not condition:
@@ -376,6 +376,7 @@ def _compute_flow(policies: PolicyTable) -> FloatArray:
 @lru_cache(maxsize=4096)
 def _find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
     """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
+    down_links &= set(range(topology.link_count))  # A link that a migration adds stays down.
     is_live, sites = topology.compute_arc_capacity(down_links) > 0, [site]
     for each in sites:
         sites.extend(set(topology.arc_head[is_live & (topology.arc_tail == each)]) - set(sites))

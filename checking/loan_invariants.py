@@ -1,8 +1,9 @@
 """Routers without controllers on a sparse network, whose loans are checked after every event.
 
 A router *uses* an arc if it admits traffic and has a path to the arc's head over links that are
-up: physically, at both ends, and in its own link state. A break that neither end has detected can
-have delayed a revocation, so that link counts only from one flooding bound after its return.
+up: physically, at both ends, and in its own link state. The protocol assumes that a revocation
+floods within one second. So if a break that some end has not detected has blocked one, that link
+counts only from one second after its return.
 
 division     On each arc, the largest shares of each slice's users sum to at most 1.
 policer      An arc's policer passes the share of each of its users.
@@ -10,10 +11,10 @@ provisioned  Soon after a slice's share messages stop, its routers use at least 
              shares, and so do all routers on its arcs. No outage stops a router's grants to itself.
 grants       Once the faults have ended, every router soon holds a grant of every arc.
 
-Four cases are exempt from ``policer``. An owner that has restarted does not know its loans, so it
+Three cases are exempt from ``policer``. An owner that has restarted does not know its loans, so it
 need only pass the provisioned shares. So does the owner of a paused borrower, which cannot return
-its loan early. An owner that is catching up may have an old deployment. And for one flooding bound
-after a break that only one end has detected, an owner can be behind with a revocation.
+its loan early. An owner that is paused or catching up may have an old policer, until its
+neighbours take its links down or it has caught up.
 """
 
 import math
@@ -31,6 +32,7 @@ from geltrun.lab.simulation.flooding import LinkLayer
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.intent import SHARE_MODE_KEY
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_share
@@ -56,7 +58,6 @@ class SlowDetectionLinkLayer(LinkLayer):
         self.slow_probability = np.full(topology.site_count, generator.choice([0.0, 0.3, 0.6]))
         self._detected_at_s: dict[tuple[int, int], float] = {}  # by site and neighbour
         self._flooded_at_s: dict[tuple[int, int], float] = {}  # after an undetected break
-        self.flooded_at_s = 0.0  # after the last break that one end has not detected
 
     def find_flooded_arcs(self) -> BoolArray:
         flooded_at_s = np.array([self._flooded_at_s.get(ends, 0.0) for ends in self._arc_ends])
@@ -66,18 +67,20 @@ class SlowDetectionLinkLayer(LinkLayer):
         generator, was_up = self._generator, (site, neighbour) in self._adjacencies
         super()._update_adjacency(site, neighbour)
         now_s, directions = self._scheduler.now_s, [(site, neighbour), (neighbour, site)]
-        is_undetected = [self._detected_at_s.get(ends, 0.0) > now_s for ends in directions]
+        is_undetected = any(self._detected_at_s.get(ends, 0.0) > now_s for ends in directions)
         for ends in directions:
             if ends in self._adjacencies:
                 self._detected_at_s.pop(ends, None)
-                if any(is_undetected):
-                    self.flooded_at_s = now_s + FLOODING_BOUND_S
-                if all(is_undetected):
-                    self._flooded_at_s[ends] = self.flooded_at_s
+                if is_undetected and self._get_revocation(site) != self._get_revocation(neighbour):
+                    self._flooded_at_s[ends] = now_s + FLOODING_BOUND_S
             elif was_up and generator.random() < self.slow_probability[site]:
                 delay_s = MAX_HOLD_TIME_S * generator.choice([1.0, generator.random()])
                 self._detected_at_s[ends] = now_s + delay_s
                 self._scheduler.call_later(delay_s, partial(self._report_down_links, ends[0]))
+
+    def _get_revocation(self, site: int) -> tuple[object, ...]:
+        database = self.speakers[site].synchronizer.database
+        return database.revoked_until_s, database.advertisements.get(SHARE_MODE_KEY)
 
     def _report_down_links(self, site: int) -> None:
         down_links = []
@@ -149,7 +152,7 @@ class LoanCluster(SimulatedCluster):
         topology, site_slice = self.topology, self.deployment.network.site_slice
         is_up = self.link_layer.find_flooded_arcs()
         for router in self.routers.values():
-            is_up[topology.link_arcs[list(router.synchronizer.down_links)]] = False
+            is_up[topology.link_arcs[list(router.synchronizer.blocked_links)]] = False
         used, provisioned = np.zeros((2, topology.site_count, topology.arc_count))
         for site, router in self.routers.items():
             is_used = self._find_used_arcs(router, is_up)
@@ -163,7 +166,7 @@ class LoanCluster(SimulatedCluster):
         is_paused = np.isin(range(topology.site_count), list(self.link_layer.paused_at_s))
         is_paused |= self._inputs_changed_at_s == self.scheduler.now_s
         for site, owner in self.routers.items():
-            if owner.core.is_caught_up and self.link_layer.flooded_at_s <= self.scheduler.now_s:
+            if owner.core.is_caught_up and not owner.is_paused:
                 shares, limit = owner.core.shares, np.ones_like(used)
                 limit[:, topology.find_outgoing_arcs(site)] = shares.policer_share[site_slice]
                 is_exempt = is_paused[:, None] | shares.has_unknown_grants

@@ -60,6 +60,28 @@ def skip_rounds(claims: SliceClaims) -> SliceClaims:
     return replace(claims, round_index=index, price=price, publication_rounds=(index + 90,))
 
 
+def claim_constant_load(claims: SliceClaims) -> SliceClaims:
+    """150 Gbps exceeds a link of 100 Gbps at any price, but by too little to be implausible."""
+    return replace(claims, load_root=np.full_like(claims.load_root, np.sqrt(150)))
+
+
+def send_random_prices(claims: SliceClaims) -> SliceClaims:
+    """In most rounds no correct relay sends prices, so these are the only ones."""
+    price = np.random.default_rng(0).uniform(0, 600, claims.load_root.shape[1])
+    return replace(claims, price=price.astype(np.float32))
+
+
+def prolong_rounds(claims: SliceClaims) -> SliceClaims:
+    index = claims.round_index
+    load_root = claims.load_root * (1 + index % 2)
+    return replace(claims, load_root=load_root, publication_rounds=(index + 100,))
+
+
+def overflow_claims(update: RelayUpdate) -> RelayUpdate:
+    claim = None if update.claim is None else np.full_like(update.claim, 3e38)
+    return replace(update, claim=claim)
+
+
 RELAY_BUGS: dict[str, RelayBug] = {
     "sends no reports": drop_messages(RelayReport),
     "sends no updates": drop_messages(RelayUpdate),
@@ -80,4 +102,8 @@ RELAY_BUGS: dict[str, RelayBug] = {
         SliceClaims, lambda each: replace(each, price=each.price + 200)
     ),
     "skips rounds": change_messages(SliceClaims, skip_rounds),
+    "claims a constant load": change_messages(SliceClaims, claim_constant_load),
+    "sends random prices in every round": change_messages(SliceClaims, send_random_prices),
+    "keeps the rounds from ending": change_messages(SliceClaims, prolong_rounds),
+    "sends claims that overflow": change_messages(RelayUpdate, overflow_claims),
 }

@@ -140,7 +140,7 @@ def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     owner = copy.copy(state.owner)
     owner.reservations = copy.deepcopy(owner.reservations)
     update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(), 0, bug)
-    owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]))
+    owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]), clock_s)
     owner.issue_grant(VIEW, frozenset(), -math.inf, clock_s)
     return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, owner.build_grants()))
 

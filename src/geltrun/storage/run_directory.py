@@ -66,6 +66,11 @@ class RunDirectory:
         return RunDirectory(self.root / "reference")
 
     @property
+    def static_reference(self) -> "RunDirectory":
+        """Likewise, of the same run with static shares."""
+        return RunDirectory(self.reference.root / "static")
+
+    @property
     def manifest_path(self) -> Path:
         return self.root / "run.json"
 

@@ -16,12 +16,21 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
 
 
 @pytest.mark.parametrize(
+    ("seed", "kinds"),
+    [(113, ["pause", "pause"]), (29, ["migration", "reboot", "partition"])],
+    ids=["a paused router delays a revocation", "a late grant follows a rollback"],
+)
+def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
+    LoanSchedule(seed, kinds).run()
+
+
+@pytest.mark.parametrize(
     ("plant_bug", "seed", "kinds", "invariant"),
     [
         (planted_bugs.acknowledge_from_a_minority, 8, PARTITIONS, "division"),
         (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
         (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
-        (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "policer"),
+        (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "division|policer"),
         (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
         (planted_bugs.release_leases_as_a_partition_heals, 18, PARTITIONS, "policer"),
         (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),

@@ -12,7 +12,7 @@ from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.schema import UnknownInterval
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
-from geltrun.lab.verification.isolation import check_isolation
+from geltrun.lab.verification.isolation import References, check_isolation
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.lab.verification.traffic import (
     MIN_THROUGHPUT_VS_CENTRAL,
@@ -41,7 +41,7 @@ class Checks:
 
     @classmethod
     def from_cycles(
-        cls, history: History, reference: History | None, cycles: list[CycleSummary]
+        cls, history: History, references: References, cycles: list[CycleSummary]
     ) -> "Checks":
         logs = history.logs.by_writer.items()
         # The start of a cycle, before its rollout, says nothing about its throughput.
@@ -54,7 +54,7 @@ class Checks:
         return cls(
             cycles,
             {
-                "isolation": check_isolation(history, cycles, reference),
+                "isolation": check_isolation(history, cycles, references),
                 "durability": check_durability(history),
                 "overload": check_overload(cycles, end_s - start_s),
                 "fallback": check_fallback(history, cycles),

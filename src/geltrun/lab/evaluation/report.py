@@ -26,6 +26,7 @@ from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
 from geltrun.lab.evaluation.network_events import list_timeline_cycles, measure_events
 from geltrun.lab.evaluation.schema import Report
 from geltrun.lab.evaluation.summary import RunSummary
+from geltrun.lab.verification.isolation import References
 from geltrun.lab.verification.traffic import MIN_THROUGHPUT_VS_CENTRAL
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import Deployment, Network
@@ -105,8 +106,8 @@ def _build_report(
     scenario, history = evaluation.scenario, evaluation.read_history(run_directory)
     if (cycle_count := history.manifest.cycle_count) < 1:
         raise InputError("the run was stopped before the end of cycle 0")
-    reference = evaluation.read_reference(history)
     result = evaluation.evaluate_cycles(run_directory, history, range(cycle_count), write_trace)
+    references = evaluation.read_references(run_directory, history, result)
     cycles = list_cycles(history, result)
     if later := history.later_cycles:
         cycles += list_cycles(history, evaluation.evaluate_cycles(run_directory, history, later))
@@ -115,7 +116,7 @@ def _build_report(
     return RunSummary(
         evaluation.deployments[0].deployment_id,
         history,
-        Checks.from_cycles(history, reference, cycles),
+        Checks.from_cycles(history, references, cycles),
         result,
         measure_events(evaluation.build_environment(history), end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
@@ -136,8 +137,8 @@ def check_period(
             if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
         ]
         result = evaluation.evaluate_cycles(run_directory, history, cycles)
-        reference = evaluation.read_reference(history)
-        return Checks.from_cycles(history, reference, list_cycles(history, result))
+        references = evaluation.read_references(run_directory, history, result)
+        return Checks.from_cycles(history, references, list_cycles(history, result))
 
 
 def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks:
@@ -153,13 +154,13 @@ def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks
             worker_count=min(evaluation.worker_count, pair_cycles // WORKER_START_PAIR_CYCLES or 1),
         )
         history = replay.read_history(run_directory)
-        reference = replay.read_reference(history)
         result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
+        references = replay.read_references(run_directory, history, result)
         if solved_cycles := bound_central(history, result):
             solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
             result.cycles |= solved.cycles
             result.slice_central_gbps |= solved.slice_central_gbps
-        checks = Checks.from_cycles(history, reference, list_cycles(history, result))
+        checks = Checks.from_cycles(history, references, list_cycles(history, result))
     if len(solved_cycles) < history.complete_cycle_count:
         verdict = checks.promises["throughput"]
         detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"
@@ -242,7 +243,20 @@ class _Evaluation:
             self.networks, manifest, NodeLogs(by_writer), self.scenario.faults, read_at_s
         )
 
-    def read_reference(self, history: History) -> History | None:
+    def read_references(
+        self, run_directory: RunDirectory, history: History, result: RangeResult
+    ) -> References:
+        fault_free, static_gbps = self._read_fault_free(history), {}
+        if (directory := run_directory.static_reference).manifest_path.exists():
+            options = EvaluationOptions(has_baselines=False, has_statistics=False)
+            static_gbps = (
+                dataclasses.replace(self, options=options)
+                .evaluate_cycles(directory, self.read_history(directory), list(result.cycles))
+                .slice_delivered_gbps
+            )
+        return References(fault_free, result.slice_delivered_gbps, static_gbps)
+
+    def _read_fault_free(self, history: History) -> History | None:
         if (directory := self.options.reference) is None:
             return None
         if directory.deployment_directory.exists():

@@ -17,7 +17,7 @@ from geltrun.lab.simulation.share_timeline import ShareTimeline
 from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink
 from geltrun.model.node import Role
-from geltrun.model.scenario import Scenario
+from geltrun.model.scenario import SHARE_FAULTS, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.storage.event_log import EventLogWriter
@@ -50,15 +50,19 @@ def simulate_scenario(
     """Write the manifest and the logs. ``worker_count`` (default: all cores) changes no event.
 
     If the scenario has controller faults, ``with_reference`` also simulates it without them, into
-    ``run_directory.reference``, for the check of isolation.
+    ``run_directory.reference``, for the check of isolation. If it has share faults, it is also
+    simulated with static shares.
     """
-    runs = [(scenario, run_directory)]
+    runs = [(scenario, settings, run_directory)]
     other_faults = tuple(f for f in scenario.faults if f.kind.role is not Role.CONTROLLER)
     if with_reference and other_faults != scenario.faults:
-        runs.append((replace(scenario, faults=other_faults), run_directory.reference))
-    manifest = RunManifest(settings, cycle_count, is_simulated=True)
+        runs.append((replace(scenario, faults=other_faults), settings, run_directory.reference))
+    static = replace(settings, share_mode=ShareMode.STATIC)
+    if with_reference and static != settings and SHARE_FAULTS & {f.kind for f in other_faults}:
+        runs.append((scenario, static, run_directory.static_reference))
     jobs = []
-    for run_scenario, directory in runs:
+    for run_scenario, run_settings, directory in runs:
+        manifest = RunManifest(run_settings, cycle_count, is_simulated=True)
         directory.root.mkdir(parents=True, exist_ok=True)
         directory.write_manifest(manifest)
         for index in range(deployment.network.slice_count):
@@ -116,7 +120,8 @@ def _simulate_slice(job: _SliceJob, timeline: ShareTimeline, progress_path: Path
         faults.schedule_faults()
         cluster.start_nodes()
         for cycle in range(job.manifest.cycle_count):
-            cluster.replay_shares(timeline.wait_for_cycle(cycle))
+            if settings.share_mode is ShareMode.DYNAMIC:
+                cluster.replay_shares(timeline.wait_for_cycle(cycle))
             cluster.scheduler.run_until(settings.get_cycle_start(cycle + 1))
             progress_file.write(b".")
         faults.sync_logs()

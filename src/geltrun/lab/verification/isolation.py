@@ -1,23 +1,134 @@
-"""Promise 1: a controller's fault changes forwarding and delivered traffic only in its slice."""
+"""Promise 1: a fault of a slice's controller, or of its share protocol, hurts no other slice."""
 
 import bisect
-from collections.abc import Iterator, Sequence
+import itertools
+from collections.abc import Iterator, Mapping, Sequence
+from dataclasses import dataclass, field
+
+import numpy as np
 
 from geltrun.lab.verification.fallback import is_fallback
-from geltrun.lab.verification.traffic import CycleSummary
+from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE, CycleSummary, compute_ratio
 from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
-from geltrun.model.events import RolloutFinished
+from geltrun.model.arrays import FloatArray
+from geltrun.model.events import GrantsChanged, RolloutFinished
+from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, FaultKind
+from geltrun.model.shares import ShareMode
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import ForwardingState
 
 DAMAGE_TOLERANCE = 1e-9  # of offered traffic
+# Of what a slice delivers with static shares: beside a faulty slice, and in its own share outage.
+MIN_VS_STATIC = 0.98
+MIN_OUTAGE_VS_STATIC = 0.97
+# A lender renews its lease for 0.4 leases after its last grant.
+MAX_UNGRANTED_LEASES = 1.4
+
+
+@dataclass(frozen=True)
+class References:
+    """What other runs of the same scenario and deployment show."""
+
+    fault_free: History | None = None  # without the controller faults
+    # By cycle, then [slice]: in this run, and in one with static shares if there is one.
+    delivered_gbps: Mapping[int, FloatArray] = field(default_factory=dict)
+    static_gbps: Mapping[int, FloatArray] = field(default_factory=dict)
+
+
+NO_REFERENCES = References()
 
 
 def check_isolation(
-    history: History, cycles: Sequence[CycleSummary] = (), reference: History | None = None
+    history: History, cycles: Sequence[CycleSummary] = (), references: References = NO_REFERENCES
 ) -> Verdict:
-    """``reference`` is a run of the same scenario and deployment without the controller faults."""
+    verdicts = [
+        _check_controller_faults(history, cycles, references.fault_free),
+        _check_share_faults(history, cycles, references),
+    ]
+    for status in PromiseStatus.VIOLATED, PromiseStatus.HELD:
+        if details := [each.detail for each in verdicts if each.status is status]:
+            return Verdict(status, "; ".join(details))
+    return verdicts[0]
+
+
+def _check_share_faults(
+    history: History, cycles: Sequence[CycleSummary], references: References
+) -> Verdict:
+    settings, faults = history.manifest.settings, history.faults
+    cycles = [
+        each
+        for each in cycles
+        if any(
+            fault.compute_overlap(*map(settings.get_cycle_start, (each.cycle, each.cycle + 1))) > 0
+            for fault in faults
+            if fault.kind in SHARE_FAULTS
+        )
+    ]
+    if not cycles or settings.share_mode is ShareMode.STATIC:
+        return Verdict(PromiseStatus.NOT_EXERCISED, "no share protocol failed")
+    violations = [*_check_links(history, cycles), *_check_loan_expiry(history)]
+    evidence = f"in {len(cycles)} cycles with a share fault, no healthy slice was policed"
+    if not references.static_gbps:
+        return build_verdict(violations, f"{evidence} (no static reference run)", True)
+    delivered_gbps, static_gbps = (
+        np.sum([rates[each.cycle] for each in cycles], axis=0)
+        for rates in (references.delivered_gbps, references.static_gbps)
+    )
+    ratios = []
+    for index, ratio in enumerate(map(compute_ratio, delivered_gbps, static_gbps)):
+        kinds = {fault.kind for fault in faults if fault.target == index}
+        if not kinds & {FaultKind.SHARE_ROGUE, FaultKind.CONTROLLER_ROGUE}:
+            ratios.append(ratio)
+            if ratio < (MIN_OUTAGE_VS_STATIC if FaultKind.SHARE_OUTAGE in kinds else MIN_VS_STATIC):
+                violations.append(f"slice {index} carried {ratio:.1%} of what static shares do")
+    if ratios:
+        evidence += f", and each carried at least {min(ratios):.1%} of what static shares do"
+    return build_verdict(violations, evidence, True)
+
+
+def _check_links(history: History, cycles: Sequence[CycleSummary]) -> Iterator[str]:
+    """A restarted router does not know its loans, so it polices them for up to one lease."""
+    settings = history.manifest.settings
+    starts_s = [fault.end_s for fault in history.faults if fault.kind in ROUTER_CRASHES]
+    for each in cycles:
+        start_s, end_s = map(settings.get_cycle_start, (each.cycle, each.cycle + 1))
+        has_restart = any(start_s - settings.share_lease_s < at_s < end_s for at_s in starts_s)
+        drop_gbps = 0.0 if has_restart else each.healthy_policer_drop_gbps
+        suffix = f"under a share fault in cycle {each.cycle}"
+        if each.is_overloaded or each.max_total_excess > UTILIZATION_TOLERANCE:
+            yield f"healthy slices exceeded a link's shares or capacity {suffix}"
+        if drop_gbps > DAMAGE_TOLERANCE * each.offered_gbps:
+            yield f"policers dropped {drop_gbps:.3g} Gbps of healthy slices' traffic {suffix}"
+
+
+def _check_loan_expiry(history: History) -> Iterator[str]:
+    """Without a current grant, a router returns to its provisioned share in a bounded time.
+
+    That time starts again with the start or end of any fault, which can end other grants.
+    """
+    settings = history.manifest.settings
+    max_duration_s = MAX_UNGRANTED_LEASES * settings.share_lease_s + 2 * settings.clock_error_s
+    faults = [fault for fault in history.faults if fault.kind not in CONTROLLER_FAULTS]
+    fault_times_s = [time_s for fault in faults for time_s in (fault.start_s, fault.end_s)]
+    for site in history.states:
+        events = history.logs.get_router_log(site).select_events(GrantsChanged)
+        changes = [next(g) for _, g in itertools.groupby(events, lambda e: e.is_below_provisioned)]
+        ends_s = [*(change.time_s for change in changes[1:]), history.end_s]
+        for change, end_s in zip(changes, ends_s, strict=False):
+            times_s = sorted(each for each in fault_times_s if change.time_s < each < end_s)
+            for since_s, until_s in itertools.pairwise([change.time_s, *times_s, end_s]):
+                is_late = change.is_below_provisioned and until_s > since_s + max_duration_s
+                if is_late and history.is_state_known(site, since_s + max_duration_s):
+                    yield (
+                        f"{history.describe_router(site, since_s)} stayed below its provisioned "
+                        f"share for {until_s - since_s:.0f} s without a current grant"
+                    )
+
+
+def _check_controller_faults(
+    history: History, cycles: Sequence[CycleSummary], reference: History | None
+) -> Verdict:
     faults = [fault for fault in history.faults if fault.kind in CONTROLLER_FAULTS]
     if not faults:
         return Verdict(PromiseStatus.NOT_EXERCISED, "no controller failed")
