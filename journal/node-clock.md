@@ -23,13 +23,14 @@ configured neighbours have agreed with it.
 ## What failed
 
 - A correction to the nearest edge of the measured interval left the clock one link delay beyond a neighbour that was already at the
-  tolerance (`lease`, 1 of 240 schedules). A large correction now takes the midpoint. A small one keeps the edge, which never makes a
-  right clock worse.
+  tolerance (`lease`, 1 of 240 schedules). Corrections now take the midpoint.
 - A router whose only responding neighbour died had no clock left against it, and confirmed its own (1 of 240).
 - The share agent now starts after the clock is confirmed. Until then the policers held both shares of a migration, 180% in total (11 of 240).
 - A hypervisor stops the boot clock too. The resumed router took its first response as enough, although that response's clock was
   100 s ahead (13 of 600 schedules). No bundle now comes up across clocks that disagree.
 - I first used `CLOCK_BOOTTIME`, because it follows NTP's rate. But chrony slews a wrong wall clock back at up to 8%, which put a slice at 133% of
   its share in the simulation. The node clock now counts `CLOCK_MONOTONIC_RAW` plus the suspended time.
+- A router followed its wall clock, was corrected back by its neighbours, and repeated that every 28 ms (1 of 360 schedules). It now tries
+  each setting of the wall clock once.
 
 A replayer has no peer that tells it the time. It ignores steps, but a wrong clock at its start stays wrong.

@@ -49,7 +49,7 @@ def test_peers_hold_the_clock_of_a_machine_without_ntp_for_months(rate_error, ca
         (3, [0, 0, 20], [], 0),
         (3, [], [20, 20, 20], 20),
         (9, [], [20, 20, 20], 0),
-        (2, [1.5, 1.2], [], 1.19),
+        (2, [1.5, 1.2], [], 1.2),
     ],
 )
 def test_starting_node_takes_the_time_of_established_peers_or_of_most_peers(

@@ -313,3 +313,13 @@ def test_a_change_of_the_share_mode_stops_no_traffic(mode):
     router = start_planned_router()
     router.receive_advertisements([IntentRecord(SHARE_MODE_KEY, Version(1), share_mode=mode)], 1.0)
     assert router.policies.rate_limit_gbps.any()
+
+
+def test_router_does_not_return_to_a_wall_clock_that_its_neighbours_have_corrected():
+    synchronizer = start_router(now_s=100.0).synchronizer
+    synchronizer.correction_s = -1.8
+    synchronizer.record_correction()
+    synchronizer.compare_wall_clock(1.8)
+    assert synchronizer.correction_s == 0
+    synchronizer.compare_wall_clock(30.0)
+    assert synchronizer.correction_s == 30.0

@@ -20,6 +20,7 @@ MAX_DRIFT_S = 0.5
 MAX_WALL_OFFSET_S = 1.0
 # A message that takes longer cannot be told from a difference of the clocks.
 MAX_MESSAGE_DELAY_S = 1.0
+MAX_ROUND_TRIP_S = 0.3  # of a link; the rest of a longer exchange was spent before the response
 
 logger = logging.getLogger(__name__)
 
@@ -88,6 +89,11 @@ class _Sample(NamedTuple):
     max_offset_s: float
     is_provisional: bool
 
+    @property
+    def estimated_offset_s(self) -> float:
+        """This assumes equal delays in both directions."""
+        return self.min_offset_s + min(self.max_offset_s - self.min_offset_s, MAX_ROUND_TRIP_S) / 2
+
 
 class PeerClocks:
     """The clocks of a router's neighbours, or of a controller's routers.
@@ -143,7 +149,7 @@ class PeerClocks:
             self._samples[peer] = _Sample(min_s - step_s, max_s - step_s, is_provisional)
 
     def compute_correction(self, is_starting: bool = False) -> float:
-        """Return the smallest step after which no majority is certainly ahead or behind."""
+        """Return the step to the median peer, or 0 unless most are certainly ahead or behind."""
         samples = self._list_established()
         voter_count = len(samples) + (not (self.is_provisional or is_starting))
         if not samples:
@@ -151,14 +157,16 @@ class PeerClocks:
         index = voter_count // 2
         if index >= len(samples):
             return 0.0
-        ahead = sorted(samples, reverse=True)[index]
-        behind = sorted(samples, key=lambda sample: sample.max_offset_s)[index]
-        step_s = min(max(0.0, ahead.min_offset_s), behind.max_offset_s)
-        if abs(step_s) <= self.tolerance_s:
-            return step_s
-        # This node's clock says nothing of the time, so assume equal delays in both directions.
-        min_s, max_s, _ = ahead if step_s > 0 else behind
-        return min_s + min(max_s - min_s, MAX_MESSAGE_DELAY_S) / 2
+
+        def find_step(min_offsets_s: list[float], max_offsets_s: list[float]) -> float:
+            return min(max(0.0, sorted(min_offsets_s)[-1 - index]), sorted(max_offsets_s)[index])
+
+        if not find_step(
+            [each.min_offset_s for each in samples], [each.max_offset_s for each in samples]
+        ):
+            return 0.0
+        offsets_s = [each.estimated_offset_s for each in samples]
+        return find_step(offsets_s, offsets_s)
 
     def compute_median_offset(self) -> float:
         """Return how far the median is ahead, of this node and the peers that agree with it."""

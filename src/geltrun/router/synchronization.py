@@ -66,7 +66,7 @@ class Synchronizer:
         self._has_synchronized_response = True
         self._pending_neighbours: set[int] = set()  # have yet to respond
         self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
-        self._wall_offset_s = 0.0
+        self._wall_offset_s = self._tried_offset_s = 0.0  # of the wall clock from the node clock
         self._clock_checks: dict[tuple[int, bool], float] = {}  # when the next one may start
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
@@ -122,16 +122,19 @@ class Synchronizer:
         if abs(wall_offset_s - previous_s) > MAX_WALL_OFFSET_S and not self.is_starting:
             self.clocks.discard_samples()
             self._pending_neighbours = set(self.bundles)
-        if self.clocks.supports_step(wall_offset_s) or (
-            self.is_starting and self.clocks.is_disputed
-        ):
-            self.correction_s = self.correction_s or wall_offset_s
+        # The neighbours may correct the clock back, so each setting of the wall clock has one try.
+        if self.correction_s or abs(wall_offset_s - self._tried_offset_s) <= MAX_WALL_OFFSET_S:
+            return
+        is_disputed = self.is_starting and self.clocks.is_disputed
+        if is_disputed or self.clocks.supports_step(wall_offset_s):
+            self.correction_s = self._tried_offset_s = wall_offset_s
 
     def record_correction(self) -> None:
         """The clock has stepped by ``correction_s``."""
         step_s, self.correction_s = self.correction_s, 0.0
         self.clocks.record_correction(step_s)
         self._timeout_at_s += step_s
+        self._tried_offset_s -= step_s
         if abs(step_s) > self.clocks.tolerance_s or not self.is_starting:
             self._damper, self._clock_checks = FlapDamper(self._damper.cycle_s), {}
             self._desynchronize(SynchronizationState.STARTING)

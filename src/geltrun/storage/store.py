@@ -12,7 +12,6 @@ import time
 import zlib
 from contextlib import suppress
 from pathlib import Path
-from typing import Protocol
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.write_marker import WriteMarker
@@ -31,20 +30,12 @@ class StoreError(RunError):
     """A write failed. After a restart the store holds either the previous record or the new one."""
 
 
-class Store(Protocol):
-    def load(self) -> bytes | None:
-        """Return the last saved record, or None if the store is new or lost."""
-
-    def save(self, record: bytes) -> None:
-        """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
-
-
 class _CorruptionError(Exception):
     """The stored record does not match its CRC-32, or the file is inconsistent."""
 
 
 class SqliteStore:
-    """A ``Store`` in one SQLite file. Any thread may use it, one at a time.
+    """One record in one SQLite file. Any thread may use it, one at a time.
 
     Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
     ``InputError`` for a file of a newer format.
@@ -67,9 +58,11 @@ class SqliteStore:
             raise StoreError(f"cannot open store {path}: {error}") from error
 
     def load(self) -> bytes | None:
+        """Return the last saved record, or None if the store is new or lost."""
         return self._record
 
     def save(self, record: bytes) -> None:
+        """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
         try:
             try:
                 self._write_row(record, self._read_marker_time(self._write_count + 1))
