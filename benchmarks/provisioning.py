@@ -62,7 +62,7 @@ def count_connected_slices(network: Network) -> int:
 
 
 def compute_safe_fraction(scenario: Scenario, deployment: Deployment) -> float:
-    """Return what safe plans admit, after headend pooling, of 12 evenly spaced cycles."""
+    """Return what safe plans admit, after the headends' refits, of 12 evenly spaced cycles."""
     topology, traffic = scenario.topology, scenario.traffic
     capacity_gbps = topology.compute_arc_capacity()
     admitted_gbps = offered_gbps = 0.0

@@ -17,7 +17,7 @@ ARC_COUNT = 25_000
 USED_ARC_FRACTION = 0.2
 
 
-def time_wave(router_count: int) -> float:
+def time_phase(router_count: int) -> float:
     """Return the milliseconds to grant and record one phase."""
     generator = np.random.default_rng(101)
 
@@ -38,7 +38,7 @@ def time_wave(router_count: int) -> float:
 
 def main(argv: Sequence[str] | None = None) -> None:
     argparse.ArgumentParser(description=__doc__).parse_args(argv)
-    rows = [(count, max(time_wave(count) for _ in range(3))) for count in (25, 250, 1000)]
+    rows = [(count, max(time_phase(count) for _ in range(3))) for count in (25, 250, 1000)]
     print(tabulate(rows, ("routers", "grant (ms)"), "github", floatfmt=".1f"))
 
 

@@ -32,7 +32,7 @@ _SATURATING_GBPS = 1000.0
 def build_contended_network(
     edge_count: int, is_saturated: bool, has_chain: bool = False
 ) -> tuple[Scenario, Deployment]:
-    """Without ``is_saturated`` no traffic is offered, which spares the headends their pooling.
+    """Without ``is_saturated`` no traffic is offered, which spares the headends their refits.
 
     ``has_chain`` links each edge site to the next, which adds neighbours but no paths.
     """

@@ -55,7 +55,7 @@ class LiveTraffic:
         return [replace(read, cycle=cycle) for read in self._reads]
 
     def build_conditions(self, site: int) -> SiteConditions:
-        """A router reads its traffic once per share epoch, so it gets one poll several times."""
+        """A router needs readings more often than polls arrive, so each poll is repeated."""
         reading_gbps = np.where(self._is_held[site], np.nan, self.offered_gbps[site])
         count = min(
             math.ceil(self._poll_s / self._settings.share_reading_interval_s), MAX_READINGS_PER_POLL

@@ -37,7 +37,7 @@ class Percentiles:
 
 
 @dataclass(frozen=True)
-class Rollout:
+class RolloutSummary:
     cycle: int
     slice: int
     trigger: str
@@ -59,7 +59,7 @@ class SliceStatus:
     lease_state_counts: list[dict[str, int]]  # routers by lease state
 
 
-def list_rollouts(history: History) -> Iterator[Rollout]:
+def list_rollouts(history: History) -> Iterator[RolloutSummary]:
     site_names = history.network.topology.site_names
     for slice_index in range(history.network.slice_count):
         acknowledgment: PlanAcknowledged | None = None
@@ -69,7 +69,7 @@ def list_rollouts(history: History) -> Iterator[Rollout]:
             elif isinstance(event, RolloutFinished):
                 if acknowledgment and acknowledgment.time_s < event.planned_at_s:
                     acknowledgment = None
-                yield Rollout(
+                yield RolloutSummary(
                     event.cycle,
                     slice_index,
                     event.trigger,
@@ -82,7 +82,7 @@ def list_rollouts(history: History) -> Iterator[Rollout]:
                 )
 
 
-def compute_cycle_latency(history: History, rollouts: list[Rollout]) -> Percentiles:
+def compute_cycle_latency(history: History, rollouts: list[RolloutSummary]) -> Percentiles:
     """Return wall times. A simulation's messages take none, so it logs its computing time."""
     if history.manifest.is_simulated:
         logs = history.logs.by_writer.values()
@@ -95,7 +95,7 @@ def compute_cycle_latency(history: History, rollouts: list[Rollout]) -> Percenti
 
 
 def compute_replanning_latency(
-    history: History, rollouts: list[Rollout], failed_at_s: float
+    history: History, rollouts: list[RolloutSummary], failed_at_s: float
 ) -> float | None:
     """Return the time from a link failure to the last acknowledgment of the plans that follow it.
 
@@ -103,7 +103,7 @@ def compute_replanning_latency(
     """
     settings = history.manifest.settings
     cycle = settings.get_cycle(failed_at_s + CYCLE_ROUNDING_S)
-    responses: dict[int, Rollout] = {}
+    responses: dict[int, RolloutSummary] = {}
     for rollout in rollouts:
         if rollout.cycle == cycle and rollout.triggered_at_s >= failed_at_s:
             previous = responses.setdefault(rollout.slice, rollout)

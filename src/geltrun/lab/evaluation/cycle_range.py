@@ -24,7 +24,7 @@ from geltrun.lab.evaluation.conditions import Environment
 from geltrun.lab.evaluation.estimates import CycleEstimates, EstimateReader
 from geltrun.lab.evaluation.measurements import MeasurementReader, compute_propagation_time
 from geltrun.lab.evaluation.network_events import LossTimeline
-from geltrun.lab.evaluation.recovery import Recovery, compute_recovery
+from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic, replay_cycle
 from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
@@ -65,7 +65,7 @@ class RangeResult:
     measured_cycles: dict[int, MeasuredCycle] = field(default_factory=dict)
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
     timelines: dict[int, LossTimeline] = field(default_factory=dict)  # near network events
-    recoveries: dict[float, Recovery] = field(default_factory=dict)  # by time of failure
+    recoveries: dict[float, FailureRecovery] = field(default_factory=dict)  # by time of failure
 
     def add_result(self, other: "RangeResult") -> "RangeResult":
         self.pair_delivered_gbps += other.pair_delivered_gbps

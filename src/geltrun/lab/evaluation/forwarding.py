@@ -33,7 +33,7 @@ class FlowClasses(NamedTuple):
 NO_FLOW_CLASSES = FlowClasses(np.zeros(0, np.int8), np.zeros(0))
 
 
-class Flows(Protocol):
+class RoutedTraffic(Protocol):
     def forward_traffic(
         self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
     ) -> float: ...
@@ -134,7 +134,7 @@ def compute_deliveries(
 
 
 def settle_unpoliced_traffic(
-    flows: Flows, capacity_gbps: FloatArray, class_count: int
+    flows: RoutedTraffic, capacity_gbps: FloatArray, class_count: int
 ) -> FloatArray:
     """Return ``arriving_gbps[1, class, arc]`` for ``flows`` of slice 0."""
     pass_fraction, latency_ms = (

@@ -12,7 +12,7 @@ REPAIRED_DROP_FRACTION = 1e-7  # of admitted traffic
 
 
 @dataclass(frozen=True)
-class Recovery:
+class FailureRecovery:
     """Times are on the node clock, since the failure. Gigabits are counted to the cycle's end."""
 
     dropped_gigabits: float  # admitted, then dropped by a link
@@ -21,7 +21,9 @@ class Recovery:
     recovery_s: float
 
 
-def compute_recovery(replay: CycleReplay, failed_at_s: float, settled_at_s: float) -> Recovery:
+def compute_recovery(
+    replay: CycleReplay, failed_at_s: float, settled_at_s: float
+) -> FailureRecovery:
     first = bisect_left(replay.boundary_s, failed_at_s)
     stop = bisect_right(replay.boundary_s, settled_at_s)
     elapsed_s = np.array(replay.boundary_s[first : stop + 1]) - failed_at_s
@@ -31,7 +33,7 @@ def compute_recovery(replay: CycleReplay, failed_at_s: float, settled_at_s: floa
     settled = delivered[-1]
     is_repaired = dropped <= REPAIRED_DROP_FRACTION * admitted
     low_intervals = np.flatnonzero(delivered < RECOVERED_FRACTION * settled)
-    return Recovery(
+    return FailureRecovery(
         float(np.maximum(dropped, 0.0) @ np.diff(elapsed_s)),
         float(np.maximum(settled - delivered, 0.0) @ np.diff(elapsed_s)),
         float(elapsed_s[is_repaired.argmax()]) if is_repaired.any() else None,

@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass, field
 
-from geltrun.lab.evaluation.control_plane import Percentiles, Rollout, SliceStatus
+from geltrun.lab.evaluation.control_plane import Percentiles, RolloutSummary, SliceStatus
 from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict
@@ -137,7 +137,7 @@ class Report:
     log_gap_counts: dict[str, int]
     refusal_counts: dict[str, int]
     incomplete_rollout_count: int
-    slowest_rollouts: list[Rollout]
+    slowest_rollouts: list[RolloutSummary]
     cycles: list[CycleSummary]
     slices: list[SliceStatus]
     link_peak_utilization: list[float]

@@ -12,7 +12,7 @@ from geltrun.lab.evaluation import control_plane, schema
 from geltrun.lab.evaluation.breakdown import CAUSES
 from geltrun.lab.evaluation.checks import Checks
 from geltrun.lab.evaluation.classes import add_cycle_totals
-from geltrun.lab.evaluation.control_plane import Percentiles, Rollout
+from geltrun.lab.evaluation.control_plane import Percentiles, RolloutSummary
 from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.lab.verification.traffic import (
@@ -202,7 +202,7 @@ class RunSummary:
             for pair in pairs
         ]
 
-    def _list_link_failures(self, rollouts: list[Rollout]) -> list[schema.LinkFailure]:
+    def _list_link_failures(self, rollouts: list[RolloutSummary]) -> list[schema.LinkFailure]:
         history = self.history
         failures = [fault for fault in history.faults if fault.kind is FaultKind.LINK_DOWN]
         return [

@@ -23,7 +23,7 @@ from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
 PlanKey = tuple[int, int]  # election ID, version
 
 
-class Alignment(NamedTuple):
+class ClockAlignment(NamedTuple):
     # By site, then by the index of each forwarding state whose time on the common clock differs.
     corrected_s: dict[int, dict[int, float]]
     has_offsets: bool  # some timestamp contradicted a message
@@ -51,7 +51,7 @@ class AlignedStates(Mapping[int, list[ForwardingState]]):
 
 def align_forwarding_states(
     controller_log: NodeLog, router_logs: dict[int, NodeLog], clock_error_s: float
-) -> Alignment:
+) -> ClockAlignment:
     """Align the logs of one slice."""
     routers = {site: _RouterClock(log, clock_error_s) for site, log in router_logs.items()}
     now_s, has_offsets = -math.inf, False
@@ -67,7 +67,9 @@ def align_forwarding_states(
     for router in routers.values():
         router.read_until_accepted(None)
         has_offsets |= router.has_offset
-    return Alignment({site: router.corrected_s for site, router in routers.items()}, has_offsets)
+    return ClockAlignment(
+        {site: router.corrected_s for site, router in routers.items()}, has_offsets
+    )
 
 
 class _RouterClock:

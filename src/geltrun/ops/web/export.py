@@ -21,14 +21,14 @@ MAX_DETAIL_COUNT = 10_000
 MAX_SITE_CYCLE_COUNT = 4_000
 MAX_SITE_DETAIL_COUNT = 400_000
 
-Selection = tuple[str, ...]  # the arguments of ``geltrun show``
+ShowArguments = tuple[str, ...]  # a subject of ``geltrun show``, and its sites
 
 
 @dataclass(frozen=True)
 class ExportedInstant:
     query: Query
     state: PageState
-    details: list[tuple[Selection, Detail]]
+    details: list[tuple[ShowArguments, Detail]]
 
 
 @dataclass(frozen=True)
@@ -36,7 +36,7 @@ class Export:
     last_cycle: int
     contexts: dict[str, Context | None]
     instants: list[ExportedInstant]  # the page opens with the first
-    link_histories: list[tuple[Selection, list[LinkSample]]]
+    link_histories: list[tuple[ShowArguments, list[LinkSample]]]
 
 
 def build_export(source: RunSource, first_query: Query) -> Export:
@@ -69,7 +69,7 @@ def build_export(source: RunSource, first_query: Query) -> Export:
     return export
 
 
-def _list_linked_selections(overview: Overview) -> Iterator[Selection]:
+def _list_linked_selections(overview: Overview) -> Iterator[ShowArguments]:
     yield from (("demand", row.source, row.target) for row in overview.limited_demands)
     yield from (("link", row.source, row.target) for row in overview.status.busiest_links)
     subjects = [row.limiting_link for row in overview.limited_demands]
@@ -77,7 +77,7 @@ def _list_linked_selections(overview: Overview) -> Iterator[Selection]:
     yield from (("router" if len(sites) == 1 else "link", *sites) for sites in subjects if sites)
 
 
-def _list_all_selections(snapshot: Snapshot) -> Iterator[Selection]:
+def _list_all_selections(snapshot: Snapshot) -> Iterator[ShowArguments]:
     topology = snapshot.cluster.network.topology
     names = topology.site_names
     yield from (("router", name) for name in names)

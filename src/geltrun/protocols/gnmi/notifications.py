@@ -7,7 +7,7 @@ import grpc
 import msgspec
 from pygnmi.spec.v080 import gnmi_pb2
 
-from geltrun.protocols.gnmi.selection import RequestError, Selection
+from geltrun.protocols.gnmi.selection import ColumnSelection, RequestError
 from geltrun.protocols.gnmi.tree import MODULE_BY_ROOT, Column, Keys, Row, Scalar
 
 ENCODINGS = (gnmi_pb2.JSON, gnmi_pb2.JSON_IETF, gnmi_pb2.PROTO)
@@ -34,7 +34,7 @@ class NotificationBuilder:
         self._notification = notification
         self._encoding = request.encoding
         self._objects: dict[tuple[tuple[str, ...], Keys], JsonObject] = {}
-        self._subtrees: list[tuple[gnmi_pb2.TypedValue, Selection, JsonObject]] = []
+        self._subtrees: list[tuple[gnmi_pb2.TypedValue, ColumnSelection, JsonObject]] = []
         notification.timestamp = round(time_s * 1e9)
         if request.prefix.target:
             notification.prefix.target = request.prefix.target
@@ -50,7 +50,7 @@ class NotificationBuilder:
         for keys in deleted_keys:
             _fill_path(self._notification.delete.add(), column, keys)
 
-    def add_subtrees(self, selection: Selection, rows: Iterable[Row]) -> None:
+    def add_subtrees(self, selection: ColumnSelection, rows: Iterable[Row]) -> None:
         """Merge the rows into one JSON object per selected node. ``finish`` encodes these."""
         column = selection.column
         if self._encoding == gnmi_pb2.PROTO or selection.depth == len(column.elements):
@@ -71,7 +71,9 @@ class NotificationBuilder:
                 }
             self._fill_value(value, members)
 
-    def _get_object(self, selection: Selection, names: tuple[str, ...], keys: Keys) -> JsonObject:
+    def _get_object(
+        self, selection: ColumnSelection, names: tuple[str, ...], keys: Keys
+    ) -> JsonObject:
         """Return the container or list entry at a path, creating it and its ancestors."""
         if (members := self._objects.get((names, keys))) is not None:
             return members

@@ -29,7 +29,7 @@ class RequestError(Exception):
 
 
 @dataclass(frozen=True, eq=False)
-class Selection:
+class ColumnSelection:
     column: Column
     depth: int  # the number of the column's elements that the requested path covers
     key_filter: dict[int, str]  # the required value, by index into Keys
@@ -52,7 +52,7 @@ def select_paths(
     columns: Sequence[Column],
     request: gnmi_pb2.GetRequest | gnmi_pb2.SubscriptionList,
     paths: Sequence[gnmi_pb2.Path],
-) -> list[list[Selection]]:
+) -> list[list[ColumnSelection]]:
     """Return the selections of each of ``paths``, under the request's prefix and models."""
     if not 0 < len(paths) <= MAX_PATH_COUNT:
         detail = f"the request has {len(paths)} paths; expected 1 to {MAX_PATH_COUNT}"
@@ -69,7 +69,9 @@ def select_paths(
     return [_select_path(columns, [*request.prefix.elem, *path.elem]) for path in paths]
 
 
-def _select_path(columns: Sequence[Column], elements: list[gnmi_pb2.PathElem]) -> list[Selection]:
+def _select_path(
+    columns: Sequence[Column], elements: list[gnmi_pb2.PathElem]
+) -> list[ColumnSelection]:
     names = [element.name for element in elements]
     if len(names) > MAX_PATH_LENGTH or names.count("...") > 1 or "" in names:
         raise RequestError(
@@ -85,9 +87,9 @@ def _select_path(columns: Sequence[Column], elements: list[gnmi_pb2.PathElem]) -
 
 def _match_column(
     column: Column, elements: list[gnmi_pb2.PathElem], depth: int = 0
-) -> Selection | None:
+) -> ColumnSelection | None:
     if not elements:
-        return Selection(column, depth, {})
+        return ColumnSelection(column, depth, {})
     element = elements[0]
     if element.name == "...":
         depths = range(depth, len(column.elements) + 1)

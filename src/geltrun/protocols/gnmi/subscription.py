@@ -10,7 +10,7 @@ from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.model.messages import RouterState
 from geltrun.protocols.gnmi.notifications import NotificationBuilder, check_encoding
-from geltrun.protocols.gnmi.selection import BATCH_SIZE, RequestError, Selection, select_paths
+from geltrun.protocols.gnmi.selection import BATCH_SIZE, ColumnSelection, RequestError, select_paths
 from geltrun.protocols.gnmi.tree import Column, Keys, Row, Scalar
 
 # Also the interval at which the values of an ON_CHANGE subscription are compared.
@@ -25,7 +25,9 @@ Responses = AsyncGenerator[gnmi_pb2.SubscribeResponse]
 class _Sampler:
     """The schedule and the last values of one column of a STREAM subscription."""
 
-    def __init__(self, selection: Selection, request: gnmi_pb2.Subscription, now_s: float) -> None:
+    def __init__(
+        self, selection: ColumnSelection, request: gnmi_pb2.Subscription, now_s: float
+    ) -> None:
         is_sampled = request.mode == gnmi_pb2.SAMPLE
         sample_ns = request.sample_interval if is_sampled else 0
         self._sample_s = _convert_interval("sample_interval", sample_ns) or MIN_SAMPLE_INTERVAL_S
