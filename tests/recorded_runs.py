@@ -20,6 +20,8 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import Demands, TrafficSeries
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs, summarize_router_log
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
@@ -46,6 +48,20 @@ def build_table(rate_limit_gbps, *site_paths, weights=None, topology=TOPOLOGY):
 
 
 SAFE_TABLES = build_table(30, (0, 2, 3)), build_table(30, (1, 2, 3)), NO_POLICIES, NO_POLICIES
+
+
+def build_history_from_events(deployment, manifest, events_by_writer):
+    logs = {writer: NodeLog(log) for writer, log in events_by_writer.items()}
+    topology = deployment.network.topology
+    for site, routing in enumerate(deployment.safe_routings):
+        log = events_by_writer.get(f"router-{site}", [])
+        logs[f"router-{site}"] = summarize_router_log(log, topology, site, [routing.policies])
+    networks = {deployment.deployment_id: deployment.network}
+    return History.from_logs(networks, manifest, NodeLogs(logs))
+
+
+def build_history(run):
+    return build_history_from_events(run.deployment, run.manifest, run.events)
 
 
 class RecordedRun:

@@ -3,7 +3,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from geltrun.model.classes import LatencyBound, TrafficClass
+from geltrun.model.classes import LatencyBound
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.paths import PathSet
@@ -51,7 +51,6 @@ def test_a_pair_is_identified_by_its_sites_and_its_class():
         [0, 0, 1], [1, 1, 0], [0, 2, 1]
     ]  # fmt: skip
     assert DEMANDS.merge_classes().rate_gbps.tolist() == [3, 4]
-    assert DEMANDS.select_class(TrafficClass.BULK).rate_gbps.tolist() == [2]
     assert DEMANDS.find_pairs_in(DEMANDS.merge_classes()).tolist() == [-1, -1, 1]
     assert DEMANDS.to_dense(2)[0].tolist() == [[0, 1], [0, 0], [0, 2]]
 

@@ -72,6 +72,7 @@ def test_lower_classes_cost_interactive_traffic_nothing(seed):
     topology = config.network.topology
     finder = PathFinder(config.network, demands, topology.compute_arc_capacity())
     paths, flow_gbps = round_flows(finder, route_demands(finder, None))
-    optimum = maximize_throughput(topology, finder.capacity_gbps, demands.select_class(0))
+    interactive = demands.select_pairs(demands.pair_class == 0).merge_classes()
+    optimum = maximize_throughput(topology, finder.capacity_gbps, interactive)
     interactive_gbps = paths.sum_by_demand(flow_gbps)[::CLASS_COUNT].sum()
     assert interactive_gbps >= 0.9999 * optimum.throughput_gbps

@@ -3,13 +3,14 @@
 import argparse
 import asyncio
 from collections.abc import Awaitable, Callable
+from contextlib import aclosing
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_index, parse_positive_number
 from geltrun.cli.exit_status import ExitStatus
 from geltrun.model.node import NodeId
 from geltrun.model.topology import Topology
-from geltrun.ops.operations.client import OperatorClient, open_client
+from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.drain import set_freeze
 from geltrun.storage.run_directory import RunDirectory
 
@@ -53,7 +54,7 @@ def run_operation(
 ) -> int:
     async def run_with_client() -> None:
         directory = RunDirectory(arguments.cluster_directory)
-        async with open_client(directory, arguments.timeout) as client:
+        async with aclosing(OperatorClient(directory, arguments.timeout)) as client:
             await operation(client)
 
     asyncio.run(run_with_client())

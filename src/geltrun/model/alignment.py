@@ -66,7 +66,7 @@ def align_scenario(deployed: Topology, scenario: Scenario) -> Scenario:
 def _match_links(deployed: Topology, export: Topology) -> IntArray:
     """Return the row of each link of ``export``. New links follow the deployed ones."""
     deployed_ids, export_ids = deployed.circuit_ids or {}, export.circuit_ids or {}
-    rows_by_id = {circuit_id: row for row, circuit_id in deployed_ids.items()}
+    rows_by_id = deployed.circuit_links
     link_index = np.full(export.link_count, -1)
     for link, circuit_id in export_ids.items():
         if (row := rows_by_id.get(circuit_id)) is None:
@@ -118,8 +118,8 @@ def _renumber(
     is_reversed = link_source[link_index] != source
     capacity_gbps[link_index] = np.where(is_reversed[:, None], export_gbps[:, ::-1], export_gbps)
     # A retired link loses its ID if the export has that circuit between other sites.
-    rows_by_id = {circuit_id: row for row, circuit_id in (deployed.circuit_ids or {}).items()}
-    rows_by_id |= {name: int(link_index[link]) for link, name in (export.circuit_ids or {}).items()}
+    rows_by_id = deployed.circuit_links
+    rows_by_id |= {name: int(link_index[link]) for name, link in export.circuit_links.items()}
     risk_groups = {
         name: tuple(sorted(link_index[list(links)].tolist()))
         for name, links in export.group_links.items()

@@ -65,7 +65,7 @@ def _check_extension(base: Topology, extended: Topology) -> None:
     advice = "run `geltrun provision` with `--from CLUSTER_DIRECTORY`"
     if extended.site_names[: base.site_count] != base.site_names:
         raise InputError(f"the topologies' sites differ; {advice}")
-    rows_by_id = {circuit_id: row for row, circuit_id in (extended.circuit_ids or {}).items()}
+    rows_by_id = extended.circuit_links
     for link in range(base.link_count):
         # A drain is stored by row, so it would pass to another member of the bundle.
         row = rows_by_id.get((base.circuit_ids or {}).get(link, ""), link)

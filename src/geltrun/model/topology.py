@@ -82,6 +82,11 @@ class Topology:
         return frozenset(np.flatnonzero(~self.compute_link_capacity().any(axis=1)).tolist())
 
     @property
+    def circuit_links(self) -> dict[str, int]:
+        """The link of each circuit ID."""
+        return {circuit_id: link for link, circuit_id in (self.circuit_ids or {}).items()}
+
+    @property
     def group_links(self) -> dict[str, tuple[int, ...]]:
         """The links of each shared-risk group, by name."""
         return self.risk_groups or {}
@@ -126,11 +131,7 @@ class Topology:
         An ``int`` is a row. Text that could mean two links needs the prefix ``row:`` or ``id:``.
         """
         text = name if isinstance(name, str) else f"row:{name}"
-        links = {
-            link
-            for link, circuit_id in (self.circuit_ids or {}).items()
-            if text in (circuit_id, f"id:{circuit_id}")
-        }
+        links = {link for each, link in self.circuit_links.items() if text in (each, f"id:{each}")}
         row = text.removeprefix("row:")
         if row.isdecimal() and float(row) < self.link_count:
             links.add(int(row))

@@ -88,11 +88,6 @@ class Demands(Pairs):
         traffic_class = select_classes(self.traffic_class, index)
         return Demands(self.source[index], self.target[index], self.rate_gbps[index], traffic_class)
 
-    def select_class(self, traffic_class: int) -> "Demands":
-        """Return one class's demands, as a matrix without classes."""
-        selected = self.select_pairs(self.pair_class == traffic_class)
-        return replace(selected, traffic_class=NO_CLASSES)
-
     def split_by_class(self, merged: "Demands") -> FloatArray:
         """Return ``rate_gbps[class, pair]`` for the pairs of ``merged``, which has no classes."""
         rate_gbps = np.zeros((CLASS_COUNT, len(merged.source)))

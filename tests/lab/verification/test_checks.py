@@ -15,8 +15,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.faults import PAUSE_DETECTION_DELAY_S
-from geltrun.ops.history.history import History
-from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
+from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_history, build_table
 
 
 def build_run(directory):
@@ -28,10 +27,6 @@ def build_run(directory):
 @pytest.fixture
 def run(tmp_path):
     return build_run(tmp_path / "run")
-
-
-def build_history(run):
-    return History.from_events(run.deployment, run.manifest, run.events)
 
 
 def assert_violated(verdict, expected_text):

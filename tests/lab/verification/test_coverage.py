@@ -11,17 +11,12 @@ from geltrun.lab.verification.fallback import check_fallback
 from geltrun.model import events
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
-from geltrun.ops.history.history import History
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.inspection.timeline import list_timeline
 from tests.bottleneck_network import start_tls_cluster
 from tests.commands import list_events, read_process_ids, read_view, run_command, wait_until
-from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
-
-
-def build_history(run):
-    return History.from_events(run.deployment, run.manifest, run.events)
+from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_history, build_table
 
 
 def build_cluster_run(directory, row_count, stopped_at_s):

@@ -4,9 +4,8 @@ import pytest
 
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.model import events
-from geltrun.ops.history.history import History
 from tests.commands import run_command
-from tests.recorded_runs import RecordedRun, build_table
+from tests.recorded_runs import RecordedRun, build_history, build_table
 
 DIRECT_TABLE = build_table(20, (0, 3))
 
@@ -14,10 +13,6 @@ DIRECT_TABLE = build_table(20, (0, 3))
 @pytest.fixture
 def run(tmp_path):
     return RecordedRun(tmp_path, [[20, 20]] * 3)
-
-
-def build_history(run):
-    return History.from_events(run.deployment, run.manifest, run.events)
 
 
 def roll_out(run, time_s, table, triggered_at_s=None, **fields):

@@ -11,12 +11,12 @@ from geltrun.controller import rollout
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
-from geltrun.ops.history.history import History
 from geltrun.router.core import Router
 from geltrun.router.forwarding import Forwarding
 from geltrun.router.lease import RouterRecord
 from geltrun.storage.run_directory import RunManifest
 from tests.lab.simulation.planted_bugs import start_safe_after_disk_loss
+from tests.recorded_runs import build_history_from_events
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
 
@@ -82,7 +82,7 @@ def describe_violations(seed):
     for _, writer, event in cluster.history:
         events[writer].append(event)
     manifest = RunManifest(cluster.settings, cluster.get_cycle(), is_simulated=True)
-    history = History.from_events(cluster.deployment, manifest, events)
+    history = build_history_from_events(cluster.deployment, manifest, events)
     verdicts = check_durability(history), check_fallback(history)
     return " ".join(verdict.detail for verdict in verdicts if verdict.status == "violated")
 

@@ -7,11 +7,10 @@ from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, replace
 from functools import cached_property, reduce
 
-from geltrun.model.deployment import Deployment, Network
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import (
     ControllerIdle,
-    Event,
     Heartbeat,
     LogGap,
     NodesStopped,
@@ -20,7 +19,6 @@ from geltrun.model.events import (
     RouterStarted,
 )
 from geltrun.model.migration import check_compatible, get_topology_size, merge_topologies
-from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import LEASE_CYCLES, TIME_TOLERANCE_S
 from geltrun.ops.history.clocks import AlignedStates, align_forwarding_states
@@ -44,7 +42,6 @@ from geltrun.ops.history.migrations import CapacityChange, find_absences, find_c
 from geltrun.ops.history.node_logs import (
     NodeLog,
     NodeLogs,
-    summarize_router_log,
 )
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunManifest
@@ -100,21 +97,6 @@ class History:
         )
         return cls(
             network, manifest, end_s, logs, states, faults, absences, skew_s, changes, unknown
-        )
-
-    @classmethod
-    def from_events(
-        cls, deployment: Deployment, manifest: RunManifest, events: Mapping[str, list[Event]]
-    ) -> "History":
-        """Build a history from logs in memory, given by writer name."""
-        logs = {writer: NodeLog(log) for writer, log in events.items()}
-        for site, routing in enumerate(deployment.safe_routings):
-            writer = str(NodeId(Role.ROUTER, site))
-            logs[writer] = summarize_router_log(
-                events.get(writer, []), deployment.network.topology, site, [routing.policies]
-            )
-        return cls.from_logs(
-            {deployment.deployment_id: deployment.network}, manifest, NodeLogs(logs)
         )
 
     @property

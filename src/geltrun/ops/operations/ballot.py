@@ -87,10 +87,7 @@ class Ballot:
         self.selections = intent.selections or in_force
 
     def _run_barrier(
-        self,
-        write: IntentWrite,
-        is_done: Callable[[int, OperationalState], bool],
-        failure: str = "the step is not stored and in force on",
+        self, write: IntentWrite, is_done: Callable[[int, OperationalState], bool]
     ) -> Command[None]:
         def find_pending_sites(states: States) -> set[int]:
             if self._is_superseded(states):
@@ -114,7 +111,10 @@ class Ballot:
                 f"no response from {format_routers(sites)}; a step needs every router{exception}"
             )
         if sites := find_pending_sites(self.states):
-            raise RunError(f"{failure} {format_routers(sites)}; repeat the command")
+            raise RunError(
+                f"the step is not stored and in force on {format_routers(sites)}; "
+                "repeat the command"
+            )
 
     def _is_superseded(self, states: States) -> bool:
         ballot = collect_records(states).get(BALLOT_KEY)

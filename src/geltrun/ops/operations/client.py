@@ -4,8 +4,7 @@ import asyncio
 import secrets
 import time
 from collections import Counter
-from collections.abc import AsyncIterator, Awaitable, Collection
-from contextlib import asynccontextmanager
+from collections.abc import Awaitable, Collection
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, cast
@@ -105,7 +104,7 @@ class OperatorClient:
         call = send_deployment(self._get_channel(node), deployment_id, directory, self._timeout_s)
         await _await_response(node, call)
 
-    async def close(self) -> None:
+    async def aclose(self) -> None:
         await asyncio.gather(*(channel.close() for channel in self._channels.values()))
 
     async def _run_round(self, current: Round) -> States:
@@ -151,15 +150,6 @@ class OperatorClient:
         if node not in self._channels:
             self._channels[node] = self._connector.open_channel(node)
         return self._channels[node]
-
-
-@asynccontextmanager
-async def open_client(directory: RunDirectory, timeout_s: float) -> AsyncIterator[OperatorClient]:
-    client = OperatorClient(directory, timeout_s)
-    try:
-        yield client
-    finally:
-        await client.close()
 
 
 def create_version() -> Version:

@@ -9,7 +9,6 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, select_rows
-from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.packing import fill_flows, limit_flows
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands, match_pairs
@@ -80,7 +79,5 @@ def round_flows(finder: PathFinder, allocation: Allocation) -> tuple[PathSet, Fl
 
 def _build_traffic(demands: Demands) -> SliceTraffic:
     merged = demands.merge_classes()
-    class_gbps = np.zeros((CLASS_COUNT if demands.has_classes else 1, len(merged.source)))
-    pair = match_pairs(demands.source, demands.target, merged)
-    class_gbps[demands.pair_class * demands.has_classes, pair] = demands.rate_gbps
+    class_gbps = demands.split_by_class(merged) if demands.has_classes else merged.rate_gbps[None]
     return SliceTraffic(merged, class_gbps, np.zeros(len(merged.source)), merged.rate_gbps)

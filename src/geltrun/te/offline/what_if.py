@@ -140,17 +140,9 @@ def _evaluate_cases(
     show_progress: bool,
 ) -> list[Result]:
     useful_count = 1 + len(cases) * len(predictor.demands.source) // MIN_WORK_PER_WORKER
-    batches = [
-        cases[start : start + CASES_PER_TASK] for start in range(0, len(cases), CASES_PER_TASK)
-    ]
-    with start_workers(min(worker_count, useful_count), show_progress) as workers:
-        batch_results = workers.map_tasks(partial(_evaluate_batch, evaluate), batches)
-        results = (result for batch in batch_results for result in batch)
+    with start_workers(min(worker_count, useful_count), show_progress, CASES_PER_TASK) as workers:
+        results = workers.map_tasks(evaluate, cases)
         return list(workers.track_progress(results, "Solving cases", len(cases)))
-
-
-def _evaluate_batch(evaluate: Callable[[Case], Result], cases: Sequence[Case]) -> list[Result]:
-    return list(map(evaluate, cases))
 
 
 def _evaluate_failure(

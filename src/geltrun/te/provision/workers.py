@@ -4,6 +4,7 @@ import os
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass
+from functools import partial
 from typing import Any, TypeVar
 
 from joblib.externals.loky import ProcessPoolExecutor
@@ -26,7 +27,7 @@ class Workers:
 
 
 @contextmanager
-def start_workers(worker_count: int, show_progress: bool) -> Iterator[Workers]:
+def start_workers(worker_count: int, show_progress: bool, chunk_size: int = 1) -> Iterator[Workers]:
     """Unlike the pool of ``joblib.Parallel``, this one leaves no idle process beside a cluster."""
     if worker_count == 1:
         yield Workers(map, show_progress)
@@ -34,4 +35,4 @@ def start_workers(worker_count: int, show_progress: bool) -> Iterator[Workers]:
     with ProcessPoolExecutor(
         worker_count, initializer=exit_with_parent, initargs=(os.getpid(),)
     ) as executor:
-        yield Workers(executor.map, show_progress)
+        yield Workers(partial(executor.map, chunksize=chunk_size), show_progress)
