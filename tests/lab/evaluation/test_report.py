@@ -375,6 +375,14 @@ def test_added_links_and_sites_count_only_while_their_deployment_is_active(tmp_p
     assert (report.promises["overload"].status, report.link_failures) == ("held", [])
 
 
+def test_links_of_a_deployment_that_no_router_loaded_are_absent(tmp_path):
+    run = RecordedRun(tmp_path, [[400, 20]])
+    run.write_directory()
+    write_extended_deployment(run)
+    [cycle] = evaluate_run(run.directory, write_trace=False).cycles
+    assert cycle.optimum_gbps == approx(140, rel=2e-3)
+
+
 def test_old_and_new_shares_may_not_be_used_together(tmp_path):
     run = RecordedRun(tmp_path, [[1, 1]])
     run.install_plan(0, 10, 70)

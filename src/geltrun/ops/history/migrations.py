@@ -80,8 +80,7 @@ def find_absences(topologies: Mapping[str, Topology], logs: NodeLogs) -> Iterato
         for site in active_sizes
         for step in logs.get_router_log(site).select_events(MigrationStepApplied)
     )
-    # Earlier releases log no steps, so any link may have been in use.
-    changes = [(-math.inf, first_size)] if steps else []
+    changes = [(-math.inf, first_size)]
     for time_s, site, deployment_id in steps:
         if deployment_id not in sizes:
             raise InputError(f"router-{site} ran deployment {deployment_id}; copy it to migration/")
