@@ -377,7 +377,8 @@ def _compute_flow(policies: PolicyTable) -> FloatArray:
 def _find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
     """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
     down_links &= set(range(topology.link_count))  # A link that a migration adds stays down.
-    is_live, sites = topology.compute_arc_capacity(down_links) > 0, [site]
+    links = [link for link in down_links if link < topology.link_count]  # a migration can add some
+    is_live, sites = topology.compute_arc_capacity(links) > 0, [site]
     for each in sites:
         sites.extend(set(topology.arc_head[is_live & (topology.arc_tail == each)]) - set(sites))
     return np.isin(topology.arc_tail, sites)

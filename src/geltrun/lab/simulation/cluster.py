@@ -1,7 +1,7 @@
 """The controllers and routers of some slices, and the network between them.
 
-Only link state and shares pass between slices, and neither depends on a plan. So a cluster of one
-slice, in which the other sites only speak those two protocols, behaves like its part of the whole.
+Only link state and shares pass between slices, and neither depends on a plan. So one slice can be
+simulated alone: if the other sites only speak those two protocols, it behaves as in the whole.
 It can also replay its shares from a ``share_timeline``.
 """
 

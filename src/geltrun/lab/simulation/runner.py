@@ -1,4 +1,4 @@
-"""Simulate a scenario with one cluster per slice, in parallel, and write the nodes' event logs."""
+"""Simulate a scenario slice by slice, in parallel, and write the nodes' event logs."""
 
 import tempfile
 import threading

@@ -1,7 +1,7 @@
-"""Every router's shares over a run, computed once and replayed in the cluster of each slice.
+"""Every router's shares over a run, computed once and replayed in the simulation of each slice.
 
-No controller affects a share, so one cluster of all sites without controllers determines them. It
-writes a file per cycle, and the other clusters, in other processes, follow it cycle by cycle.
+No controller affects a share, so one simulation of all sites without controllers determines them.
+It writes a file per cycle, and the slices' simulations, in other processes, read each in turn.
 """
 
 import math
