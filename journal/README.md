@@ -9,7 +9,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Shares and provisioning
 
 - [The share rule: logit claims over all walks](share-rule.md)
-- [Moving shares: relays, revisions and leases](share-transfer.md)
+- [Dynamic shares as expiring loans](expiring-loans.md)
+- [What a slice lends](what-a-slice-lends.md)
+- [Moving shares: relays, revisions and leases](share-transfer.md) (partly reversed)
 - [Shares that change at run time](dynamic-shares.md) (reversed)
 - [How much better can static shares be?](static-share-limits.md)
 - [Training the shares](share-training.md)
@@ -25,6 +27,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Backup paths, their allowances, and detours](backup-paths.md)
 - [A floor that evicts nobody](starvation-floor.md)
 - [The speed of a planning step and of a refit](planner-speed.md)
+- [Fewer plans and less churn](replan-deadband.md)
 - [Faster planning and evaluation with equal results](speed-with-equal-results.md)
 - [The weights of the regularizer](regularizer.md) (partly reversed)
 - [Estimating demand from counters](counter-estimator.md)

@@ -1,5 +1,7 @@
 # The share rule: logit claims over all walks
 
+> The claims and prices still hold. [What a slice lends](what-a-slice-lends.md) adds a guarantee to them.
+
 ## The problem
 
 [Static shares](static-share-limits.md) lose 4 to 11% under shifts. The proposed design let each headend claim load on

@@ -1,5 +1,7 @@
 # Moving shares: relays, revisions and leases
 
+> Superseded by [expiring loans](expiring-loans.md). Relays and two-phase transfers remain; floors after a lease and the checkpoint do not.
+
 ## Who computes the claims
 
 In the proposed design each headend splits its own traffic and each owner prices its own arcs. A round is then six hops and

@@ -25,7 +25,7 @@ from geltrun.te.shares.division import divide_arcs, raise_shares
 from geltrun.te.shares.prices import Prices
 from geltrun.te.shares.settings import ShareRuleSettings
 
-DIVISION = "geltrun.router.shares.agent.divide_arcs"
+DIVISION = "geltrun.router.shares.owner.divide_arcs"
 PRICES = "geltrun.router.shares.rounds.Prices"
 READ_TIME = "geltrun.controller.core.Controller.get_next_read_time"
 
@@ -34,18 +34,29 @@ def build_solving_patches() -> dict[str, object]:
     """One round floods the readings. In the next, every router has solved the whole network."""
     flooded, solutions = {}, {}
 
-    class SolvingModel:
-        def __init__(self, topology, sources):
-            self.topology, self.sources = topology, sources
+    class SolvingBidder:
+        drop_price = 1e3
+
+        def __init__(self, network, slice_index, _):
+            self.topology, self.sources = network.topology, network.find_slice_sites(slice_index)
+
+        def compute_claims(self, _, price):
+            return 0 * price[None]
+
+        def compute_offered_load(self, _, price):
+            return 0 * price
+
+        def record_bids(self, *_):
+            pass
 
         def set_capacity(self, capacity_gbps, drained_sites):
             self.capacity_gbps = capacity_gbps
 
-        def compute_claims(self, rate_gbps, price):
+        def compute_bid(self, rate_gbps, price, *_):
             if not price.any():
                 flooded.update(zip(self.sources, rate_gbps[0], strict=True))
                 solutions.pop("current", None)
-                return price[None]
+                return np.array([price, price])
             matrix = np.zeros((self.topology.site_count,) * 2)
             matrix[list(flooded)] = list(flooded.values())
             source, target = np.int32(np.nonzero(~np.eye(len(matrix), dtype=bool)))
@@ -56,14 +67,14 @@ def build_solving_patches() -> dict[str, object]:
                 )
             paths, flow_gbps = solutions["current"].paths, solutions["current"].flow_gbps
             is_own = np.isin(source, self.sources)[paths.path_demand]
-            return paths.compute_arc_load(flow_gbps * is_own, len(price))[None]
+            return np.array([paths.compute_arc_load(flow_gbps * is_own, len(price))] * 2)
 
     class TwoRounds(Prices):
         def update(self, claim_gbps, capacity_gbps):
             self.price = 1 - self.price
             return self.price.max()
 
-    return {"geltrun.router.shares.rounds.ClaimModel": SolvingModel, PRICES: TwoRounds}
+    return {"geltrun.router.shares.lending.SliceBidder": SolvingBidder, PRICES: TwoRounds}
 
 
 def replace_prices(**settings: float) -> dict[str, object]:
@@ -83,7 +94,7 @@ VARIANTS = {
         DIVISION: lambda claim, *shares: divide_arcs(np.roll(claim, 1, axis=1), *shares)
     },
     "wrong: all to one slice": lambda: {
-        DIVISION: lambda _, floor, __: raise_shares(floor, np.eye(len(floor), 1))
+        DIVISION: lambda _, __, share, ___: raise_shares(share / 10, np.eye(len(share), 1))
     },
     "wrong: twice the capacity": lambda: {DIVISION: lambda *arguments: 2 * divide_arcs(*arguments)},
 }

@@ -40,7 +40,7 @@ MAX_PAUSE_S = 2.0
 # long restored capacity waits for its shares. Nothing is lost meanwhile that was carried before.
 SHARE_TRANSFER_S = 1.6
 HEAL_DELAY_S = 2.0
-REPAIR_DURATION_S = 4.0  # for this long after a failure, a plan does not wait for a transfer to end
+REPAIR_DURATION_S = 7.0  # for this long after a failure, a plan does not wait for a transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
 # A replan must admit the slice's traffic of this many more scenario seconds than the last plan.
 REPLAN_COST_S = 0.015

@@ -2,7 +2,7 @@
 
 import math
 
-from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+from geltrun.router.shares.timing import FLOODING_BOUND_S, MIN_BATCH_DELAY_S, ShareTiming
 
 MAX_QUEUEING_DELAY_S = 0.4
 _HALF_LIFE_S = 2.0
@@ -49,7 +49,7 @@ class BatchTimer:
     def record_publication(self, now_s: float) -> None:
         """Send the retained shares now. The members get the claims with those of the others."""
         self._report_at_s, self._is_report_urgent = now_s, True
-        self._update_after_s = max(self._update_after_s, now_s + 4 * self._timing.batch_delay_s)
+        self._update_after_s = max(self._update_after_s, now_s + 4 * self._get_batch_delay(now_s))
         self._update_at_s = max(self._update_at_s, self._update_after_s)
 
     def require_grants(self, required_at_s: float, now_s: float) -> bool:
@@ -89,11 +89,20 @@ class BatchTimer:
         return min(self._report_at_s, self._update_at_s)
 
     def _compute_send_time(self, is_urgent: bool, now_s: float) -> float:
-        delay_s = self._timing.batch_delay_s if is_urgent else self._timing.renewal_delay_s
+        delay_s = self._get_batch_delay(now_s) if is_urgent else self._timing.renewal_delay_s
         return now_s + max(delay_s, 2 * self._get_queueing_delay(now_s))
 
+    def _is_repairing(self, now_s: float) -> bool:
+        return now_s < self._link_state_at_s + self._timing.reading_interval_s
+
+    def _get_batch_delay(self, now_s: float) -> float:
+        return MIN_BATCH_DELAY_S if self._is_repairing(now_s) else self._timing.batch_delay_s
+
     def _get_update_interval(self, now_s: float) -> float:
-        interval_s = self._timing.get_update_interval(now_s - self._link_state_at_s)
+        """Return the least time between two updates, each of which can make the members refit."""
+        interval_s = 6 * MIN_BATCH_DELAY_S
+        if not self._is_repairing(now_s):
+            interval_s = max(interval_s, self._timing.reading_interval_s / 20)
         return max(interval_s, 4 * self._get_queueing_delay(now_s))
 
     def _get_queueing_delay(self, now_s: float) -> float:

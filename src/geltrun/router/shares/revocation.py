@@ -39,8 +39,11 @@ class RevocationTimer:
         end_s = math.nextafter(now_s + timing.lease_s, 0.0)
         self._unheard_until_s = end_s + FLOODING_BOUND_S + timing.clock_margin_s
         self.until_s = -math.inf
-        for steps in self._policer_steps, self._lease_steps:
-            steps[:] = [(at_s, min(until_s, end_s)) for at_s, until_s in steps]
+        for steps, max_s in (
+            (self._policer_steps, self._unheard_until_s),
+            (self._lease_steps, end_s),
+        ):
+            steps[:] = [(at_s, min(until_s, max_s)) for at_s, until_s in steps]
 
     def set_reachable(self, is_reachable: BoolArray, now_s: float) -> None:
         """The users of an owner's arcs may hear of a revocation only when it becomes reachable."""

@@ -24,15 +24,15 @@ from geltrun.te.shares.bid_filter import BidFilter
 from geltrun.te.shares.prices import Prices
 
 # Publications fall on multiples of this, so that relays with the same cause choose the same round.
-PUBLICATION_PERIOD = 6
+PUBLICATION_PERIOD = 3
+PRICE_PERIOD = 6  # the rounds between two exchanges of prices
 # The least rounds before each publication. The first one after a failure stops most of the loss.
 TRAFFIC_ROUNDS = (21,)
-LINK_STATE_ROUNDS = (4, 22, 58)
+LINK_STATE_ROUNDS = (3, 12, 27, 58, 118)
 # Rounds end early at this residual. If they end above it, the next readings continue them.
 MAX_RESIDUAL = 0.004
-# The fraction of the claims that must be unmet for a publication to move shares.
-TRAFFIC_DEADBAND = 0.008
-REPAIR_DEADBAND = 0.002
+MAX_REPAIR_RESIDUAL = 0.0015
+REPAIR_INTERVAL_COUNT = 30  # of renewals after a change of link state, with a narrower deadband
 # After this many renewal intervals without a round, one checks that the published bids still hold.
 MAX_IDLE_INTERVAL_COUNT = 9
 MAX_ROUNDS_PER_S = 1e5  # since time 0; a faulty relay cannot exhaust the indexes
@@ -71,7 +71,7 @@ class PricingRounds:
             self._prices.price = resize_with_zeros(previous._prices.price, arc_count)
             self._finished_at_s = previous._finished_at_s
         self._participants: Participants | None = None
-        self._is_settled, self._last_repair_index = False, -1
+        self._is_settled, self._repair_until_s = False, -math.inf
         self._publication_rounds: set[int] = set()
         self._claims: dict[int, list[SliceClaims]] = {}  # by slice: at most two, oldest first
         self._late_slices: set[int] = set()
@@ -126,7 +126,7 @@ class PricingRounds:
         """Finish the round if the participants' bids are in. Return any bid to send."""
         if self._participants and participants != self._participants:
             self._schedule_publications(LINK_STATE_ROUNDS)
-            self._last_repair_index = max(self._publication_rounds)
+            self._repair_until_s = now_s + REPAIR_INTERVAL_COUNT * self._timing.renewal_interval_s
         self._participants, self._has_input = participants, False
         if self._round.timeout_at_s < math.inf:
             missing_slices = participants.slices - self._late_slices
@@ -154,7 +154,7 @@ class PricingRounds:
     def _build_claims(self, participants: Participants, now_s: float) -> SliceClaims:
         current, price = self._round, self._prices.price.astype(np.float32)
         current.timeout_at_s = now_s + ROUND_TIMEOUT_S
-        has_price = current.index % PUBLICATION_PERIOD == 0 or not current.follows_round
+        has_price = current.index % PRICE_PERIOD == 0 or not current.follows_round
         has_faulty_peer = self._filter.is_active or any(
             index in self._late_slices
             or any(each.is_flooding for each in self._claims.get(index, ()))
@@ -185,18 +185,16 @@ class PricingRounds:
             )
             self._prices.adopt_median(prices + [self._prices.price.astype("f4")] * missing_count)
         bid_gbps = self._collect_bids(round_claims, participants)
-        is_converged = self._prices.update(bid_gbps, capacity_gbps) <= MAX_RESIDUAL
+        residual, is_repair = (
+            self._prices.update(bid_gbps, capacity_gbps),
+            now_s < self._repair_until_s,
+        )
+        is_converged = residual <= (MAX_REPAIR_RESIDUAL if is_repair else MAX_RESIDUAL)
         self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
         is_converged &= self.lending.view is participants.view
         if index in self._publication_rounds or is_converged:
-            self.lending.publish_bids(
-                bid_gbps,
-                capacity_gbps,
-                REPAIR_DEADBAND if index <= self._last_repair_index else TRAFFIC_DEADBAND,
-            )
+            self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)
         self._publication_rounds -= self._publication_rounds if is_converged else {index}
-        if is_converged:
-            self._last_repair_index = -1
         # A late relay may have decided otherwise, and so published other bids.
         self._is_settled = is_converged and len(current) == len(round_claims)
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s

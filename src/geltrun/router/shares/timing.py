@@ -56,8 +56,3 @@ class ShareTiming:
     def renewal_delay_s(self) -> float:
         """How long a relay collects renewals."""
         return self.renewal_interval_s / 10
-
-    def get_update_interval(self, link_state_age_s: float) -> float:
-        """Return the least time between a relay's updates, each of which makes members refit."""
-        is_repair = link_state_age_s < self.reading_interval_s / 2
-        return max(4 * self.batch_delay_s, 0.0 if is_repair else self.reading_interval_s / 20)

@@ -77,7 +77,8 @@ class SliceBidder:
         if lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
             reserve_gbps = np.inf  # Another slice has driven the prices beyond the model's range.
         error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
-        margin, max_price = error / (carried_gbps.sum() + EPSILON_GBPS), settings.max_price
+        margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
+        max_price = settings.max_price
         if has_faulty_peer:
             margin, max_price = settings.headroom, settings.contended_price
         load_gbps = (1 + margin) * claim_gbps.sum(axis=0)
@@ -90,7 +91,7 @@ class SliceBidder:
         if self._displacing_gbps is not None and len(claim_gbps) > 1:
             lower_gbps = np.maximum(retained_gbps - claim_gbps[:-1].sum(axis=0), 0.0)
             ceded_gbps = np.minimum(lower_gbps, self._displacing_gbps)
-            max_gbps = settings.max_displaced_fraction * static_gbps.sum()
+            max_gbps = settings.tolerated_loss * static_gbps.sum()
             retained_gbps -= ceded_gbps * min(max_gbps / (ceded_gbps.sum() + EPSILON_GBPS), 1.0)
         return np.vstack([claim_gbps, retained_gbps])
 

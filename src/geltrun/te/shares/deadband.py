@@ -5,7 +5,10 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, list_blocks
 from geltrun.te.shares.division import divide_arcs
 
-# One arc is enough if a slice lacks this fraction of its capacity, and half of its share there.
+# The fraction of some class's claims that must not fit the present shares.
+TRAFFIC_DEADBAND = 0.008
+REPAIR_DEADBAND = 0.002
+# Or this fraction of one arc. Outside a repair, that must also be half of the slice's share.
 MIN_UNMET_ARC_CLAIM = 0.04
 READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
 
@@ -15,12 +18,9 @@ def exceeds_deadband(
     bid: FloatArray,
     provisioned_share: FloatArray,
     capacity_gbps: FloatArray,
-    min_unmet_claim: float,
+    is_repair: bool,
 ) -> bool:
-    """Return whether ``min_unmet_claim`` of some class's claims would not fit the present shares.
-
-    The bids are ``[row, slice, arc]``, as fractions of capacity.
-    """
+    """The bids are ``[row, slice, arc]``, as fractions of capacity."""
     if published_bid is None or published_bid.shape != bid.shape:
         return True
     row_count, slice_count, arc_count = bid.shape
@@ -34,8 +34,10 @@ def exceeds_deadband(
         needed = READING_MARGIN * cumulative_claim
         np.maximum(needed[-1], bid[-1, :, arcs], out=needed[-1])
         unmet = np.maximum(np.minimum(needed, proposed) - present, 0.0)
-        if (unmet > np.maximum(MIN_UNMET_ARC_CLAIM, present / 2)).any():
+        if (unmet > np.maximum(MIN_UNMET_ARC_CLAIM, 0.0 if is_repair else present / 2)).any():
             return True
-        excess = (unmet - min_unmet_claim * cumulative_claim).sum(axis=1)
+        excess = (
+            unmet - (REPAIR_DEADBAND if is_repair else TRAFFIC_DEADBAND) * cumulative_claim
+        ).sum(axis=1)
         excess_gbps += excess @ capacity_gbps[arcs]
     return bool((excess_gbps > 0).any())

@@ -34,8 +34,8 @@ class ShareRuleSettings:
     price_sensitivity: tuple[float, ...] = (0.1, 0.5, 1.0)
     claim_margin: tuple[float, ...] = (1.6, 1.1, 1.0)  # granted before any claim of a lower class
     max_idle_margin: float = 0.04  # of an arc; below the 5% of promise 5
-    # Of a slice's traffic: how much of its bulk other slices' interactive traffic may displace.
-    max_displaced_fraction: float = 0.015
+    # Of a slice's traffic: what it may lose to reading errors, or to others' interactive traffic.
+    tolerated_loss: float = 0.015
     headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
 
 
