@@ -1,6 +1,6 @@
 # Shares that change at run time
 
-**Reversed.** Shares now follow traffic. The routers compute them from their own readings, by [the share rule](share-rule.md), and [transfer them](share-transfer.md) without the controllers.
+**Reversed.** Shares now follow traffic. The routers compute them from their own readings, by [the share rule](share-rule.md), and [lend them](expiring-loans.md) without the controllers.
 
 ## The problem
 
