@@ -147,7 +147,7 @@ def list_node_files(network: Network, node: NodeId) -> list[str]:
     """Return the names of the files that ``node``'s machine needs."""
     parts = ["network"]
     if node.role is Role.ROUTER:
-        parts += [str(node), f"share-{network.site_slice[node.index]}"]
+        parts += [str(node), *(f"share-{index}" for index in range(network.slice_count))]
     elif node.role is Role.CONTROLLER:
         parts += [f"controller-{node.index}", f"share-{node.index}", "planning-model"]
     return [MANIFEST_NAME, *(part + PART_SUFFIX for part in parts)]
