@@ -23,7 +23,7 @@ from pathlib import Path
 
 import numpy as np
 
-from experiments.promises import checks, command_checks
+from experiments.promises import checks, command_checks, recovery_checks
 from experiments.promises.analysis import Audit
 from experiments.promises.commands import GELTRUN, Operator
 from experiments.promises.faults import NODE_FAULTS, FaultInjector
@@ -115,15 +115,39 @@ def print_checks(audit):
     print("Router restarts, by first state:", dict(restart_kinds))
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
     print("Commands:", dict(Counter(c.name + " failed" * bool(c.error) for c in record.commands)))
+    recoveries = list(recovery_checks.list_recoveries(audit))
+    for name, _, start_s, end_s, _ in record.drills:
+        if delays_s := [delay_s for _, at_s, delay_s in recoveries if start_s < at_s < end_s]:
+            print(f"{name}: {len(delays_s)} restarts, the slowest in {max(delays_s):.1f} s")
+    for fault, delay_s in recovery_checks.list_takeovers(audit):
+        print(f"Takeover after {fault.name} of {fault.target}: {delay_s:.1f} s")
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
-    for check in checks.CHECKS + command_checks.CHECKS:
+    for check in checks.CHECKS + command_checks.CHECKS + recovery_checks.CHECKS:
         cases = list(check(audit))
         violations = sorted(case[1:] for case in cases if not case[0])
         cycles = sorted({audit.settings.get_cycle(time_s) for time_s, _ in violations})
-        first = violations[0][1] if violations else ""
+        first = ""
+        if violations:
+            first = f"{violations[0][0] - audit.settings.epoch_s:.1f} s: {violations[0][1]}"
         print(f"| {check.__doc__} | {len(cases)} | {len(violations)} | {cycles or ''} | {first} |")
         violation_count += len(violations)
     return violation_count
+
+
+def save_record(directory, record):
+    (directory.root / RECORD_NAME).write_bytes(pickle.dumps(record))
+
+
+def check_record(directory, record, has_logs=True):
+    """Print the checks, with ``has_logs`` also ``geltrun verify``. Return the exit status."""
+    audit = Audit(directory, record)
+    if not audit.list_states():
+        sys.exit(f"no router of {directory.root} responded")
+    has_failed = print_checks(audit) > 0
+    if has_logs:
+        print("\ngeltrun verify:", flush=True)
+        has_failed |= subprocess.run([*GELTRUN, "verify", directory.root]).returncode != 0
+    return int(has_failed)
 
 
 def main(argv=None):
@@ -149,15 +173,8 @@ def main(argv=None):
             run_cluster(directory, record, arguments)
         else:
             asyncio.run(operate_cluster(directory, record, arguments))
-        record_path.write_bytes(pickle.dumps(record))
-    audit = Audit(directory, record)
-    if not audit.list_states():
-        sys.exit(f"no router of {directory.root} responded")
-    has_failed = print_checks(audit) > 0
-    if arguments.run:
-        print("\ngeltrun verify:", flush=True)
-        has_failed |= subprocess.run([*GELTRUN, "verify", directory.root]).returncode != 0
-    return int(has_failed)
+        save_record(directory, record)
+    return check_record(directory, record, has_logs=bool(arguments.run))
 
 
 if __name__ == "__main__":

@@ -35,6 +35,11 @@ class Audit:
         self.topology = self.deployment.network.topology
         self.site_slice = self.deployment.network.site_slice
         self.scheduled_faults = directory.read_faults()
+        self.share_outages = [
+            (fault.target, *self.get_period(fault))
+            for fault in self.scheduled_faults
+            if fault.kind == "share_outage"
+        ]
         self.replies = {
             site: [call for call in record.polls[NodeId(Role.ROUTER, site)] if call.reply]
             for site in range(self.topology.site_count)
@@ -69,6 +74,21 @@ class Audit:
                     for site in neighbours - state.live_neighbours:
                         if (NodeId(Role.ROUTER, site), cycle) not in outage_cycles:
                             yield time_s
+
+    def get_period(self, fault):
+        """Return the start and end times of a scheduled fault."""
+        get_time = self.settings.get_time
+        return get_time(fault.start_cycle, fault.offset_s), get_time(*fault.end)
+
+    def list_controllers(self, slice_index):
+        return [n for n in self.record.polls if (n.role, n.index) == (Role.CONTROLLER, slice_index)]
+
+    def has_controller(self, slice_index, start_s, end_s):
+        """Return whether some controller of the slice had no fault in the period."""
+        nodes = self.list_controllers(slice_index)
+        if self.has_scheduled_fault("controller", slice_index, start_s):
+            nodes = [node for node in nodes if node.instance]
+        return any(not self.has_fault([node], start_s, end_s) for node in nodes)
 
     def is_partitioned(self, time_s, duration_s):
         return has_recent_time(self.partitioned_at_s, time_s, duration_s)

@@ -24,6 +24,9 @@ from experiments.promises.analysis import (
 from experiments.promises.recording import POLL_TIMEOUT_S
 from geltrun.model.node import NodeId, Role
 
+MAX_GRANT_RETURN_S = 30.0  # after a share outage
+MAX_GRANT_PAUSE_S = 5.0  # after a migration step or a change of the share mode
+
 
 def check_healthy_slices(audit):
     """1: a slice without a fault is on a plan of this cycle or the previous one"""
@@ -204,13 +207,20 @@ def check_total_allowances(audit):
 
 
 def check_grant_renewals(audit):
-    """Half a share lease after the last outage, every router holds a grant of every arc"""
+    """Half a share lease after a node's outage, and 30 s after a share outage, no grant lacks"""
     min_share = np.min([each.share for each in audit.deployments], axis=0)
+    gaps = [(start_s, end_s + MAX_GRANT_RETURN_S) for _, start_s, end_s in audit.share_outages]
+    gaps += [
+        (command.start_s, command.end_s + MAX_GRANT_PAUSE_S)
+        for command in audit.record.commands
+        if command.name.startswith(("shares", "migrate", "circuit"))
+    ]
     for site, time_s, state in audit.list_states():
-        units = state.status.granted_units
-        if units and audit.is_connected(time_s, audit.settings.share_lease_s / 2):
+        units, is_gap = state.status.granted_units, any(a < time_s < b for a, b in gaps)
+        if units and not is_gap and audit.is_connected(time_s, audit.settings.share_lease_s / 2):
             is_missing = (decode_share(units) == 0) & (min_share[audit.site_slice[site]] > 0.01)
-            yield not is_missing.any(), time_s, f"router-{site} lacks {is_missing.sum()} grants"
+            missing_count = max(is_missing.sum(), state.ungranted_arc_count)
+            yield not missing_count, time_s, f"router-{site} lacks {missing_count} grants"
 
 
 def check_class_priority(audit):

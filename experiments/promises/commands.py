@@ -22,6 +22,8 @@ class Operator:
         """Run ``name``, such as "drain --link", on ``target``. Return whether it is confirmed."""
         words = name.split()
         options = [words.pop()] if words[-1].startswith("--") else []
+        if words[0] in ("drain", "circuit", "migrate"):
+            options.insert(0, "--force")  # The targets are random, so a change may lose traffic.
         commands, index = self._record.commands, len(self._record.commands)
         commands.append(Action(name, target, time.time(), float("inf"), "no reply"))
         process = await asyncio.create_subprocess_exec(

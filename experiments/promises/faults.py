@@ -17,7 +17,8 @@ PROCESS_FAULTS = ("kill_process", "pause_process")
 STORE_FAULTS = ("wipe_store", "corrupt_store", "restore_store")
 DISK_FAULTS = ("fail_writes", "restart_without_writes")
 NODE_FAULTS = [
-    *itertools.product([Role.CONTROLLER, Role.ROUTER], PROCESS_FAULTS + STORE_FAULTS + DISK_FAULTS),
+    *itertools.product([Role.ROUTER], PROCESS_FAULTS + STORE_FAULTS + DISK_FAULTS),
+    *itertools.product([Role.CONTROLLER], PROCESS_FAULTS + DISK_FAULTS),
     *itertools.product([Role.REPLAYER], PROCESS_FAULTS),
     (Role.ROUTER, "restart_controller_during_pause"),
 ]

@@ -10,7 +10,7 @@ import grpc
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.node import NodeId, Role
-from geltrun.node.inventory import list_nodes
+from geltrun.node.inventory import read_inventory
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.generated.operations_pb2 import GetOperationalStateRequest
@@ -44,6 +44,7 @@ class Record:
     polls: dict[NodeId, list[Call]] = field(default_factory=lambda: defaultdict(list))
     intent_polls: dict[NodeId, list[Call]] = field(default_factory=lambda: defaultdict(list))
     faults: list[Action] = field(default_factory=list)
+    drills: list[Action] = field(default_factory=list)
     commands: list[Action] = field(default_factory=list)
 
 
@@ -83,7 +84,8 @@ async def poll_cluster(directory, network, record, interval_s):
                 polls[node].append(Call(sent_s, time.time(), reply))
                 await asyncio.sleep(interval_s - time.time() % interval_s)
 
-    nodes = [node for node in list_nodes(network) if node.role is not Role.REPLAYER]
+    nodes = read_inventory(directory.inventory_path).list_nodes(network)
+    nodes = [node for node in nodes if node.role is not Role.REPLAYER]
     routers = [node for node in nodes if node.role is Role.ROUTER]
     await asyncio.gather(
         *(poll_node(node, fetch_state, record.polls) for node in nodes),

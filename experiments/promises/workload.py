@@ -17,7 +17,7 @@ from geltrun.storage.deployment import read_network
 SHAPE = NetworkShape(site_count=20, bundle_count=44, link_count=150, mean_utilization=0.7)
 PRESET = Preset(SHAPE, max_pair_count=20 * 19, peak_gbps=26e3, slice_count=4)
 SHIFT_FACTOR = np.array([1.3, 0.7, 1.3, 0.7])  # [slice]
-SHIFT_PERIOD_CYCLES = 6
+SHIFT_PERIOD_S = 120
 
 
 def build_scenario(seed, cycle_count, cycle_s):
@@ -35,12 +35,12 @@ def build_scenario(seed, cycle_count, cycle_s):
     return replace(scenario, traffic=traffic, faults=tuple(faults))
 
 
-def write_workload(scenario, directory):
+def write_workload(scenario, directory, program=GELTRUN):
     """Write ``scenario`` with shifts between slices, ``deployment``, and ``shifted-deployment``."""
 
     def provision_scenario(scenario, name, *options):
         write_scenario(scenario, directory / "scenario")
-        command = [*GELTRUN, "provision", directory / "scenario", directory / name, *options]
+        command = [*program, "provision", directory / "scenario", directory / name, *options]
         subprocess.run([*command, "--workers", "1"], check=True, stdout=subprocess.DEVNULL)
 
     provision_scenario(scenario, "deployment")
@@ -49,5 +49,6 @@ def write_workload(scenario, directory):
     history = replace(history, rate_gbps=history.rate_gbps * site_factor[history.source])
     shifted = replace(scenario, history=history)
     provision_scenario(shifted, "shifted-deployment", "--from", directory / "deployment")
-    scenario = add_shift(scenario, site_factor[scenario.traffic.source], SHIFT_PERIOD_CYCLES)
+    period_cycles = SHIFT_PERIOD_S / scenario.cycle_s
+    scenario = add_shift(scenario, site_factor[scenario.traffic.source], period_cycles)
     write_scenario(scenario, directory / "scenario")

@@ -1,0 +1,292 @@
+"""Fails several machines at once at peak load, and checks what clients saw.
+
+    python -m experiments.promises.drills reboots OUTPUT_DIRECTORY --seed 211
+
+A drill is one scripted combination of faults. With ``--operate``, commands run concurrently.
+"""
+
+import argparse
+import asyncio
+import random
+import shutil
+import sys
+import time
+from contextlib import asynccontextmanager
+from dataclasses import replace
+from pathlib import Path
+
+import numpy as np
+
+from experiments.promise_audit import check_record, save_record
+from experiments.promises.commands import Operator
+from experiments.promises.machines import configure_machines
+from experiments.promises.recording import Action, Record, poll_cluster
+from experiments.promises.workload import build_scenario, write_workload
+from geltrun.lab.generator.dynamics import divide_cycles
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.node.inventory import get_node_slice
+
+RUN_S = 1200
+ROW_S = 10
+POLL_INTERVAL_S = 0.2
+OBSERVATION_S = 15
+# Seconds after the epoch. A link is cut 2 s after each fault of a leader.
+LEADER_KILL_S, LEADER_PAUSE_S, SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S = 38, 98, 190, 400
+SCHEDULED_FAULT_S = 300
+
+
+class Drills:
+    def __init__(self, machines, record):
+        self._machines, self._record, self._network = machines, record, machines.network
+        self._operator = Operator(machines.directory, record)
+        self._epoch_s = machines.directory.read_manifest().settings.epoch_s
+
+    async def reboot_slice_without_one_router(self):
+        missing, *others = self._list_nodes(Role.ROUTER, self._find_largest_slice())
+        async with self._power_off([missing]):
+            await self._reboot_nodes(others)
+
+    async def reboot_slice_without_most_routers(self):
+        router, *missing = self._list_nodes(Role.ROUTER, 0)
+        async with self._power_off(missing):
+            await self._reboot_nodes([router, *self._list_nodes(Role.CONTROLLER, 0)])
+
+    async def reboot_cluster_without_one_router(self):
+        *others, missing = self._machines.nodes
+        async with self._power_off([missing]):
+            await self._reboot_nodes(others)
+
+    async def reboot_router_without_controllers_and_neighbour(self):
+        topology = self._network.topology
+        async with self._power_off(self._list_nodes(Role.CONTROLLER)):
+            async with self._power_off([NodeId(Role.ROUTER, int(topology.arc_head[0]))]):
+                await self._reboot_nodes([NodeId(Role.ROUTER, int(topology.arc_tail[0]))])
+                routers = self._list_nodes(Role.ROUTER)
+                await self._reboot_nodes([r for r in routers if r.index != topology.arc_head[0]])
+            await asyncio.sleep(OBSERVATION_S)
+
+    async def step_running_clocks(self):
+        nodes = [node for role in Role for node in self._list_nodes(role, 1)]
+        for step_s in (20, -3600, 1e9, 0.8):
+            async with self._step_clocks(nodes, step_s):
+                await asyncio.sleep(OBSERVATION_S / 2)
+
+    async def boot_with_wrong_clocks(self):
+        nodes = self._list_nodes(Role.ROUTER, 2)[:2] + self._list_nodes(Role.CONTROLLER, 2)
+        for step_s in (3600, -3600, 5):
+            async with self._step_clocks(nodes, step_s):
+                await self._reboot_nodes(nodes)
+
+    async def pause_router(self):
+        async with self._pause_node(NodeId(Role.ROUTER, 0)):
+            await asyncio.sleep(OBSERVATION_S)
+
+    async def restore_from_before_migration(self):
+        routers = self._list_nodes(Role.ROUTER, 1)
+        nodes = routers + self._list_nodes(Role.CONTROLLER, 1)
+        await self._back_up_disks(nodes)
+        target = self._machines.directory.root.parent / "shifted-deployment"
+        for step in ("prepare", "commit", "finish"):
+            await self._operator.repeat_command(f"migrate {step} --to", str(target))
+        await self._reboot_nodes(routers[-1:], "restore_store")
+        await self._operator.repeat_command("circuit resize --capacity-gbps=10", 5)
+        await self._reboot_nodes(nodes, "restore_store")
+        await self._reboot_nodes(nodes[1:], "wipe_store")
+
+    async def restore_frozen_slice_with_drained_site(self):
+        topology, slice_index = self._network.topology, self._find_largest_slice()
+        routers = self._list_nodes(Role.ROUTER, slice_index)
+        nodes = routers + self._list_nodes(Role.CONTROLLER, slice_index)
+        site_name = topology.site_names[np.bincount(topology.arc_tail).argmax()]
+        await self._back_up_disks(nodes)
+        await self._operator.repeat_command("drain --site", site_name)
+        await self._operator.repeat_command("freeze --slice", slice_index)
+        await self._reboot_nodes(routers[:1], "restore_store")
+        await self._reboot_nodes(nodes, "restore_store")
+        async with self._power_off(routers[:1]):
+            await self._reboot_nodes(nodes[1:], "wipe_store")
+        await asyncio.sleep(OBSERVATION_S)
+        await self._operator.repeat_command("unfreeze --slice", slice_index)
+        await self._operator.repeat_command("undrain --site", site_name)
+
+    async def kill_leaders(self):
+        await self._sleep_until(LEADER_KILL_S)
+        async with self._power_off(self._list_leaders()):
+            await asyncio.sleep(2 * OBSERVATION_S)
+
+    async def pause_leader(self):
+        await self._sleep_until(LEADER_PAUSE_S)
+        slice_index = self._network.site_slice[0]
+        async with self._pause_node(self._list_leaders()[slice_index]):
+            await asyncio.sleep(2 * OBSERVATION_S)
+
+    async def kill_leaders_with_router(self):
+        async with self._power_off([*self._list_leaders(), NodeId(Role.ROUTER, 3)]):
+            await asyncio.sleep(OBSERVATION_S)
+
+    async def reboot_in_share_outages(self):
+        for start_s in (SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S):
+            await self._sleep_until(start_s + 5)
+            for slice_index in (0, 1, 0):
+                await self._reboot_nodes(self._list_nodes(Role.ROUTER, slice_index)[-1:])
+        await self._sleep_until(FULL_SHARE_OUTAGE_S + SCHEDULED_FAULT_S + 2 * OBSERVATION_S)
+
+    async def _sleep_until(self, offset_s):
+        await asyncio.sleep(self._epoch_s + offset_s - time.time())
+
+    def _find_largest_slice(self):
+        return int(np.bincount(self._network.site_slice).argmax())
+
+    def _list_nodes(self, role, slice_index=None):
+        nodes = (node for node in self._machines.nodes if node.role is role)
+        return [n for n in nodes if slice_index in (None, get_node_slice(self._network, n))]
+
+    def _list_leaders(self):
+        return [
+            node
+            for node in self._list_nodes(Role.CONTROLLER)
+            if not next(c.reply for c in reversed(self._record.polls[node]) if c.reply).is_standby
+        ]
+
+    @asynccontextmanager
+    async def _record_fault(self, name, nodes):
+        start_s = time.time()
+        yield
+        self._record.faults += [Action(name, node, start_s, time.time()) for node in nodes]
+
+    @asynccontextmanager
+    async def _power_off(self, nodes, name="power_loss"):
+        async with self._record_fault(name, nodes):
+            await self._machines.kill_nodes(nodes)
+            for node in nodes:
+                if node.role is Role.ROUTER:
+                    self._machines.get_host_faults(node).discard_unsynced_writes()
+            yield
+        for node in nodes:
+            await asyncio.to_thread(self._machines.start_node, node)
+
+    @asynccontextmanager
+    async def _pause_node(self, node):
+        async with self._record_fault("pause_process", [node]):
+            self._machines.get_process(node).suspend()
+            yield
+            self._machines.get_process(node).resume()
+
+    @asynccontextmanager
+    async def _step_clocks(self, nodes, step_s):
+        """A step is not recorded as a fault, because it excuses nothing."""
+        for node in nodes:
+            self._machines.get_host_faults(node).step_wall_clock(step_s)
+        yield
+        for node in nodes:
+            self._machines.get_host_faults(node).step_wall_clock(-step_s)
+
+    async def _back_up_disks(self, nodes):
+        for node in nodes:
+            root = self._machines.get_root(node)
+            shutil.rmtree(root.with_suffix(".backup"), ignore_errors=True)
+            async with self._pause_node(node):
+                shutil.copytree(root, root.with_suffix(".backup"), symlinks=True)
+
+    async def _reboot_nodes(self, nodes, name="power_loss"):
+        async with self._power_off(nodes, name):
+            for root in map(self._machines.get_root, nodes):
+                if name == "restore_store":
+                    shutil.rmtree(root)
+                    shutil.copytree(root.with_suffix(".backup"), root, symlinks=True)
+                elif name == "wipe_store":
+                    shutil.rmtree(root / "data")
+                    shutil.rmtree(root / "migration", ignore_errors=True)
+            await asyncio.sleep(3)
+        await asyncio.sleep(OBSERVATION_S)
+
+
+SUITES = {
+    "reboots": [
+        Drills.reboot_slice_without_one_router,
+        Drills.reboot_slice_without_most_routers,
+        Drills.reboot_cluster_without_one_router,
+        Drills.reboot_router_without_controllers_and_neighbour,
+        Drills.step_running_clocks,
+        Drills.boot_with_wrong_clocks,
+        Drills.pause_router,
+    ],
+    "disks": [Drills.restore_from_before_migration, Drills.restore_frozen_slice_with_drained_site],
+    "standbys": [
+        Drills.kill_leaders,
+        Drills.pause_leader,
+        Drills.kill_leaders_with_router,
+        Drills.reboot_in_share_outages,
+    ],
+}
+
+
+def list_scheduled_faults(scenario):
+    """Return the link cuts and share outages of the suite ``standbys``."""
+
+    def build_fault(kind, target, start_s):
+        cycle, offset_s = divmod(start_s, int(scenario.cycle_s))
+        end_cycle = cycle + round(SCHEDULED_FAULT_S / scenario.cycle_s)
+        return Fault(kind, int(target), cycle, end_cycle, offset_s=float(offset_s))
+
+    topology, slices = scenario.topology, range(scenario.slice_count)
+    arcs = np.flatnonzero(topology.arc_tail == 0)
+    return (
+        *(
+            build_fault(FaultKind.LINK_DOWN, link, start_s + 2)
+            for arc, start_s in zip(arcs, (LEADER_KILL_S, LEADER_PAUSE_S), strict=False)
+            for link in np.flatnonzero((topology.link_arcs == arc).any(axis=1))
+        ),
+        build_fault(FaultKind.SHARE_OUTAGE, 0, SLICE_SHARE_OUTAGE_S),
+        *(build_fault(FaultKind.SHARE_OUTAGE, index, FULL_SHARE_OUTAGE_S) for index in slices),
+    )
+
+
+async def run_drills(machines, record, arguments):
+    directory, drills = machines.directory, Drills(machines, record)
+    for node in machines.nodes:
+        machines.start_node(node)
+    await asyncio.sleep(directory.read_manifest().settings.epoch_s + OBSERVATION_S - time.time())
+    async with asyncio.TaskGroup() as group:
+        clients = [poll_cluster(directory, machines.network, record, POLL_INTERVAL_S)]
+        if arguments.operate:
+            slices, generator = range(machines.network.slice_count), random.Random(arguments.seed)
+            target = arguments.output_directory / "shifted-deployment"
+            clients.append(Operator(directory, record).send_commands(slices, generator, target))
+        tasks = [group.create_task(client) for client in clients]
+        await asyncio.sleep(OBSERVATION_S)
+        for run_drill in SUITES[arguments.suite]:
+            start_s = time.time()
+            await run_drill(drills)
+            await asyncio.sleep(OBSERVATION_S)
+            record.drills.append(Action(run_drill.__name__, "", start_s, time.time()))
+            print(f"{run_drill.__name__} is complete", flush=True)
+        for task in tasks:
+            task.cancel()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("suite", choices=SUITES)
+    parser.add_argument("output_directory", type=Path)
+    parser.add_argument("--operate", action="store_true", help="drain, freeze and migrate")
+    parser.add_argument("--seed", type=int, default=211)
+    parser.add_argument("--cycle-seconds", type=int, choices=(20, 30, 60, 300), default=300)
+    arguments = parser.parse_args()
+    arguments.output_directory.mkdir(parents=True)
+    cycle_s, has_standbys = arguments.cycle_seconds, arguments.suite == "standbys"
+    scenario = build_scenario(arguments.seed, RUN_S // cycle_s, float(cycle_s))
+    scenario = replace(scenario, faults=list_scheduled_faults(scenario) if has_standbys else ())
+    write_workload(divide_cycles(scenario, cycle_s // ROW_S), arguments.output_directory)
+    record = Record(is_passive=False)
+    with configure_machines(arguments.output_directory, 3 if has_standbys else 1) as machines:
+        try:
+            asyncio.run(run_drills(machines, record, arguments))
+        finally:
+            save_record(machines.directory, record)
+    return check_record(machines.directory, record)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

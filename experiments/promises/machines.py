@@ -1,0 +1,93 @@
+"""A configured cluster without a supervisor, in which each node has its own cluster directory.
+
+Only ``logs`` is shared, so a node has no deployment file that was not sent to it.
+"""
+
+import asyncio
+import multiprocessing
+import os
+import shutil
+import subprocess
+import sys
+from contextlib import contextmanager
+
+import psutil
+
+from experiments.promises.commands import GELTRUN
+from geltrun.cli.main import main as run_geltrun
+from geltrun.lab.supervisor.host_faults import HostFaults
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.node.entry import NodeOptions
+from geltrun.node.inventory import list_nodes, read_inventory
+from geltrun.storage.deployment import read_network
+from geltrun.storage.run_directory import RunDirectory
+
+START_DELAY_S = 40
+
+
+class Machines:
+    def __init__(self, directory):
+        self.directory, self.network = directory, read_network(directory.deployment_directory)
+        self._inventory, self._processes = read_inventory(directory.inventory_path), {}
+        self.nodes = self._inventory.list_nodes(self.network)
+        os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")  # as the command does
+        self._context = multiprocessing.get_context("forkserver")
+        self._context.set_forkserver_preload(["geltrun.lab.supervisor.preload", __name__])
+        directory.log_directory.mkdir(exist_ok=True)
+        for node in self.nodes:
+            root = self.get_root(node)
+            shutil.copytree(directory.root, root, ignore=shutil.ignore_patterns("logs"))
+            (root / "logs").symlink_to(directory.log_directory.resolve())
+
+    def get_root(self, node):
+        return self.directory.root.parent / "machines" / str(node)
+
+    def get_host_faults(self, node):
+        return HostFaults(NodeOptions(RunDirectory(self.get_root(node)), self._inventory, node))
+
+    def get_process(self, node):
+        return psutil.Process(self._processes[node].pid)
+
+    def start_node(self, node, program=None):
+        """Run ``geltrun node`` of this version, or of the command line ``program``."""
+        arguments = self.get_root(node), node, self.get_host_faults(node), program
+        self._processes[node] = self._context.Process(target=run_node, args=arguments)
+        self._processes[node].start()
+
+    async def kill_nodes(self, nodes):
+        processes = [self._processes.pop(node) for node in nodes]
+        for process in processes:
+            process.kill()
+        while any(process.is_alive() for process in processes):
+            await asyncio.sleep(0.01)
+
+    def close(self):
+        asyncio.run(self.kill_nodes(list(self._processes)))
+
+
+def run_node(root, node, host_faults, program):
+    arguments = ["node", str(root), str(node)]
+    with root.with_suffix(".log").open("a") as log_file:
+        os.dup2(log_file.fileno(), sys.stderr.fileno())
+    if program:
+        os.execv(program[0], [*program, *arguments])
+    host_faults.intercept_system_calls()
+    sys.exit(run_geltrun(arguments))
+
+
+@contextmanager
+def configure_machines(output_directory, controllers_per_slice=1, program=GELTRUN):
+    """Configure ``cluster`` from ``scenario`` and ``deployment`` in ``output_directory``."""
+    nodes = list_nodes(read_network(output_directory / "deployment"), controllers_per_slice)
+    with reserve_loopback_ports(nodes) as inventory:
+        rows = ["node,host,port,data_directory"]
+        rows += [f"{name},{e.host},{e.port},data/{name}" for name, e in inventory.entries.items()]
+        (output_directory / "inventory.csv").write_text("\n".join(rows))
+        command = [*program, "configure", "scenario", "--deployment=deployment", "--output=cluster"]
+        command += ["--inventory=inventory.csv", f"--start-delay={START_DELAY_S}"]
+        subprocess.run(command, cwd=output_directory, check=True, stdout=subprocess.DEVNULL)
+        machines = Machines(RunDirectory(output_directory / "cluster"))
+        try:
+            yield machines
+        finally:
+            machines.close()

@@ -1,0 +1,135 @@
+"""What recovery, standbys and expiring loans promise, in the form of ``checks``."""
+
+import math
+from itertools import pairwise
+
+import numpy as np
+
+from experiments.promises.analysis import STORE_LOSSES, decode_share
+from geltrun.model.node import NodeId, Role
+from geltrun.model.shares import SHARE_UNIT_COUNT
+
+MAX_RECOVERY_S = 5.0
+MAX_TAKEOVER_S = 10.0
+MAX_LOAN_EXPIRY_S = 60.0
+
+
+def admits_traffic(state):
+    return state.status.kind != "empty" and state.policies.rate_limit_gbps.any()
+
+
+def list_recoveries(audit):
+    """Yield (site, first reply's time, seconds until it admitted traffic) for each restart."""
+    for site, before, after in audit.list_transitions():
+        nonce = after.reply.status.boot_nonce
+        if nonce != before.reply.status.boot_nonce:
+            calls = [call for call in audit.replies[site] if call.reply.status.boot_nonce == nonce]
+            last = next((call for call in calls if admits_traffic(call.reply)), calls[-1])
+            yield site, after.received_s, last.received_s - after.received_s
+
+
+def list_leader_times(audit, slice_index):
+    """Return the sorted (time, node) of each reply in which a controller of the slice leads."""
+    return sorted(
+        (call.received_s, node)
+        for node in audit.list_controllers(slice_index)
+        for call in audit.record.polls[node]
+        if call.reply and not call.reply.is_standby
+    )
+
+
+def list_takeovers(audit):
+    """Yield each leader's fault, and the seconds until its last running router had a new plan."""
+    for fault in audit.record.faults:
+        node = fault.target
+        if node.role is not Role.CONTROLLER or fault.end_s < fault.start_s + MAX_TAKEOVER_S:
+            continue
+        leaders = [n for at_s, n in list_leader_times(audit, node.index) if at_s < fault.start_s]
+        if leaders[-1:] == [node] and audit.has_controller(node.index, fault.start_s, fault.end_s):
+            delays_s = [
+                find_takeover_time(audit.replies[site], fault.start_s) - fault.start_s
+                for site in np.flatnonzero(audit.site_slice == node.index)
+                if not audit.has_fault([NodeId(Role.ROUTER, site)], fault.start_s, fault.end_s)
+            ]
+            yield fault, max(delays_s, default=0.0)
+
+
+def find_takeover_time(calls, start_s):
+    """Return when a router first had a later election ID and version than at ``start_s``."""
+    old = [call.reply.status for call in calls if call.received_s < start_s][-1]
+    for _, time_s, state in calls:
+        if state.status.election_id == old.election_id:
+            old = state.status
+        elif state.status.election_id > old.election_id and state.status.version > old.version:
+            return time_s
+    return math.inf
+
+
+def check_recovery_times(audit):
+    """A restarted router with its disk or a controller admits traffic within 5 s"""
+    for site, time_s, delay_s in list_recoveries(audit):
+        start_s, end_s = time_s - 2 * MAX_RECOVERY_S, time_s + MAX_RECOVERY_S
+        has_disk = not audit.has_fault([NodeId(Role.ROUTER, site)], start_s, time_s, STORE_LOSSES)
+        if has_disk or audit.has_controller(audit.site_slice[site], time_s, end_s):
+            yield delay_s <= MAX_RECOVERY_S, time_s, f"router-{site} took {delay_s:.1f} s"
+
+
+def check_running_routers(audit):
+    """A router that admits traffic stops only through a fault of its own or of all neighbours"""
+    topology = audit.topology
+    for site, before, after in audit.list_transitions():
+        if admits_traffic(before.reply):
+            period = before.sent_s - MAX_RECOVERY_S, after.received_s
+            is_held = admits_traffic(after.reply) or any(
+                all(audit.has_fault([NodeId(Role.ROUTER, each)], *period) for each in sites)
+                for sites in ([site], topology.arc_head[topology.arc_tail == site])
+            )
+            is_held |= after.reply.status.boot_nonce != before.reply.status.boot_nonce
+            is_held |= not after.reply.capacity_gbps.any()
+            yield is_held, after.received_s, f"router-{site} stopped in {after.reply.status.kind}"
+
+
+def check_node_clocks(audit):
+    """A router that admits traffic has the observer's time, whatever its wall clock shows"""
+    for site, calls in audit.replies.items():
+        for call in calls:
+            if admits_traffic(call.reply):
+                description = f"router-{site} is {call.reply.time_s - call.received_s:+.1f} s off"
+                yield not audit.has_wrong_clock(call), call.received_s, description
+
+
+def check_takeovers(audit):
+    """Within 10 s of a leader's fault, a standby has installed plans on all running routers"""
+    for fault, delay_s in list_takeovers(audit):
+        yield delay_s <= MAX_TAKEOVER_S, fault.start_s, f"{fault.target}: {delay_s:.1f} s"
+
+
+def check_leader_changes(audit):
+    """A standby becomes the leader only after a fault of another instance"""
+    for node, calls in audit.record.polls.items():
+        if node.role is not Role.CONTROLLER:
+            continue
+        others = set(audit.list_controllers(node.index)) - {node}
+        for before, (_, time_s, state) in pairwise(call for call in calls if call.reply):
+            if others and before.reply.is_standby and not state.is_standby:
+                is_held = audit.has_fault(others, time_s - MAX_TAKEOVER_S, time_s)
+                is_held |= audit.has_scheduled_fault("controller", node.index, time_s)
+                yield is_held, time_s, f"{node} took over from a working leader"
+
+
+def check_share_outages(audit):
+    """A minute into a share outage, and 10 s after a restart, a router has its provisioned share"""
+    min_share = np.min([each.share for each in audit.deployments], axis=0)
+    for site, time_s, state in audit.list_states():
+        slice_index, units = audit.site_slice[site], state.status.granted_units
+        has_expired = any(
+            target == slice_index and start_s + MAX_LOAN_EXPIRY_S < time_s < end_s
+            for target, start_s, end_s in audit.share_outages
+        )
+        period = time_s - 2 * MAX_RECOVERY_S, time_s
+        if units and has_expired and not audit.has_fault([NodeId(Role.ROUTER, site)], *period):
+            deficit = (min_share[slice_index] - decode_share(units)).max()
+            yield deficit <= 1 / SHARE_UNIT_COUNT, time_s, f"router-{site} lacks {deficit:.1%}"
+
+
+CHECKS = [function for name, function in dict(globals()).items() if name.startswith("check_")]
