@@ -32,5 +32,10 @@ configured neighbours have agreed with it.
   its share in the simulation. The node clock now counts `CLOCK_MONOTONIC_RAW` plus the suspended time.
 - A router followed its wall clock, was corrected back by its neighbours, and repeated that every 28 ms (1 of 360 schedules). It now tries
   each setting of the wall clock once.
+- A router that started 2.3 s off among few neighbours was never corrected, and later starters took its time. A clock that was
+  confirmed without a quorum now stays provisional, and is corrected when a quorum responds.
+
+Routers that a hypervisor stopped together still accept each other's traffic at the resume. At that instant the case equals a step of their
+machine's wall clock, which must cost nothing. Their plans date from one moment, and the others have their links down, so no link is overloaded.
 
 A replayer has no peer that tells it the time. It ignores steps, but a wrong clock at its start stays wrong.

@@ -152,6 +152,19 @@ def test_a_router_whose_boot_clock_has_stopped_gives_no_starting_neighbour_its_t
         assert router.core.admits_traffic
 
 
+@pytest.mark.parametrize("offset_s", [-1.7, 1.7])
+def test_a_small_error_that_one_neighbour_could_not_correct_does_not_spread(cluster, offset_s):
+    for site in range(5):
+        cluster.stop_router(site)
+    for site in 0, SITE, 3, 4, 1:
+        cluster.environment.draw_clock_offset = lambda node: offset_s * (node.index == 0)
+        cluster.start_router(site)
+        run_for(cluster, 3)
+    for router in cluster.routers.values():
+        assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
+        assert router.core.admits_traffic
+
+
 def test_one_neighbour_with_a_wrong_clock_delays_no_restart(cluster):
     cluster.routers[3].clock.correct_offset(-8.0)
     restart_routers(cluster, [0])

@@ -114,6 +114,11 @@ class PeerClocks:
         samples = self._list_established() or list(self._samples.values())
         return 2 * sum(map(self._agrees, samples)) < max(len(samples), min(self.peer_count, 1))
 
+    @property
+    def has_quorum(self) -> bool:
+        """Whether enough clocks are known to correct that of a starting node."""
+        return bool(self._list_established()) or 2 * len(self._samples) > self.peer_count + 1
+
     def agrees_with(self, peer: int) -> bool:
         return peer not in self._samples or self._agrees(self._samples[peer])
 

@@ -23,7 +23,7 @@ from enum import Enum, auto
 
 import numpy as np
 
-from geltrun.model.clock import MAX_WALL_OFFSET_S, PeerClocks
+from geltrun.model.clock import MAX_DRIFT_S, MAX_WALL_OFFSET_S, PeerClocks
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
@@ -67,6 +67,7 @@ class Synchronizer:
         self._pending_neighbours: set[int] = set()  # have yet to respond
         self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
         self._wall_offset_s = self._tried_offset_s = 0.0  # of the wall clock from the node clock
+        self._awaits_clock_quorum = False  # the router has started without one
         self._clock_checks: dict[tuple[int, bool], float] = {}  # when the next one may start
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
@@ -149,7 +150,9 @@ class Synchronizer:
         if self.is_starting or not update.is_synchronized:
             return
         key = neighbour, update.is_clock_provisional
-        is_plausible = self._record_clock(neighbour, update, math.inf, now_s)
+        is_plausible = not self._awaits_clock_quorum and self._record_clock(
+            neighbour, update, math.inf, now_s
+        )
         if not is_plausible and now_s >= self._clock_checks.get(key, now_s):
             self._clock_checks[key] = now_s + CLOCK_CHECK_INTERVAL_S
             self._pending_neighbours.add(neighbour)
@@ -163,9 +166,7 @@ class Synchronizer:
             return
         if has_agreed and not self.clocks.agrees_with(neighbour):
             self._pending_neighbours = set(self.bundles)  # They decide which clock is wrong.
-        correction_s = self.clocks.compute_correction(self.is_starting)
-        if abs(correction_s) > self.clocks.tolerance_s:
-            self.correction_s = correction_s
+        self._check_clock()
         self._pending_neighbours.discard(neighbour)
         if response.is_synchronized and self.clocks.agrees_with(neighbour):
             self._has_synchronized_response = True
@@ -230,7 +231,7 @@ class Synchronizer:
             self.witnesses.heard_sequences.get(neighbour, 0),
             self.is_synchronized and self.witnesses.needs_confirmation(neighbour),
             now_s,
-            self.is_starting or self.clocks.is_provisional,
+            self.is_starting or self._awaits_clock_quorum or self.clocks.is_provisional,
         )
 
     def _desynchronize(self, state: SynchronizationState) -> None:
@@ -248,7 +249,16 @@ class Synchronizer:
             if self.correction_s:
                 return
             self._interrupted_neighbours |= self._pending_neighbours
+            self._awaits_clock_quorum = not self.clocks.has_quorum
         self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
+
+    def _check_clock(self) -> None:
+        """A router that has started without a quorum corrects a small error once it has one."""
+        is_first_check = self._awaits_clock_quorum and self.clocks.has_quorum
+        self._awaits_clock_quorum &= not is_first_check
+        correction_s = self.clocks.compute_correction(self.is_starting or is_first_check)
+        if abs(correction_s) > (MAX_DRIFT_S if is_first_check else self.clocks.tolerance_s):
+            self.correction_s = correction_s
 
     def _record_clock(
         self, neighbour: int, update: LinkStateUpdate, round_trip_s: float, now_s: float
