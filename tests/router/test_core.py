@@ -323,3 +323,24 @@ def test_router_does_not_return_to_a_wall_clock_that_its_neighbours_have_correct
     assert synchronizer.correction_s == 0
     synchronizer.compare_wall_clock(30.0)
     assert synchronizer.correction_s == 30.0
+
+
+def test_write_that_spans_a_clock_correction_keeps_the_later_quarantine():
+    router = start_router(None, now_s=310.0)
+    for neighbour in 0, 1:
+        receive_response(router, neighbour, LinkStateUpdate(), 310.0)
+    pending = router.begin_request(FENCE, 310.0)
+    router.synchronizer.correction_s = 900.0
+    router.record_clock_step(900.0, 1210.0)
+    for neighbour in 0, 1:
+        receive_response(router, neighbour, LinkStateUpdate(), 1210.0)
+    assert router.finish_request(pending, True, 1211.0).status.safe_at_s == 2400.0
+
+
+def test_bundle_to_a_starting_neighbour_with_another_time_is_down():
+    router = start_router(build_planned_record()[0], now_s=100.0)
+    receive_response(router, 0, LinkStateUpdate(), 100.0)
+    response = LinkStateUpdate(record_sequence=0, clock_s=40.0, is_clock_provisional=True)
+    router.receive_response(1, response, 0.01, 100.0)
+    receive_response(router, 0, LinkStateUpdate(), 100.1)
+    assert router.admits_traffic and router.synchronizer.down_links == {3}

@@ -258,6 +258,8 @@ class Router:
         """The clock was corrected by ``step_s``, and now reads ``now_s``."""
         if not self.synchronizer.is_starting:  # To other nodes this is a restart.
             self._boot_nonce = (self._boot_nonce + 2**32) % 2**63
+            if not self._recovery.is_quarantined(self._now_s):
+                self._recovery.state = StoreState.VERIFIED  # so that no quarantine is repeated
         self._now_s, self._heartbeat_at_s = now_s, -math.inf
         self.synchronizer.record_correction()
         self._intent.record_clock_step(step_s)

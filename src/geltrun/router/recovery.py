@@ -111,9 +111,15 @@ class Recovery:
         return replace(record, sequence=self._written_sequence)
 
     def finish_write(self, record: RouterRecord) -> None:
-        if record.plan is not self.record.plan:
+        previous, self.record, self.saved_record = self.record, record, record
+        if record.plan is not previous.plan:
             self.state = StoreState.VERIFIED
-        self.record = self.saved_record = record
+        elif record.admits_at_s != previous.admits_at_s:  # A quarantine began during the write.
+            self.record = replace(
+                record,
+                empty_until_s=previous.empty_until_s,
+                quarantined_until_s=previous.quarantined_until_s,
+            )
 
     def _compute_sequence_bound(self, now_s: float) -> int:
         """Return a sequence above any that a lost write had, on any tolerated clock."""

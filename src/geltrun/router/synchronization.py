@@ -20,6 +20,7 @@ import math
 from collections.abc import Collection, Iterable
 from dataclasses import replace
 from enum import Enum, auto
+from itertools import filterfalse
 
 import numpy as np
 
@@ -249,6 +250,7 @@ class Synchronizer:
             if self.correction_s:
                 return
             self._interrupted_neighbours |= self._pending_neighbours
+            self._interrupted_neighbours.update(filterfalse(self.clocks.agrees_with, self.bundles))
             self._awaits_clock_quorum = not self.clocks.has_quorum
         self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
 
