@@ -3,7 +3,7 @@
 A router *uses* an arc if it admits traffic and has a path to the arc's head over links that are
 up: physically, at both ends, and in its own link state. The protocol assumes that a revocation
 floods within one second. So if a break that some end has not detected has blocked one, that link
-counts only from one second after its return.
+counts, and policers are checked, only from one second after its return.
 
 division     On each arc, the largest shares of each slice's users sum to at most 1.
 policer      An arc's policer passes the share of each of its users.
@@ -59,6 +59,10 @@ class SlowDetectionLinkLayer(LinkLayer):
         self._detected_at_s: dict[tuple[int, int], float] = {}  # by site and neighbour
         self._flooded_at_s: dict[tuple[int, int], float] = {}  # after an undetected break
 
+    @property
+    def is_revocation_late(self) -> bool:
+        return max(self._flooded_at_s.values(), default=0.0) > self._scheduler.now_s
+
     def find_flooded_arcs(self) -> BoolArray:
         flooded_at_s = np.array([self._flooded_at_s.get(ends, 0.0) for ends in self._arc_ends])
         return (flooded_at_s <= self._scheduler.now_s) & self.find_adjacent_arcs()
@@ -73,7 +77,7 @@ class SlowDetectionLinkLayer(LinkLayer):
                 self._detected_at_s.pop(ends, None)
                 if is_undetected and self._get_revocation(site) != self._get_revocation(neighbour):
                     self._flooded_at_s[ends] = now_s + FLOODING_BOUND_S
-            elif was_up and generator.random() < self.slow_probability[site]:
+            elif was_up and generator.random() < self.slow_probability[ends[0]]:
                 delay_s = MAX_HOLD_TIME_S * generator.choice([1.0, generator.random()])
                 self._detected_at_s[ends] = now_s + delay_s
                 self._scheduler.call_later(delay_s, partial(self._report_down_links, ends[0]))
@@ -166,7 +170,8 @@ class LoanCluster(SimulatedCluster):
         is_paused = np.isin(range(topology.site_count), list(self.link_layer.paused_at_s))
         is_paused |= self._inputs_changed_at_s == self.scheduler.now_s
         for site, owner in self.routers.items():
-            if owner.core.is_caught_up and not owner.is_paused:
+            is_late = owner.is_paused or self.link_layer.is_revocation_late
+            if owner.core.is_caught_up and not is_late:
                 shares, limit = owner.core.shares, np.ones_like(used)
                 limit[:, topology.find_outgoing_arcs(site)] = shares.policer_share[site_slice]
                 is_exempt = is_paused[:, None] | shares.has_unknown_grants

@@ -12,7 +12,7 @@ OUTAGE = "share_outage", "reboot"
 
 @pytest.mark.parametrize("seed", range(6))
 def test_loans_on_a_sparse_network_keep_every_invariant(seed):
-    LoanSchedule(seed, [*OUTAGE, "partition", "flap", "relay_bug"]).run()
+    LoanSchedule(seed).run()
 
 
 @pytest.mark.parametrize(
