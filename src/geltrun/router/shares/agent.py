@@ -141,7 +141,8 @@ class ShareAgent:
         """Return what to flood, if the grants that would end this router's floor are overdue."""
         if now_s < self._revoke_at_s:
             return []
-        self._revoke_at_s, floor_end_s = math.inf, self._held.required_at_s + self._timing.lease_s
+        self._revoke_at_s = math.inf
+        floor_end_s = self._held.required_at_s + self._timing.floor_lease_s
         is_needed = self.shares.ungranted_arc_count and floor_end_s > self._revocation.until_s
         return [LoanRevocation(floor_end_s)] if is_needed else []
 

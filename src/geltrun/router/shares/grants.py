@@ -58,7 +58,7 @@ class HeldGrants:
         self.required_at_s = now_s + FLOODING_BOUND_S + self._timing.clock_margin_s
         self._time_s[:, is_reset] = -math.inf
         self._time_s[_ISSUED, is_reset] = self.required_at_s
-        self._time_s[_LEASE_END, is_reset] = self.required_at_s + self._timing.lease_s
+        self._time_s[_LEASE_END, is_reset] = self.required_at_s + self._timing.floor_lease_s
         self._share_units = self._share_units * ~is_reset.take(self._arc_owner)
 
     def merge_grants(self, grants: Records, now_s: float) -> bool:

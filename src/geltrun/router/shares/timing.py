@@ -3,6 +3,7 @@
 from dataclasses import dataclass
 
 from geltrun.model.settings import ClusterSettings
+from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 ROUND_TIMEOUT_S = 1.0
 MIN_BATCH_DELAY_S = 0.01  # a few refits
@@ -26,6 +27,11 @@ class ShareTiming:
     @property
     def renewal_interval_s(self) -> float:
         return self.lease_s / 4
+
+    @property
+    def floor_lease_s(self) -> float:
+        """A router's return reaches its relay late if it crosses a link that has just failed."""
+        return self.lease_s + MAX_HOLD_TIME_S
 
     @property
     def peer_timeout_s(self) -> float:
