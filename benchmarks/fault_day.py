@@ -152,7 +152,7 @@ def main(argv: Sequence[str] | None = None) -> None:
     add("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
     add("--seed", type=int, default=101)
     add("--cycles", type=int, default=288)
-    add("--part-cycles", type=int, default=18, help="per simulation")
+    add("--part-cycles", type=int, default=8, help="per simulation")
     add("--parts", type=int, nargs="+", metavar="INDEX", help="simulate only these")
     add("--results", type=Path, help="keep each part's result in this directory, and reuse it")
     add("--constant-traffic", action="store_true", help="so that only faults cause a loss")

@@ -228,7 +228,10 @@ class TransitSpeaker:
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
         self.run_step(partial(self.synchronizer.record_update, neighbour, update))
-        self._merge_update(update)
+        known = self.synchronizer.database.advertisements
+        has_news = any(known.get(each.key) is not each for each in update.advertisements)
+        if has_news or update.needs_confirmation:  # Most flooded updates are duplicates.
+            self._merge_update(update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         record_response = partial(self.synchronizer.record_response, neighbour, response)
