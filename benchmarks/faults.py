@@ -28,6 +28,7 @@ from geltrun.model.settings import LEASE_CYCLES
 from geltrun.storage.event_log import read_events
 
 CYCLE_COUNT = 12
+MAX_REBOOTED_SITE_COUNT = 100  # the flooding of 180 takes over ten minutes to simulate
 Row = dict[str, object]
 
 
@@ -151,6 +152,8 @@ class FaultBenchmark:
             "every active controller is cut off": (2, [], partitions),
             "they were killed, and the busiest bundle fails": (2, kills, cut),
         }
+        if topology.site_count > MAX_REBOOTED_SITE_COUNT:
+            del cases["a router is down, and all others reboot"]
         for name, (instance_count, earlier_faults, faults) in cases.items():
             scenario = replace(
                 self._scenario,
