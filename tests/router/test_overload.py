@@ -7,6 +7,7 @@ from geltrun.lab.dataplane.pacing import MAX_BACKOFF_STEPS, StepPacer
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RelayUpdate, SliceClaims
 from geltrun.router.overload import OverloadDetector
+from geltrun.router.pauses import PauseDetector
 from geltrun.router.sequencer import OVERLOADED_INTERVAL_S
 from tests.router.shares.test_reactions import LOAN_AT_S, has_provisioned_shares, start_loan
 
@@ -46,6 +47,15 @@ def test_one_stall_is_no_overload():
 
 def test_the_own_computations_of_a_router_are_no_overload():
     assert not any(ProbedThread().run_for(60, run_s=0.4))
+
+
+@pytest.mark.parametrize(
+    ("stall_s", "is_overloaded", "expected"), [(5, False, True), (5, True, False), (25, True, True)]
+)
+def test_a_stall_of_an_overloaded_router_is_a_pause_only_if_long(stall_s, is_overloaded, expected):
+    detector = PauseDetector()
+    detector.detect_pause(0.0, 0.0, is_overloaded)
+    assert detector.detect_pause(stall_s, 0.0, is_overloaded) == expected
 
 
 def test_overloaded_routers_return_to_provisioned_shares_without_a_lapse_and_then_resume():

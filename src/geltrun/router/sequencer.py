@@ -102,7 +102,9 @@ class Sequencer:
             self._held_replies.clear()
             self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
-        is_pause = self._pause_detector.detect_pause(clock.read_boot_clock(), cpu_s)
+        is_pause = self._pause_detector.detect_pause(
+            clock.read_boot_clock(), cpu_s, self.is_overloaded
+        )
         if is_pause and now_s > self._settings.epoch_s:
             self._router.record_pause(now_s)
         self._advance_shares(now_s)
