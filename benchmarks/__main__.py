@@ -55,7 +55,7 @@ BENCHMARKS = {
     "scarce_cpu": Arguments(
         "{scenario} {deployment} {root}/scarce --cores 2",
         "{scenario} {deployment} {root}/scarce --start-delay 15 --cycle-seconds 6"
-        " --starve-at 3 --starve-seconds 2 --recovery-seconds 4",
+        " --starve-at 3 --starve-seconds 2 --recovery-seconds 11",
     ),
     "shadow": Arguments(
         "--scenario {scenario} --deployment {deployment}",

@@ -16,7 +16,7 @@ from pathlib import Path
 
 import numpy as np
 import psutil
-from scipy.ndimage import median_filter
+from numpy.lib.stride_tricks import sliding_window_view
 from tabulate import tabulate
 
 from benchmarks.commands import GELTRUN, run_geltrun
@@ -32,8 +32,10 @@ from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
 SAMPLE_INTERVAL_S = 0.5
-MEDIAN_SAMPLE_COUNT = 13  # Any cycle starts with a dip, so those of up to 3 s do not count.
-RECOVERY_TOLERANCE = 0.01  # of the offered traffic, below the level before the starvation
+# Traffic has recovered once it stays within one point of its earlier level for 10 s. A later dip,
+# such as the one of each cycle's rollout, does not count.
+RECOVERY_TOLERANCE = 0.01
+RECOVERY_SAMPLE_COUNT = 20
 
 
 @contextmanager
@@ -125,8 +127,9 @@ def summarize_logs(
         return f"{max(last_s + SAMPLE_INTERVAL_S - since_s, 0.0):.1f}"
 
     fraction = admitted_gbps / offered_gbps
-    median = median_filter(fraction, MEDIAN_SAMPLE_COUNT, mode="mirror")
-    is_degraded = median < fraction[0] - RECOVERY_TOLERANCE
+    min_fraction = sliding_window_view(fraction, RECOVERY_SAMPLE_COUNT).min(axis=1)
+    stable_at_s = time_s[np.flatnonzero(min_fraction >= fraction[0] - RECOVERY_TOLERANCE)]
+    is_degraded = time_s < stable_at_s[stable_at_s >= end_s].min(initial=math.inf)
     return {
         "admitted before": f"{fraction[0]:.2%}",
         "admitted while starved, mean": f"{fraction[time_s < end_s].mean():.2%}",
