@@ -92,9 +92,12 @@ class SliceLending:
             self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
         reserve_gbps = math.inf if self._is_suspended else self._reserve.reserve_gbps
-        return self.bidder.compute_bid(
+        bid_gbps = self.bidder.compute_bid(
             self._rate_gbps, price, reserve_gbps, self._reserve.soft_reserve_gbps, has_faulty_peer
         )
+        if self._reserve.is_volatile:  # Others would reroute for a load that has already ended.
+            bid_gbps[:-1] = 0.0
+        return bid_gbps
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool

@@ -2,7 +2,7 @@
 
 A loan takes a reading and a transfer to come back, so it loses traffic if the lender was idle only
 briefly. So after a large fall of its load, a slice retains the earlier load for two readings.
-Where its load has fallen and quickly risen again, it retains later falls of up to that size.
+Where its load has had a short dip or burst, it retains later falls of up to that size.
 """
 
 import math
@@ -15,6 +15,7 @@ from geltrun.model.arrays import FloatArray
 # Times are in reading intervals.
 HOLD_TIME = 1.5
 MAX_DIP_DURATION = 6.5
+MAX_BURST_DURATION = 2.5
 DIP_HALF_LIFE = 90.0
 LARGE_CHANGE = 0.5  # of the load; smaller changes average out over a slice's arcs
 
@@ -27,7 +28,7 @@ class LoadReserve:
         # Any large fall. It is lent for other slices' claims, but not for their headroom.
         self._past_fall_gbps = self.soft_reserve_gbps = self._level_gbps
         self._peak_gbps = 0.0  # of the total load
-        self.is_volatile = False  # most of that comes and goes quickly, so nothing should be lent
+        self.is_volatile = False  # most of that comes and goes too quickly for loans
 
     def record_change(self, change_gbps: FloatArray, load_gbps: FloatArray, time: float) -> None:
         """``change_gbps[arc]`` is due to traffic alone; rerouting leaves no reserve behind."""
@@ -43,7 +44,9 @@ class LoadReserve:
         self._level_gbps = level_gbps = self._level_gbps + change_gbps
         past_gbps = np.array([each for _, each in levels])
         rebound_gbps = np.minimum(np.maximum.accumulate(past_gbps), level_gbps) - past_gbps
-        self._dip_gbps = np.maximum(self._dip_gbps, rebound_gbps.max(axis=0))
+        past_gbps = past_gbps[[end > time - MAX_BURST_DURATION for end, _ in levels]]
+        burst_gbps = past_gbps - np.maximum(np.minimum.accumulate(past_gbps), level_gbps)
+        self._dip_gbps = np.vstack([self._dip_gbps, rebound_gbps, burst_gbps]).max(axis=0)
         self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, self._dip_gbps)
         recent_gbps = np.max([each for end, each in levels if end > time - HOLD_TIME], axis=0)
         fall_gbps = np.maximum(self._fall_gbps, recent_gbps - level_gbps)
