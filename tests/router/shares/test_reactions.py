@@ -32,10 +32,10 @@ STEP_AT_S, RETURN_AT_S = 60.0, 240.0
 LOAN_AT_S = 113.0  # slice 0 is borrowing by then
 
 
-def build_traffic(rows):
+def build_traffic(rows, interval_s=30.0):
     """Slice 0 sends from site 2 to site 3, and slice 1 from site 1 across the same link."""
     source, target = np.array([[1, 2], [3, 3]], np.int32)
-    return TrafficSeries(source, target, np.array(rows, float), 0.0, 30.0)
+    return TrafficSeries(source, target, np.array(rows, float), 0.0, interval_s)
 
 
 @cache
@@ -45,11 +45,18 @@ def provision_ring():
 
 
 class Ring(Environment):
-    def __init__(self, is_lost=lambda receiver, message: False):
+    def __init__(self, is_lost=lambda receiver, message: False, traffic=None):
         self.is_lost, self.events, self.messages = is_lost, [], {}
-        traffic = build_traffic([[40, 40]] * 2 + [[10, 150]] * 6 + [[80, 150]] * 2)
+        traffic = traffic or build_traffic([[40, 40]] * 2 + [[10, 150]] * 6 + [[80, 150]] * 2)
         telemetry = TelemetrySettings(peak_read_loss=0.0)
-        scenario = Scenario(TOPOLOGY, traffic, traffic, 2, telemetry=telemetry, rows_per_cycle=10)
+        scenario = Scenario(
+            TOPOLOGY,
+            traffic,
+            traffic,
+            2,
+            telemetry=telemetry,
+            rows_per_cycle=len(traffic.rate_gbps),
+        )
         self.cluster = SimulatedCluster(
             scenario,
             provision_ring(),
@@ -117,6 +124,13 @@ def test_a_loan_returns_within_three_seconds_of_the_lenders_reading():
     assert ring.get_admitted_gbps(1) < 80
     ring.run_until(RETURN_AT_S + 14)
     assert ring.get_admitted_gbps(1) == pytest.approx(80)
+
+
+def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
+    ring = Ring(traffic=build_traffic(([[40, 5]] * 5 + [[40, 150]]) * 5, interval_s=10.0))
+    for time_s in range(150, 300):
+        ring.run_until(time_s)
+        assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
 
 
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():
