@@ -17,7 +17,7 @@ ROUTER = NodeId(Role.ROUTER, 0)
 
 @pytest.fixture
 def host_faults(tmp_path, monkeypatch):
-    for owner, name in (os, "fsync"), (time, "time"), (node_clock, "read_wall_clock"):
+    for owner, name in (os, "fsync"), (node_clock, "read_wall_clock"):
         monkeypatch.setattr(owner, name, getattr(owner, name))  # restored after the test
     inventory = Inventory({str(ROUTER): InventoryEntry("127.0.0.1", 1, ".")})
     host_faults = HostFaults(NodeOptions(RunDirectory(tmp_path), inventory, ROUTER))
@@ -38,4 +38,9 @@ def test_power_loss_drops_the_events_after_the_last_sync(host_faults, tmp_path):
 def test_steps_of_the_wall_clock_add_up(host_faults):
     host_faults.step_wall_clock(1000.0)
     host_faults.step_wall_clock(-300.0)
-    assert time.time() - time.time_ns() / 1e9 == pytest.approx(700, abs=60)
+    assert node_clock.read_wall_clock() - time.time_ns() / 1e9 == pytest.approx(700, abs=60)
+
+
+def test_backward_step_does_not_expire_the_deadlines_of_grpc(host_faults):
+    host_faults.step_wall_clock(-3600.0)
+    assert time.time() == pytest.approx(time.time_ns() / 1e9, abs=60)

@@ -32,10 +32,10 @@ class HostFaults:
 
     def intercept_system_calls(self) -> None:
         """Call this in the node's process, before it starts."""
-        read_time, sync_file = time.time, os.fsync
+        sync_file = os.fsync
 
         def read_wall_clock() -> float:
-            return _read_number(self._clock_offset_path) + read_time()
+            return _read_number(self._clock_offset_path) + time.time()
 
         def sync_and_record_size(descriptor: int) -> None:
             status = os.fstat(descriptor)
@@ -43,7 +43,8 @@ class HostFaults:
             if self._log_path.exists() and os.path.samestat(status, self._log_path.stat()):
                 write_json(status.st_size, self._synced_size_path)
 
-        time.time = node_clock.read_wall_clock = read_wall_clock
+        # time.time stays, because gRPC derives deadlines from it for its C library's real clock.
+        node_clock.read_wall_clock = read_wall_clock
         os.fsync = sync_and_record_size  # type: ignore[assignment]  # callers pass descriptors
 
 
