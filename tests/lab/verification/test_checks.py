@@ -180,6 +180,20 @@ def test_a_restored_store_may_be_discarded_long_after_the_start(run):
     assert check_durability(build_history(run)).status == "held"
 
 
+@pytest.mark.parametrize(
+    ("limit_gbps", "step_s", "expected_status"),
+    [(0, -3600, "held"), (30, -3600, "violated"), (0, 0, "violated")],
+)
+def test_a_start_on_a_wrong_clock_is_no_early_fallback(run, limit_gbps, step_s, expected_status):
+    run.log_router(0, events.RouterStarted(60 - step_s, True, 1, "d1"))
+    run.change_table(0, 60 - step_s, build_table(limit_gbps, (0, 2, 3)), ForwardingKind.SAFE)
+    if step_s:
+        run.log_router(0, events.ClockStepped(60.1, step_s))
+    run.change_table(0, 60.1, build_table(40, (0, 2, 3)), ForwardingKind.PLAN)
+    run.change_table(0, 400, SAFE_TABLES[0], ForwardingKind.SAFE)
+    assert check_fallback(build_history(run)).status == expected_status
+
+
 def test_a_short_lease_does_not_excuse_an_early_fallback(run):
     run.install_plan(0, 2, 40, safe_at_s=300)
     run.change_table(0, 300, SAFE_TABLES[0], ForwardingKind.SAFE)

@@ -3,13 +3,19 @@
 The router's own timer counts the cycles, so this check uses its uncorrected clock.
 """
 
-import itertools
 import math
 from collections.abc import Iterator, Sequence
 
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict, build_verdict
-from geltrun.model.events import Event, LogGap, PlanAccepted, RouterStarted, TimerDelayed
+from geltrun.model.events import (
+    ClockStepped,
+    Event,
+    LogGap,
+    PlanAccepted,
+    RouterStarted,
+    TimerDelayed,
+)
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.ops.history.history import History
@@ -28,8 +34,8 @@ def check_fallback(history: History, cycles: Sequence[CycleSummary] = ()) -> Ver
     for site, states in history.states.items():
         for time_s, text in (*_check_states(history, site), *_check_lease_ends(history, site)):
             violations.append(f"{history.describe_router(site, time_s)} {text}")
-        for state, following in itertools.pairwise([*states, Event(history.end_s)]):
-            if is_fallback(state) and state.time_s < history.end_s:
+        for state, following in zip(states, [*states[1:], Event(history.end_s)], strict=False):
+            if is_fallback(state) and state.admits_traffic and state.time_s < history.end_s:
                 times_s = state.time_s, following.time_s
                 first_cycle, last_cycle = map(history.manifest.settings.get_cycle, times_s)
                 fallback_cycles.update(range(first_cycle, last_cycle + 1))
@@ -106,7 +112,9 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
     settings = history.manifest.settings
     safe_at_s: dict[int, float] = {}
     empty_until_s: float | None = None  # set from a lost store until the next plan
-    for event in history.logs.get_router_log(site).events:
+    log = history.logs.get_router_log(site)
+    stepped_at_s = max((each.time_s for each in log.select_events(ClockStepped)), default=-math.inf)
+    for event in log.events:
         if isinstance(event, PlanAccepted):
             safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES)
         elif isinstance(event, RouterStarted) and not event.has_store:
@@ -125,5 +133,6 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
             if not event.has_safe_paths:
                 yield event.time_s, "fell back to paths other than those of its safe plan"
             remaining_s = safe_at_s.get(event.version, -math.inf) - event.time_s
-            if remaining_s > ROUNDING_TOLERANCE_S:
+            has_unconfirmed_clock = event.time_s <= stepped_at_s and not event.admits_traffic
+            if remaining_s > ROUNDING_TOLERANCE_S and not has_unconfirmed_clock:
                 yield event.time_s, f"fell back {remaining_s:.2f} s before its lease ended"
