@@ -18,6 +18,7 @@ import sys
 import time
 from collections import Counter
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 from pathlib import Path
 
@@ -88,7 +89,7 @@ def run_cluster(directory, record, arguments):
     scenario_directory = arguments.run / "scenario"
     arguments.run.mkdir(parents=True)
     scenario = build_scenario(arguments.seed, arguments.cycles, arguments.cycle_seconds)
-    write_workload(scenario, arguments.run)
+    write_workload(replace(scenario, controllers_per_slice=arguments.controllers), arguments.run)
     command = [*GELTRUN, "run", scenario_directory, "--output", directory.root]
     command += ["--cycle-seconds", str(arguments.cycle_seconds), "--shares", "dynamic"]
     command += ["--deployment", arguments.run / "deployment"]
@@ -161,6 +162,7 @@ def main(argv=None):
     parser.add_argument("--migrate-to", type=Path, help="with --operate: a second deployment")
     parser.add_argument("--polls-per-second", type=float, default=200, help="over all routers")
     parser.add_argument("--seed", type=int, default=101)
+    parser.add_argument("--controllers", type=int, default=1, help="instances per slice")
     parser.add_argument("--cycles", type=int, default=32)
     parser.add_argument("--cycle-seconds", type=float, default=10.0)
     arguments = parser.parse_args(argv)

@@ -1,12 +1,15 @@
 """One function per promise. Each yields ``(is_held, time_s, description)`` for every case."""
 
 import math
+from bisect import bisect
 from collections import defaultdict
+from functools import cache
 from itertools import pairwise
 
 import numpy as np
 
 from experiments.promises.analysis import (
+    HOLD_TIME_S,
     LEASE_CYCLES,
     MAX_LP_FLOWS,
     MAX_REFIT_DELAY_S,
@@ -59,6 +62,25 @@ def check_policer_drops(audit):
         yield is_held, time_s, f"router-{site} drops traffic of slices {slices}"
 
 
+def check_policer_shares(audit):
+    """1: a policer that drops still passes the present allowances of slices that are not rogue"""
+    sent_s = {site: [call.sent_s for call in calls] for site, calls in audit.replies.items()}
+    to_dense = cache(lambda allowance: allowance.to_dense(audit.topology.arc_count))
+    for owner, time_s, state in audit.list_states():
+        if not state.policer_drop_gbps.any() or state.policer_share is None:
+            continue
+        total = np.zeros_like(state.policer_share)
+        for site, calls in audit.replies.items():
+            index, slice_index = bisect(sent_s[site], time_s), audit.site_slice[site]
+            calls = [c for c in calls[max(index - 2, 0) : index + 1] if abs(c.sent_s - time_s) < 1]
+            is_rogue = audit.has_scheduled_fault("controller_rogue", slice_index, time_s)
+            if len(calls) == 3 and not is_rogue:
+                fraction = np.min([to_dense(call.reply.allowance) for call in calls], axis=0)
+                total[slice_index] += fraction[state.outgoing_arc]
+        excess = (total - state.policer_share)[:, state.capacity_gbps > 0].max(initial=0)
+        yield excess <= TOLERANCE, time_s, f"router-{owner} passes {excess:.2%} too little"
+
+
 def follows_member_failure(audit, site, state):
     """Return whether the router first reported a reduced capacity in the last second."""
     return any(
@@ -73,11 +95,23 @@ def check_versions(audit):
     for site, before, after in audit.list_transitions():
         old, new = before.reply.status, after.reply.status
         is_held = new.version >= old.version and new.election_id >= old.election_id
-        if not is_held and new.boot_nonce != old.boot_nonce and not 0 < new.version <= old.version:
+        is_recovering = new.boot_nonce != old.boot_nonce or old.kind == "empty"
+        if not is_held and is_recovering and (new.kind == "empty" or new.version > old.version):
+            start_s = before.sent_s - HOLD_TIME_S
             is_held = audit.record.is_passive or audit.has_fault(
-                [NodeId(Role.ROUTER, site)], before.sent_s, after.received_s, STORE_LOSSES
+                [NodeId(Role.ROUTER, site)], start_s, after.received_s, STORE_LOSSES
             )
         yield is_held, after.received_s, f"router-{site}: version {old.version} to {new.version}"
+
+
+def check_stale_plans(audit):
+    """2: whatever happened to its store, a router admits traffic only by its latest version"""
+    for site, calls in audit.replies.items():
+        max_version = 0
+        for _, time_s, state in calls:
+            version, max_version = state.status.version, max(max_version, state.status.version)
+            if state.status.kind != "safe" and state.policies.rate_limit_gbps.any():
+                yield version == max_version, time_s, f"router-{site} is back on version {version}"
 
 
 def check_plan_identity(audit):

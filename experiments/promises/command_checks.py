@@ -5,14 +5,18 @@ import re
 from pathlib import Path
 
 from experiments.promises.analysis import (
+    HOLD_TIME_S,
     MAX_STALL_S,
     TOLERANCE,
     compute_excess_gbps,
     compute_limit_gbps,
     compute_path_hash,
+    decode_share,
 )
 from experiments.promises.commands import CIRCUIT_CAPACITY_GBPS
 from geltrun.model.node import NodeId, Role
+
+STATIC_SHARE_DELAY_S = 5.0
 
 
 def list_command_periods(audit, pattern, has_targets=True):
@@ -128,11 +132,16 @@ def check_stored_commands(audit):
 
 
 def check_share_modes(audit):
-    """Every router that admits traffic is in the confirmed share mode"""
+    """A confirmed share mode holds. Static shares end loans at once, and lending 5 s later"""
     for command, end_s in list_command_periods(audit, "shares", has_targets=False):
         for site, time_s, state in list_period_replies(audit.record.polls, command.end_s, end_s):
             if len(state.allowance.arc):
-                is_held = bool(state.status.granted_units) == (command.target == "dynamic")
+                units = state.status.granted_units
+                is_held = bool(units) == (command.target == "dynamic")
+                is_returning = time_s < command.end_s + STATIC_SHARE_DELAY_S
+                if units and (is_returning or not audit.is_connected(time_s, HOLD_TIME_S)):
+                    provisioned_share = audit.max_share[audit.site_slice[site]]
+                    is_held |= (decode_share(units) <= provisioned_share + TOLERANCE).all()
                 yield is_held, time_s, f"router-{site} is not in mode {command.target}"
 
 

@@ -34,10 +34,12 @@ OBSERVATION_S = 15
 # Seconds after the epoch. A link is cut 2 s after each fault of a leader.
 LEADER_KILL_S, LEADER_PAUSE_S, SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S = 38, 98, 190, 400
 SCHEDULED_FAULT_S = 300
+RANDOM_FAULT_COUNT = 10
 
 
 class Drills:
-    def __init__(self, machines, record):
+    def __init__(self, machines, record, seed):
+        self._generator = random.Random(seed)
         self._machines, self._record, self._network = machines, record, machines.network
         self._operator = Operator(machines.directory, record)
         self._epoch_s = machines.directory.read_manifest().settings.epoch_s
@@ -132,6 +134,24 @@ class Drills:
                 await self._reboot_nodes(self._list_nodes(Role.ROUTER, slice_index)[-1:])
         await self._sleep_until(FULL_SHARE_OUTAGE_S + SCHEDULED_FAULT_S + 2 * OBSERVATION_S)
 
+    async def fail_random_machines(self):
+        """Overlap an outage or pause of some nodes with a reboot or disk loss of others."""
+        generator, routers = self._generator, self._list_nodes(Role.ROUTER)
+        nodes = routers + self._list_nodes(Role.CONTROLLER)
+        await self._back_up_disks(nodes)
+        for _ in range(RANDOM_FAULT_COUNT):
+            paused, missing, *others = generator.sample(nodes, generator.choice((3, 5, 10)))
+            name = generator.choice(("power_loss", "restore_store", "wipe_store"))
+            async with self._pause_node(paused), self._power_off([missing]):
+                await asyncio.sleep(generator.uniform(0, 4))
+                await self._reboot_nodes(others, name)
+            await asyncio.sleep(generator.uniform(3, OBSERVATION_S))
+
+    async def reboot_routers_until_leases_end(self):
+        async with self._power_off(self._list_nodes(Role.CONTROLLER, 1)):
+            for _ in range(6):
+                await self._reboot_nodes([self._generator.choice(self._list_nodes(Role.ROUTER, 1))])
+
     async def _sleep_until(self, offset_s):
         await asyncio.sleep(self._epoch_s + offset_s - time.time())
 
@@ -213,6 +233,7 @@ SUITES = {
         Drills.pause_router,
     ],
     "disks": [Drills.restore_from_before_migration, Drills.restore_frozen_slice_with_drained_site],
+    "random": [Drills.fail_random_machines, Drills.reboot_routers_until_leases_end],
     "standbys": [
         Drills.kill_leaders,
         Drills.pause_leader,
@@ -220,6 +241,7 @@ SUITES = {
         Drills.reboot_in_share_outages,
     ],
 }
+CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2}
 
 
 def list_scheduled_faults(scenario):
@@ -244,7 +266,7 @@ def list_scheduled_faults(scenario):
 
 
 async def run_drills(machines, record, arguments):
-    directory, drills = machines.directory, Drills(machines, record)
+    directory, drills = machines.directory, Drills(machines, record, arguments.seed)
     for node in machines.nodes:
         machines.start_node(node)
     await asyncio.sleep(directory.read_manifest().settings.epoch_s + OBSERVATION_S - time.time())
@@ -280,7 +302,8 @@ def main():
     scenario = replace(scenario, faults=list_scheduled_faults(scenario) if has_standbys else ())
     write_workload(divide_cycles(scenario, cycle_s // ROW_S), arguments.output_directory)
     record = Record(is_passive=False)
-    with configure_machines(arguments.output_directory, 3 if has_standbys else 1) as machines:
+    instance_count = CONTROLLERS_PER_SLICE.get(arguments.suite, 1)
+    with configure_machines(arguments.output_directory, instance_count) as machines:
         try:
             asyncio.run(run_drills(machines, record, arguments))
         finally:

@@ -7,6 +7,7 @@ mutation at every node.
 """
 
 import copy
+import itertools
 import pickle
 import sys
 from dataclasses import replace
@@ -16,10 +17,12 @@ from pathlib import Path
 import numpy as np
 
 from experiments.promise_audit import RECORD_NAME
-from experiments.promises import checks, command_checks
+from experiments.promises import checks, command_checks, recovery_checks
 from experiments.promises.analysis import Audit
 from geltrun.model.node import Role
 from geltrun.storage.run_directory import RunDirectory
+
+ALTERNATING_FLAGS = itertools.cycle((True, False))
 
 
 def replace_status(state, **fields):
@@ -80,6 +83,18 @@ def keep_first_deployment(state, first):
     return replace_status(state, deployment_id=first.status.deployment_id)
 
 
+def restore_first_version_intermittently(state, first):
+    return replace_status(state, version=first.status.version) if state.time_s % 2 < 1 else state
+
+
+def stop_admitting_intermittently(state, _first):
+    return replace_status(state, kind="empty") if state.time_s % 2 < 1 else state
+
+
+def lead_intermittently(state, _first):
+    return replace(state, is_standby=next(ALTERNATING_FLAGS))
+
+
 def ignore_freezes(state, _first):
     return replace(state, is_frozen=False)
 
@@ -98,6 +113,15 @@ MUTATIONS = [
     (checks.check_grant_renewals, drop_grants),
     (checks.check_class_priority, limit_interactive_traffic),
     (checks.check_leases, keep_plan_on_slow_clock),
+    (checks.check_versions, restore_first_version_intermittently),
+    (checks.check_stale_plans, restore_first_version_intermittently),
+    (recovery_checks.check_recovery_times, lambda state, _: replace_status(state, kind="empty")),
+    (recovery_checks.check_running_routers, stop_admitting_intermittently),
+    (recovery_checks.check_node_clocks, lambda state, _: replace(state, time_s=state.time_s + 5)),
+    (recovery_checks.check_takeovers, lambda state, _: replace_status(state, election_id=1)),
+    (recovery_checks.check_leader_changes, lead_intermittently, Role.CONTROLLER),
+    (recovery_checks.check_share_outages, drop_grants),
+    (recovery_checks.check_recovered_throughput, lambda state, _: replace(state, delivered_gbps=0)),
     (command_checks.check_freezes, ignore_freezes, Role.CONTROLLER),
     (command_checks.check_frozen_paths, change_paths_at_renewals),
     (command_checks.check_drains, keep_first_policies),

@@ -5,13 +5,15 @@ from itertools import pairwise
 
 import numpy as np
 
-from experiments.promises.analysis import STORE_LOSSES, decode_share
+from experiments.promises.analysis import STORE_LOSSES, compute_optimum_gbps, decode_share
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import SHARE_UNIT_COUNT
 
 MAX_RECOVERY_S = 5.0
+MISSED_MIGRATION_S = 5.0  # the further wait of a router whose disk predates a migration step
 MAX_TAKEOVER_S = 10.0
 MAX_LOAN_EXPIRY_S = 60.0
+RESTRICTIONS = ("link_drain", "site_drain", "freeze")
 
 
 def admits_traffic(state):
@@ -71,7 +73,12 @@ def check_recovery_times(audit):
         start_s, end_s = time_s - 2 * MAX_RECOVERY_S, time_s + MAX_RECOVERY_S
         has_disk = not audit.has_fault([NodeId(Role.ROUTER, site)], start_s, time_s, STORE_LOSSES)
         if has_disk or audit.has_controller(audit.site_slice[site], time_s, end_s):
-            yield delay_s <= MAX_RECOVERY_S, time_s, f"router-{site} took {delay_s:.1f} s"
+            has_missed_step = not has_disk and any(
+                command.name.startswith(("migrate", "circuit")) and command.start_s < time_s
+                for command in audit.record.commands
+            )
+            is_held = delay_s <= MAX_RECOVERY_S + MISSED_MIGRATION_S * has_missed_step
+            yield is_held, time_s, f"router-{site} took {delay_s:.1f} s"
 
 
 def check_running_routers(audit):
@@ -128,8 +135,35 @@ def check_share_outages(audit):
         )
         period = time_s - 2 * MAX_RECOVERY_S, time_s
         if units and has_expired and not audit.has_fault([NodeId(Role.ROUTER, site)], *period):
-            deficit = (min_share[slice_index] - decode_share(units)).max()
-            yield deficit <= 1 / SHARE_UNIT_COUNT, time_s, f"router-{site} lacks {deficit:.1%}"
+            is_short = min_share[slice_index] - decode_share(units) > 1 / SHARE_UNIT_COUNT
+            owners = [NodeId(Role.ROUTER, each) for each in set(audit.topology.arc_tail[is_short])]
+            is_held = all(audit.has_fault([n], time_s - MAX_RECOVERY_S, time_s) for n in owners)
+            yield is_held, time_s, f"router-{site} has less on {is_short.sum()} arcs"
+
+
+def compute_delivered_fraction(audit, time_s):
+    """Return the delivered traffic over the optimum among the routers that reply at ``time_s``."""
+    topology, delivered_gbps = audit.topology, 0.0
+    offered_gbps, capacity_gbps = np.zeros([topology.site_count] * 2), np.zeros(topology.arc_count)
+    for site, calls in audit.replies.items():
+        for state in [call.reply for call in calls if 0 <= time_s - call.received_s < 1][-1:]:
+            offered_gbps[site] = np.atleast_2d(state.offered_gbps).sum(axis=0)
+            capacity_gbps[state.outgoing_arc] = state.capacity_gbps
+            delivered_gbps += state.delivered_gbps
+    return delivered_gbps / max(compute_optimum_gbps(topology, offered_gbps, capacity_gbps), 1e-9)
+
+
+def check_recovered_throughput(audit):
+    """5: after a drill or a takeover, without a drain or freeze, 95% of the optimum is delivered"""
+    times_s = {
+        round(fault.start_s + MAX_TAKEOVER_S + MAX_RECOVERY_S) for fault, _ in list_takeovers(audit)
+    }
+    intents = [call for calls in audit.record.intent_polls.values() for call in calls if call.reply]
+    for time_s in times_s | {drill.end_s for drill in audit.record.drills}:
+        records = min(intents, key=lambda call: abs(call.received_s - time_s)).reply.records
+        if not any(each.is_set and each.key.kind in RESTRICTIONS for each in records):
+            fraction = compute_delivered_fraction(audit, time_s)
+            yield fraction >= 0.95, time_s, f"{fraction:.2%} of the optimum is delivered"
 
 
 CHECKS = [function for name, function in dict(globals()).items() if name.startswith("check_")]

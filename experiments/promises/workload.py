@@ -21,13 +21,16 @@ SHIFT_PERIOD_S = 120
 
 
 def build_scenario(seed, cycle_count, cycle_s):
-    """Return peak traffic with a partition, a rogue controller, a link failure and a site cut."""
+    """Return peak traffic with the faults that only the supervisor or a replayer can inject."""
     scenario = assign_classes(generate_scenario(PRESET, seed, cycle_count, hold_peak=True))
     topology, site = scenario.topology, seed % SHAPE.site_count
     is_site_link = (topology.link_source == site) | (topology.link_target == site)
     faults = [
         Fault(FaultKind.CONTROLLER_PARTITION, 0, 4, 10),
         Fault(FaultKind.CONTROLLER_ROGUE, 1, 3, 6),
+        Fault(FaultKind.SHARE_OUTAGE, 2, 16, 21),
+        Fault(FaultKind.CLOCK_STEP, (site + 1) % SHAPE.site_count, 2, 20, step_s=-3600.0),
+        Fault(FaultKind.CLOCK_STEP, (site + 2) % SHAPE.site_count, 5, 18, step_s=20.0),
         Fault(FaultKind.LINK_DOWN, int(np.argmin(is_site_link)), 8, 12),
         *(Fault(FaultKind.LINK_DOWN, int(link), 14, 16) for link in np.flatnonzero(is_site_link)),
     ]
