@@ -132,6 +132,10 @@ def ignore_retained_shares(monkeypatch):
     change_arguments(monkeypatch, owner, "divide_arcs", lambda share, *rest: (0 * share, *rest))
 
 
+def omit_hold_time_of_the_floor(monkeypatch):
+    monkeypatch.setattr(ShareTiming, "floor_lease_s", property(lambda timing: timing.lease_s))
+
+
 def omit_deployment_hash(monkeypatch):
     def build_config(*arguments):
         config = from_config(*arguments)

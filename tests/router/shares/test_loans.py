@@ -17,8 +17,15 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
 
 @pytest.mark.parametrize(
     ("seed", "kinds"),
-    [(113, ["pause", "pause"]), (29, ["migration", "reboot", "partition"])],
-    ids=["a paused router delays a revocation", "a late grant follows a rollback"],
+    [
+        pytest.param(113, ["pause", "pause"], id="a paused router delays a revocation"),
+        pytest.param(29, ["migration", "reboot", "partition"], id="a grant follows a rollback"),
+        pytest.param(2400, (), id="a revocation reaches a distant owner late"),
+        pytest.param(3119, (), id="a loan closely follows static shares"),
+        pytest.param(3568, (), id="static shares follow a revocation"),
+        pytest.param(3580, (), id="a floor outlasts static shares"),
+        pytest.param(3952, (), id="a relay returns from a minority"),
+    ],
 )
 def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
     LoanSchedule(seed, kinds).run()
@@ -29,6 +36,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
     [
         (planted_bugs.acknowledge_from_a_minority, 8, PARTITIONS, "division"),
         (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
+        (planted_bugs.omit_hold_time_of_the_floor, 2891, (), "division|policer"),
         (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
         (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "division|policer"),
         (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),

@@ -6,6 +6,7 @@ import pytest
 from checking.share_exploration import CONFIGS, TIMING
 from geltrun.model.events import ClockStepped
 from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.reservations import ShareReservations
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     TOPOLOGY,
@@ -45,6 +46,15 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
         for site in range(6):
             assert (ring.get_granted_share(site) == reference.get_granted_share(site)).all()
     assert not any(isinstance(event, ClockStepped) for _, event in ring.events)
+
+
+def test_a_recall_reserves_a_provisioned_share_that_a_migration_has_raised():
+    share, raised_share = np.array([[0.6], [0.1]]), np.array([[0.6], [0.6]])
+    reservations = ShareReservations(share, share, TIMING, 0.0, is_first_start=False)
+    reservations.issue_grant(share, np.inf, 5.0)
+    reservations.record_acknowledgments(np.array([[5.0], [45.0]]), True)
+    reservations.set_provisioned_shares(share, raised_share)
+    assert reservations.compute_reservations(6.0) == pytest.approx(raised_share)
 
 
 def test_relays_that_cannot_reach_each_other_leave_the_provisioned_shares():

@@ -32,10 +32,12 @@ from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.revocation import RevocationTimer
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
-from geltrun.router.shares.view import NetworkView, ShareConfig, build_view
+from geltrun.router.shares.view import MIN_PROXY_REACH, NetworkView, ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
 GRANT_TIMEOUT_S = 1.5
+# Lenders follow a revocation this late, so that a distant owner's policer has followed it first.
+RELEASE_DELAY_S = 1.2 * FLOODING_BOUND_S
 # An operator may select static shares because the routers are overloaded, and flooding is slow.
 MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
 
@@ -85,7 +87,7 @@ class ShareAgent:
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
         self._revocation = RevocationTimer()
-        self._revocation.set_revocation(inputs.revoked_until_s, FLOODING_BOUND_S, now_s)
+        self._revocation.set_revocation(inputs.revoked_until_s, RELEASE_DELAY_S, now_s)
         self._down_at_s: dict[int, float] = {}  # by link
         self._view = self._build_view(now_s)
         self._revoke_at_s = math.inf
@@ -176,16 +178,19 @@ class ShareAgent:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
         self._reports.is_urgent |= inputs._replace(link_state=previous.link_state) != previous
-        delay_s = FLOODING_BOUND_S
+        delay_s = RELEASE_DELAY_S
         if inputs.mode_record != previous.mode_record:
             self._revocation.record_mode_change(self._timing, now_s)
             self._relay, delay_s = None, MODE_CHANGE_DELAY_S
+            self._revoke_at_s = self._held.required_at_s + GRANT_TIMEOUT_S  # A floor may remain.
         self._revocation.set_revocation(inputs.revoked_until_s, delay_s, now_s)
 
     def _build_view(self, now_s: float) -> NetworkView:
         link_state = self._inputs.link_state
         self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in link_state.down_links}
         view = build_view(self._config, link_state, self._down_at_s)
+        if view.is_reachable.mean() < MIN_PROXY_REACH:
+            self._down_at_s = {}  # The majority may hear of these failures only after the heal.
         self._revocation.set_reachable(view.is_reachable, now_s)
         return view
 

@@ -71,7 +71,8 @@ class ShareOwner:
         reservations, timing, previous = self.reservations, self._timing, self.reservations.grant
         isolated_at_s = self._acknowledge_isolated_slices(view, now_s)
         lease_end_s = reservations.lease_end_s
-        is_lending = (lease_end_s - timing.min_lease_s > now_s) & (lease_end_s > revoked_until_s)
+        is_lending = lease_end_s - timing.min_lease_s > now_s
+        is_lending &= np.minimum(lease_end_s, now_s + timing.lease_s) > revoked_until_s
         if not (self._is_settled and is_lending.all()):
             self._target = self._compute_target(is_lending, view, sorted(frozen_slices))
         # Late acknowledgments would otherwise shorten, and so multiply, grants that hold no loan.

@@ -68,11 +68,11 @@ class ShareReservations:
         return lease_end_s
 
     def set_provisioned_shares(self, min_share: FloatArray, max_share: FloatArray) -> None:
+        """The holder of a recall may use its provisioned share, whatever that becomes."""
         self._min_share, self._max_share = min_share, max_share
-        self._grants = [
-            replace(grant, share=resize_with_zeros(grant.share, min_share.shape[1]))
-            for grant in self._grants
-        ]
+        for index, grant in enumerate(self._grants):
+            share = max_share if grant.loan_end_s == -math.inf else grant.share
+            self._grants[index] = replace(grant, share=resize_with_zeros(share, min_share.shape[1]))
 
     def record_acknowledgments(self, time_s: FloatArray, is_valid: BoolArray | bool) -> None:
         """``time_s[2, slice]`` is an acknowledgment's ``time_s[1:]``."""

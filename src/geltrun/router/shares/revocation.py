@@ -43,7 +43,7 @@ class RevocationTimer:
             (self._policer_steps, self._unheard_until_s),
             (self._lease_steps, end_s),
         ):
-            steps[:] = [(at_s, min(until_s, max_s)) for at_s, until_s in steps]
+            steps[:] = [(at_s, max_s if end == math.inf else end) for at_s, end in steps]
 
     def set_reachable(self, is_reachable: BoolArray, now_s: float) -> None:
         """The users of an owner's arcs may hear of a revocation only when it becomes reachable."""
