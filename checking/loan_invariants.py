@@ -170,7 +170,7 @@ class LoanCluster(SimulatedCluster):
         is_paused = np.isin(range(topology.site_count), list(self.link_layer.paused_at_s))
         is_paused |= self._inputs_changed_at_s == self.scheduler.now_s
         for site, owner in self.routers.items():
-            is_late = owner.is_paused or self.link_layer.is_revocation_late
+            is_late = is_paused[site] or self.link_layer.is_revocation_late
             if owner.core.is_caught_up and not is_late:
                 shares, limit = owner.core.shares, np.ones_like(used)
                 limit[:, topology.find_outgoing_arcs(site)] = shares.policer_share[site_slice]
