@@ -344,3 +344,11 @@ def test_bundle_to_a_starting_neighbour_with_another_time_is_down():
     router.receive_response(1, response, 0.01, 100.0)
     receive_response(router, 0, LinkStateUpdate(), 100.1)
     assert router.admits_traffic and router.synchronizer.down_links == {3}
+
+
+def test_updates_from_before_a_stop_of_the_machine_do_not_establish_its_clock():
+    synchronizer = start_router().synchronizer
+    synchronizer.compare_wall_clock(100.0)
+    for neighbour in 0, 1:
+        synchronizer.record_update(neighbour, LinkStateUpdate(), 0.0)
+    assert synchronizer.build_update(0, 0.0).is_clock_provisional

@@ -136,6 +136,7 @@ class Synchronizer:
         step_s, self.correction_s = self.correction_s, 0.0
         self.clocks.record_correction(step_s)
         self._timeout_at_s += step_s
+        self._wall_offset_s -= step_s
         self._tried_offset_s -= step_s
         if abs(step_s) > self.clocks.tolerance_s or not self.is_starting:
             self._damper, self._clock_checks = FlapDamper(self._damper.cycle_s), {}
@@ -148,8 +149,8 @@ class Synchronizer:
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
-        if self.is_starting or not update.is_synchronized:
-            return
+        if self.is_starting or neighbour in self._pending_neighbours or not update.is_synchronized:
+            return  # An update that precedes an awaited response may date from before a stop.
         key = neighbour, update.is_clock_provisional
         is_plausible = not self._awaits_clock_quorum and self._record_clock(
             neighbour, update, math.inf, now_s
