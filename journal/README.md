@@ -51,6 +51,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Verifying a store after everything has rebooted](durable-write-marker.md)
 - [A clock that does not step](node-clock.md)
 - [A first start after cycle 0 has begun](late-first-start.md)
+- [A cluster that is short of CPU time](scarce-cpu.md)
 - [Detecting a silent neighbour, and surviving the flood](failure-detection.md) (partly reversed)
 
 ## Operations
@@ -80,7 +81,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 - [Scenario generator](scenario-generator.md)
 - [Traffic, faults and reads inside a cycle](emulation-inside-a-cycle.md)
-- [A data plane that never double counts, and that stays out of the way](data-plane.md)
+- [A data plane that never double counts, and that stays out of the way](data-plane.md) (partly reversed)
 - [Starting and ending a thousand processes](supervisor.md)
 - [Why a router reached 176 MiB](router-memory.md)
 - [Event log format](event-log.md)

@@ -68,6 +68,8 @@ Without probing the window must be set. At a round trip of 250 ms, a 6 MB messag
 
 ### Unix sockets within one run
 
+Partly reversed: `geltrun start` now uses these sockets too. That, the backoff and the expiry of flows are in [scarce-cpu.md](scarce-cpu.md).
+
 Routers still used about 30 CPU-seconds per `backbone` cycle. By the kernel's per-thread times gRPC's
 threads took 40% of it, and one whole core even while the network was idle. Each process has 16 such
 threads here, whatever its CPU affinity, and over half of their samples were in the kernel. We found no
