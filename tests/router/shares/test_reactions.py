@@ -173,6 +173,19 @@ def test_a_restarted_router_has_grants_within_five_seconds_and_revokes_nothing(s
     assert ring.cluster.routers[1].synchronizer.database.revoked_until_s == -np.inf
 
 
+def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():
+    ring = start_loan()
+    owner, arcs = 1, TOPOLOGY.find_outgoing_arcs(1)
+    assert (ring.get_granted_share(2) > provision_ring().share[0] + 0.01)[arcs].any()
+    ring.cluster.stop_router(owner)
+    ring.run_until(LOAN_AT_S + 5)
+    ring.cluster.start_router(owner)
+    for time_s in LOAN_AT_S + np.arange(6.0, 15.0, 0.25):
+        ring.run_until(time_s)
+        policer_share = ring.cluster.routers[owner].core.shares.policer_share[0]
+        assert (ring.get_granted_share(2)[arcs] <= policer_share + 1e-4).all(), time_s
+
+
 def test_a_dead_router_does_not_keep_its_slice_from_lending():
     ring = Ring()
     ring.run_until(STEP_AT_S + 25)

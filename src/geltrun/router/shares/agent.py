@@ -168,6 +168,8 @@ class ShareAgent:
         if is_new_config or inputs.link_state != previous.link_state:
             self._view = self._build_view(now_s)
             is_reset = _find_foreign_owners(self._view)
+            # An owner that returns may have restarted, and then polices at the provisioned shares.
+            self._held.end_loans(resize_with_zeros(~previous_view.is_reachable, len(is_reset)))
             is_reset |= resize_with_zeros(_find_foreign_owners(previous_view), len(is_reset))
             if is_reset.any():
                 self._reset_grants(is_reset, now_s)

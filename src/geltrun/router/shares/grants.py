@@ -48,10 +48,13 @@ class HeldGrants:
             previous.deployment_hash, site_count
         )
         if is_changed.any() and not (previous.keeps_shares or config.keeps_shares):
-            self._time_s[_LOAN_END, is_changed] = -math.inf
+            self.end_loans(is_changed)
             # After a rollback, a grant from before the migration would be intact again.
             self._min_issued_at_s = now_s + self._timing.clock_margin_s
             self.required_at_s = max(self.required_at_s, self._min_issued_at_s)
+
+    def end_loans(self, is_ended: BoolArray) -> None:
+        self._time_s[_LOAN_END, is_ended] = -math.inf
 
     def reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
         """The relay acknowledges for an isolated router until it hears of its return."""
