@@ -53,6 +53,7 @@ The second row ended before the bridge time, which accounts for part of its gain
 | --- | --- | --- | --- |
 | Unix sockets under `geltrun start` too, with the rarer log sync and longer grants | `backbone` on 2 cores: admitted; `shares static` | 96.3%; 66 s | 99.2%; 10 s |
 | fewer hellos, and no pass over the outputs for one | 80 routers with hellos, on one core: admitted; recovery | 93.2%; never | 98.0%; 7 s, and in a second run 81%; 20 s |
+| the hold time rises at once, not with the next hello | the same | 98.0%; 7 s, and 81%; 20 s | 97.3%; 5 s, and from 6 cores 92.8%; 4 s |
 | an overloaded router's stall is no pause | `backbone` on one core: admitted, mean and lowest | 91.0%, 54% | 98.9%, 92% |
 | the same | 80 routers beside 60 busy processes on one core | 15%, 0% | 90%, 69% |
 

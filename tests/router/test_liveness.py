@@ -98,3 +98,9 @@ def test_an_overload_slows_the_hellos_of_both_ends_and_expires_neither():
         assert sum(61 <= each < 79 for each in times_s) == 18 / OVERLOADED_HELLO_INTERVAL_S
         liveness.advance(PAUSE_DETECTION_DELAY_S, 140.0)
         assert not liveness.is_alive
+
+
+def test_an_overload_raises_the_hold_time_before_the_next_hello():
+    liveness = connect_neighbour(HELLO_INTERVAL_S)
+    liveness.is_overloaded = True
+    assert measure_hold_time(liveness) == 3 * OVERLOADED_HELLO_INTERVAL_S

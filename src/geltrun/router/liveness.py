@@ -71,6 +71,10 @@ class Liveness:
             self._silence_s, self._hold_time_s = 0.0, min(hold_time_s, MAX_HOLD_TIME_S)
 
     def advance(self, elapsed_s: float, now_s: float) -> None:
+        if self.is_overloaded and self.is_alive and self._expects_hellos and self._is_connected():
+            # The hello that would raise the hold time may be waiting in this router's own queue.
+            min_hold_time_s = DETECTION_MULTIPLIER * OVERLOADED_HELLO_INTERVAL_S
+            self._hold_time_s = max(self._hold_time_s, min_hold_time_s)
         if self._expects_hellos or not self._is_connected():
             self._silence_s += elapsed_s
         else:
