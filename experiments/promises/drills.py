@@ -7,6 +7,7 @@ A drill is one scripted combination of faults. With ``--operate``, commands run 
 
 import argparse
 import asyncio
+import math
 import random
 import shutil
 import sys
@@ -16,6 +17,8 @@ from dataclasses import replace
 from pathlib import Path
 
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import breadth_first_order
 
 from experiments.promise_audit import check_record, save_record
 from experiments.promises.commands import Operator
@@ -34,6 +37,8 @@ OBSERVATION_S = 15
 # Seconds after the epoch. A link is cut 2 s after each fault of a leader.
 LEADER_KILL_S, LEADER_PAUSE_S, SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S = 38, 98, 190, 400
 SCHEDULED_FAULT_S = 300
+PARTITION_SITE_COUNTS = {40: 5, 160: 10}  # by the seconds after the epoch
+PARTITION_S = 60
 RANDOM_FAULT_COUNT = 10
 
 
@@ -133,6 +138,13 @@ class Drills:
             for slice_index in (0, 1, 0):
                 await self._reboot_nodes(self._list_nodes(Role.ROUTER, slice_index)[-1:])
         await self._sleep_until(FULL_SHARE_OUTAGE_S + SCHEDULED_FAULT_S + 2 * OBSERVATION_S)
+
+    async def fail_nodes_in_partitions(self):
+        for start_s in PARTITION_SITE_COUNTS:
+            await self._sleep_until(start_s + OBSERVATION_S)
+            async with self._power_off(self._list_leaders()):
+                await self._reboot_nodes([NodeId(Role.ROUTER, 0)])
+            await self._sleep_until(start_s + PARTITION_S)
 
     async def fail_random_machines(self):
         """Overlap an outage or pause of some nodes with a reboot or disk loss of others."""
@@ -234,6 +246,7 @@ SUITES = {
     ],
     "disks": [Drills.restore_from_before_migration, Drills.restore_frozen_slice_with_drained_site],
     "random": [Drills.fail_random_machines, Drills.reboot_routers_until_leases_end],
+    "partitions": [Drills.fail_nodes_in_partitions],  # in cycles of at most PARTITION_S
     "standbys": [
         Drills.kill_leaders,
         Drills.pause_leader,
@@ -241,18 +254,29 @@ SUITES = {
         Drills.reboot_in_share_outages,
     ],
 }
-CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2}
+CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2, "partitions": 2}
 
 
-def list_scheduled_faults(scenario):
-    """Return the link cuts and share outages of the suite ``standbys``."""
+def list_scheduled_faults(scenario, suite):
+    """Return the link cuts and share outages of ``suite``, which the replayers inject."""
 
-    def build_fault(kind, target, start_s):
+    def build_fault(kind, target, start_s, duration_s=SCHEDULED_FAULT_S):
         cycle, offset_s = divmod(start_s, int(scenario.cycle_s))
-        end_cycle = cycle + round(SCHEDULED_FAULT_S / scenario.cycle_s)
+        end_cycle = cycle + math.ceil(duration_s / scenario.cycle_s)
         return Fault(kind, int(target), cycle, end_cycle, offset_s=float(offset_s))
 
     topology, slices = scenario.topology, range(scenario.slice_count)
+    if suite == "partitions":
+        graph = csr_array((np.ones(topology.arc_count), (topology.arc_tail, topology.arc_head)))
+        rank = np.argsort(breadth_first_order(graph, 0, return_predecessors=False))
+        link_ranks = rank[[topology.link_source, topology.link_target]]
+        return tuple(
+            build_fault(FaultKind.LINK_DOWN, link, start_s, PARTITION_S)
+            for start_s, site_count in PARTITION_SITE_COUNTS.items()
+            for link in np.flatnonzero((link_ranks < site_count).sum(axis=0) == 1)
+        )
+    if suite != "standbys":
+        return ()
     arcs = np.flatnonzero(topology.arc_tail == 0)
     return (
         *(
@@ -297,9 +321,9 @@ def main():
     parser.add_argument("--cycle-seconds", type=int, choices=(20, 30, 60, 300), default=300)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
-    cycle_s, has_standbys = arguments.cycle_seconds, arguments.suite == "standbys"
+    cycle_s = arguments.cycle_seconds
     scenario = build_scenario(arguments.seed, RUN_S // cycle_s, float(cycle_s))
-    scenario = replace(scenario, faults=list_scheduled_faults(scenario) if has_standbys else ())
+    scenario = replace(scenario, faults=list_scheduled_faults(scenario, arguments.suite))
     write_workload(divide_cycles(scenario, cycle_s // ROW_S), arguments.output_directory)
     record = Record(is_passive=False)
     instance_count = CONTROLLERS_PER_SLICE.get(arguments.suite, 1)

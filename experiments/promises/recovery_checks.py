@@ -44,7 +44,8 @@ def list_takeovers(audit):
     """Yield each leader's fault, and the seconds until its last running router had a new plan."""
     for fault in audit.record.faults:
         node = fault.target
-        if node.role is not Role.CONTROLLER or fault.end_s < fault.start_s + MAX_TAKEOVER_S:
+        is_outage = fault.name != "fail_writes" and fault.end_s > fault.start_s + MAX_TAKEOVER_S
+        if node.role is not Role.CONTROLLER or not is_outage:
             continue
         leaders = [n for at_s, n in list_leader_times(audit, node.index) if at_s < fault.start_s]
         if leaders[-1:] == [node] and audit.has_controller(node.index, fault.start_s, fault.end_s):
@@ -112,14 +113,15 @@ def check_takeovers(audit):
 
 
 def check_leader_changes(audit):
-    """A standby becomes the leader only after a fault of another instance"""
+    """A standby becomes the leader only after a fault of the previous leader"""
     for node, calls in audit.record.polls.items():
         if node.role is not Role.CONTROLLER:
             continue
-        others = set(audit.list_controllers(node.index)) - {node}
+        leader_times = list_leader_times(audit, node.index)
         for before, (_, time_s, state) in pairwise(call for call in calls if call.reply):
-            if others and before.reply.is_standby and not state.is_standby:
-                is_held = audit.has_fault(others, time_s - MAX_TAKEOVER_S, time_s)
+            if before.reply.is_standby and not state.is_standby:
+                leaders = [each for at_s, each in leader_times if at_s < before.sent_s][-1:]
+                is_held = not leaders or audit.has_fault(leaders, time_s - MAX_TAKEOVER_S, time_s)
                 is_held |= audit.has_scheduled_fault("controller", node.index, time_s)
                 yield is_held, time_s, f"{node} took over from a working leader"
 
