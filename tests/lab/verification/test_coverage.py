@@ -9,7 +9,7 @@ import pytest
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.model import events
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
@@ -88,6 +88,30 @@ def test_a_restarted_owners_grants_hold_until_it_assigns_again_or_their_lease_en
     run.install_plan(0, 2, 70)
     run.install_plan(0, 101, limit_gbps)
     run.install_plan(0, shrunk_at_s, 5)
+    assert run.compute_report().promises["overload"].status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("limit_gbps", "lost_at_s", "assigned_at_s", "expected_status"),
+    [
+        (70, 95, 111, "held"),
+        (96, 95, 111, "violated"),
+        (70, 95, 109, "violated"),
+        (70, 40, 111, "violated"),
+    ],
+)
+def test_a_grant_whose_record_was_lost_may_hold_after_the_restart(
+    tmp_path, limit_gbps, lost_at_s, assigned_at_s, expected_status
+):
+    run, shares = RecordedRun(tmp_path, [[1, 1]] * 2), np.full((2, 3), 0.5)
+    changes = [events.SharesChanged(at_s, shares, at_s == 99) for at_s in (50, 99, assigned_at_s)]
+    changes.append(events.LogGap(lost_at_s + 3, lost_at_s))
+    changes.append(events.ForwardingChanged(lost_at_s + 3, ForwardingKind.SAFE, 0, NO_POLICIES))
+    for event in sorted(changes, key=lambda event: event.time_s):
+        run.log_router(2, event)
+    run.install_plan(1, 0.5, 5)
+    run.install_plan(0, 101, limit_gbps)
+    run.install_plan(0, 110, 5)
     assert run.compute_report().promises["overload"].status == expected_status
 
 

@@ -151,18 +151,24 @@ def _add_held_shares(
     """Yield the provisioned shares, then each change.
 
     After a restart an owner has forgotten its grants. Headends may use the shares from before, or
-    the provisioned ones, until it assigns the capacity again or those grants have expired.
+    the provisioned ones, until it assigns the capacity again or those grants have expired. If its
+    log lacks the last records before the restart, they may use any share.
     """
     arcs = environment.network.topology.find_outgoing_arcs(site)
+    gaps, lifetime_s = environment.unknown_periods.get(site, []), _get_grant_lifetime(environment)
     share = assigned_share = np.ascontiguousarray(environment.share[:, arcs])
     time_s, expires_at_s = -math.inf, math.inf  # of assigned_share
     yield ShareChange(time_s, arcs, share, share)
     for event in itertools.chain(events, [SharesChanged(math.inf, share)]):
         if time_s < expires_at_s < event.time_s:
             yield ShareChange(expires_at_s, arcs, share, share)
+        if event.has_unknown_grants and any(
+            time_s <= gap.since_s < event.time_s < gap.time_s + lifetime_s for gap in gaps
+        ):
+            assigned_share = np.ones_like(share)
         time_s, share = max(event.time_s, time_s), resize_with_zeros(event.share, len(arcs))
         if event.has_unknown_grants:
-            expires_at_s = min(expires_at_s, time_s + _get_grant_lifetime(environment))
+            expires_at_s = min(expires_at_s, time_s + lifetime_s)
         else:
             assigned_share, expires_at_s = share, math.inf
         held_share = share
