@@ -83,4 +83,6 @@ class Operator:
         ]
         if other_directory:
             operators.append(self.alternate_deployments(other_directory, links, generator))
-        await asyncio.gather(*operators)
+        async with asyncio.TaskGroup() as group:
+            for operator in operators:
+                group.create_task(operator)

@@ -5,6 +5,8 @@ python -m experiments.promises.upgrade OLD_GELTRUN_PROGRAM OUTPUT_DIRECTORY --se
 
 import argparse
 import asyncio
+import itertools
+import shutil
 import sys
 import time
 from dataclasses import replace
@@ -42,10 +44,14 @@ async def upgrade_cluster(machines, record, old_program):
         machines.start_node(node, old_program)
     await asyncio.sleep(directory.read_manifest().settings.get_cycle_start(1) - time.time())
     observer = asyncio.create_task(poll_cluster(directory, network, record, POLL_INTERVAL_S))
+    await old_operator.repeat_command("circuit resize --capacity-gbps=10", 20)
     await old_operator.repeat_command("drain --link", 7)
     await old_operator.repeat_command("drain --site", network.topology.site_names[-1])
     await old_operator.repeat_command("freeze --slice", 1)
     await old_operator.repeat_command("shares", "static")
+    for path, node in itertools.product(directory.root.rglob("share-*"), machines.nodes):
+        if node.role is Role.ROUTER:
+            shutil.copy(path, machines.get_root(node) / path.relative_to(directory.root))
     await asyncio.sleep(2 * CYCLE_S)
     for index, node in enumerate(reversed(machines.nodes)):
         start_s = time.time()
