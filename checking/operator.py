@@ -5,7 +5,6 @@ The first two invariants replace the one on a slice's share:
 
 capacity   On each arc, the allowances of all routers sum to at most 1.
 policer    A slice's allowances on an arc never exceed what the arc's policer passes.
-mode       No router has static shares while another has dynamic ones.
 confirmed  In the end every node follows the last confirmed command on each subject, or a command
            that did not end before that one started.
 completion In the end, repeating the commands finishes a migration or a change of the share mode.

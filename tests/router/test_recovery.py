@@ -9,6 +9,8 @@ from geltrun.lab.simulation.environment import Environment
 from geltrun.model.clock import PeerClocks
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
+from geltrun.model.write_marker import WriteMarker
+from geltrun.router.recovery import Recovery
 
 SITE, HUBS = 2, (0, 1)
 
@@ -221,3 +223,11 @@ def test_a_router_with_a_disputed_clock_still_advertises_a_failure(cluster, monk
     cluster.link_layer.set_link_failure(0, True)
     run_for(cluster, 1)
     assert 0 in cluster.routers[SITE].synchronizer.database.get_link_advertisement(1).down_links
+
+
+def test_a_clock_correction_does_not_make_a_later_start_discard_an_intact_store():
+    recovery = Recovery(SITE, SETTINGS, None, WriteMarker.INVALID, 10.0)
+    recovery.finish_write(recovery.begin_write(recovery.record, 0, 11.0))
+    recovery.start_quarantine(20.0)
+    restarted = Recovery(SITE, SETTINGS, recovery.saved_record, WriteMarker.EARLIER_BOOT, 21.0)
+    assert not restarted.is_rolled_back(recovery.record.sequence)

@@ -79,7 +79,8 @@ class Recovery:
         """Count a lease from ``now_s``, unless the store is verified. Call on a confirmed clock."""
         until_s = self._settings.compute_lease_bound(now_s)
         if self.state is StoreState.LOST:
-            sequence = max(self._compute_sequence_bound(now_s), self._written_sequence)
+            # A witnessed sequence above a written one would make that write appear rolled back.
+            sequence = self._written_sequence or self._compute_sequence_bound(now_s)
             self.record = replace(self.record, empty_until_s=until_s, sequence=sequence)
         elif self.state is not StoreState.VERIFIED:
             self.record = replace(self.record, quarantined_until_s=until_s)
