@@ -46,6 +46,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The rollout protocol](rollout-protocol.md) (partly reversed)
 - [Continuing without a router or a controller](revocation-and-takeover.md)
 - [Checking the protocol by simulation](fault-simulation.md) (partly reversed)
+- [Checking liveness while faults last](liveness-during-faults.md)
 - [Stores that are rolled back or cloned](rolled-back-stores.md) (partly reversed)
 - [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md) (reversed for the store and the clock)
 - [Verifying a store after everything has rebooted](durable-write-marker.md)
