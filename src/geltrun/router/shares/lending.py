@@ -19,8 +19,8 @@ from geltrun.te.shares.division import raise_shares
 from geltrun.te.shares.reserve import LoadReserve
 from geltrun.te.traffic_change import has_traffic_changed
 
-MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs
-MAX_EXPECTED_SHORTFALL = 0.05  # likewise, by bids whose prices have not converged
+MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs; on one arc, of its traffic
+MAX_EXPECTED_SHORTFALL = 0.05  # of those claims, by bids whose prices have not converged
 MIN_RESERVE_CHANGE = 0.02  # likewise
 FLOOD_FACTOR = 3.0
 # In leases: how long a shortfall is tolerated, and how long the slice then lends nothing.
@@ -58,10 +58,11 @@ class SliceLending:
                 change_gbps, offered_gbps, now_s / timing.reading_interval_s
             )
         self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
-        shortfall_gbps = np.maximum(load_gbps - share * self.view.capacity_gbps, 0.0).sum()
+        unmet_gbps = np.maximum(load_gbps - share * self.view.capacity_gbps, 0.0)
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
-        is_short = (
-            min(shortfall_gbps, lent_share @ self.view.capacity_gbps) > MAX_SHORTFALL * total_gbps
+        is_short = lent_share @ self.view.capacity_gbps > MAX_SHORTFALL * total_gbps and (
+            unmet_gbps.sum() > MAX_SHORTFALL * total_gbps
+            or unmet_gbps.max() > MAX_SHORTFALL * rate_gbps.sum()
         )
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
@@ -69,7 +70,7 @@ class SliceLending:
         if self._is_suspended != (now_s < self._suspended_until_s or self._reserve.is_volatile):
             self._is_suspended, self._bid_rate_gbps = not self._is_suspended, None
         self._load_gbps = load_gbps
-        self.is_recalling = bool(shortfall_gbps > MAX_EXPECTED_SHORTFALL * total_gbps)
+        self.is_recalling = bool(unmet_gbps.sum() > MAX_EXPECTED_SHORTFALL * total_gbps)
 
     @property
     def is_flooding(self) -> bool:
