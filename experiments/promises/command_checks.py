@@ -139,6 +139,8 @@ def check_share_modes(audit):
                 units = state.status.granted_units
                 is_held = bool(units) == (command.target == "dynamic")
                 is_returning = time_s < command.end_s + STATIC_SHARE_DELAY_S
+                router = NodeId(Role.ROUTER, site)
+                is_returning |= audit.has_fault([router], time_s - HOLD_TIME_S, time_s)
                 if units and (is_returning or not audit.is_connected(time_s, HOLD_TIME_S)):
                     provisioned_share = audit.max_share[audit.site_slice[site]]
                     is_held |= (decode_share(units) <= provisioned_share + TOLERANCE).all()

@@ -80,8 +80,10 @@ class Drills:
                 await asyncio.sleep(OBSERVATION_S / 2)
 
     async def boot_with_wrong_clocks(self):
-        nodes = self._list_nodes(Role.ROUTER, 2)[:2] + self._list_nodes(Role.CONTROLLER, 2)
-        for step_s in (3600, -3600, 5):
+        """Each reboot is in another slice, because a link's third failure in a row is damped."""
+        for index, step_s in enumerate((3600, -3600, 5)):
+            nodes = self._list_nodes(Role.ROUTER, index)[:2]
+            nodes += self._list_nodes(Role.CONTROLLER, index)
             async with self._step_clocks(nodes, step_s):
                 await self._reboot_nodes(nodes)
 

@@ -75,8 +75,8 @@ def keep_first_policies(state, first):
     return replace(state, policies=first.policies, allowance=first.allowance)
 
 
-def change_paths_at_renewals(state, first):
-    return keep_first_policies(state, first) if state.status.bridge_at_s % 20 < 10 else state
+def change_paths_intermittently(state, first):
+    return keep_first_policies(state, first) if state.time_s % 20 < 10 else state
 
 
 def keep_first_deployment(state, first):
@@ -123,7 +123,7 @@ MUTATIONS = [
     (recovery_checks.check_share_outages, drop_grants),
     (recovery_checks.check_recovered_throughput, lambda state, _: replace(state, delivered_gbps=0)),
     (command_checks.check_freezes, ignore_freezes, Role.CONTROLLER),
-    (command_checks.check_frozen_paths, change_paths_at_renewals),
+    (command_checks.check_frozen_paths, change_paths_intermittently),
     (command_checks.check_drains, keep_first_policies),
     (command_checks.check_site_drains, keep_first_policies),
     (command_checks.check_circuits, keep_first_policies),
