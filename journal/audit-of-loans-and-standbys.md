@@ -63,7 +63,8 @@ These checks were changed after seeing records:
 - **Promise 5 is missed in cycles of 20 s** with several faults at once, and in one of two upgrades, where static shares met a shift, drains and a freeze.
 - **A healed partition needed 8 to 10 s** to reach 99% of the optimum. Emulated flows move one hop per second, which is part of that time.
   Ten seconds after a reboot inside a partition, 74 to 93% of the optimum was delivered.
-- **One cut was not repaired in time.** On seed 223, 93.2% of the optimum was delivered 13 s after a cut, although a standby had taken over. It was not diagnosed.
+- **One of four cuts took 19 s to repair.** On seed 223, 93% of the optimum was delivered until then, although a standby had taken over.
+  The time fits the 20 s for which a slice retains an earlier load, but that cause was not confirmed.
 - **Five takeovers were needless.** In three, two instances campaigned within 0.5 s. Two followed a router's restart, probably because it had no heartbeat yet.
 - **Routers count policer drops for up to 3 s** after a loan revocation, `shares static` or a circuit change. The headends' allowances already fit,
   so these are emulated flows that are still in transit.
