@@ -54,7 +54,7 @@ def list_commands(scenario: Scenario) -> list[str]:
         "drain out --link 0 --dry-run",
         "drain out --link 0",
         "undrain out --link 0",
-        f"drain out --site {site}",
+        f"drain out --site {site} --force",
         f"undrain out --site {site}",
         "freeze out --slice 0",
         "unfreeze out --slice 0",
