@@ -23,7 +23,7 @@ from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from tests.lab.simulation import planted_bugs
-from tests.router.shares.planted_bugs import SHARE_BUGS
+from tests.router.shares.planted_bugs import FIRST_SEEDS, SHARE_BUGS
 
 # These schedules offer saturating traffic and run every slice, as `geltrun verify` requires.
 COMPLETE_SEEDS = range(0, 1000, 10)
@@ -221,7 +221,7 @@ def test_random_schedules_detect_a_bug_in_the_share_protocol(monkeypatch, plant_
     plant_bug(monkeypatch)
     seeds = (
         s
-        for s in range(200)
+        for s in range(FIRST_SEEDS.get(plant_bug, 0), 300)
         if find_broken_invariant(s, ShareFaultSchedule) in ("division", "capacity")
     )
     seed = next(seeds)

@@ -42,12 +42,13 @@ def build_response(time_s, counters=None, updates=None, units_per_s=1e9):
 def estimate_rates(request, monkeypatch):
     """Return a function that gives router 0's estimates, ``[read, target]``, over 1,800 s."""
     clock, generator = SimpleNamespace(now_s=0.0), np.random.default_rng(1)
-    clock.time, clock.monotonic = lambda: EPOCH_S + clock.now_s, lambda: clock.now_s
+    clock.read_time, clock.monotonic = lambda: EPOCH_S + clock.now_s, lambda: clock.now_s
 
     async def advance_clock(duration_s):
         clock.now_s += duration_s
 
     monkeypatch.setattr(reader, "time", clock)
+    monkeypatch.setattr(reader, "node_clock", clock)
     monkeypatch.setattr(asyncio, "sleep", advance_clock)
 
     async def read_router(get_response):
