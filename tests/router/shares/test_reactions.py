@@ -12,6 +12,7 @@ from geltrun.lab.simulation.environment import Environment
 from geltrun.model.codec import encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.events import RolloutFinished
+from geltrun.model.link_state import LinkState
 from geltrun.model.scenario import Scenario, TelemetrySettings
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -23,6 +24,9 @@ from geltrun.model.shares import (
 )
 from geltrun.model.traffic import TrafficSeries
 from geltrun.protocols.rpc.share_messages import decode_share_message
+from geltrun.router.shares.lending import SliceLending
+from geltrun.router.shares.timing import ShareTiming
+from geltrun.router.shares.view import ShareConfig, build_view
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 from geltrun.te.shares.claims import ClaimModel
 from tests.topologies import build_topology
@@ -131,6 +135,22 @@ def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
     for time_s in range(150, 300):
         ring.run_until(time_s)
         assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
+
+
+@pytest.mark.parametrize(("unmet_gbps", "is_lending"), [(0.1, True), (0.35, False)])
+def test_a_shortfall_at_one_bottleneck_ends_lending(unmet_gbps, is_lending):
+    """Either shortfall is below 2% of the slice's load on all arcs."""
+    config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
+    view = build_view(config, LinkState(), {})
+    lending = SliceLending(config, view, ShareTiming.from_settings(ClusterSettings()))
+    rate_gbps, price = np.zeros((1, 3, 6)), np.zeros(12)
+    rate_gbps[0, 1, 5] = 10.0
+    share_gbps = lending.bidder.compute_claims(rate_gbps, price)[0]
+    share_gbps[share_gbps.argmax()] -= unmet_gbps
+    for time_s in range(0, 40, 10):
+        lending.set_rates(rate_gbps, price, share_gbps / 100, time_s)
+    retained_gbps = lending.compute_bid(view, price, False)[-1]
+    assert (retained_gbps < 99 * provision_ring().share[0]).any() == is_lending
 
 
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():
