@@ -72,11 +72,8 @@ class BatchTimer:
         """Return whether the reports are urgent, or None if none are due."""
         if now_s < self._report_at_s:
             return None
-        is_urgent, self._is_report_urgent, self._report_at_s = (
-            self._is_report_urgent,
-            False,
-            math.inf,
-        )
+        is_urgent = self._is_report_urgent
+        self._report_at_s, self._is_report_urgent = math.inf, False
         return is_urgent
 
     def take_updates(self, now_s: float) -> bool:

@@ -147,7 +147,8 @@ class Relay:
         config, sites = self._tables.config, self._tables.member_sites
         if now_s < self._suspended_until_s:
             self._rates_at_s = self._suspended_until_s
-        if now_s < self._suspended_until_s or not self._rates:
+            return
+        if not self._rates:
             return
         is_complete = self._rates.keys() >= set(sites[self._view.is_reachable[sites]].tolist())
         if not is_complete and now_s < self._started_at_s + ROUND_TIMEOUT_S / 2:
