@@ -1,4 +1,4 @@
-"""``type=`` converters for argparse."""
+"""The converters and choices of options."""
 
 from argparse import ArgumentTypeError
 from collections.abc import Callable
@@ -6,9 +6,11 @@ from contextlib import suppress
 from typing import TypeVar
 
 from geltrun.model.limits import MAX_PORT
+from geltrun.model.shares import ShareMode
 
 # Above any real value, and low enough for 32-bit indexes and for dates.
 MAX_VALUE = 10**9
+SHARE_MODES = list(map(str, ShareMode))
 
 Number = TypeVar("Number", int, float)
 

@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import build_range_parser
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError
 from geltrun.node.certificates import AUTHORITY_VALIDITY_DAYS, issue_certificates
 from geltrun.node.inventory import get_node_slice, read_inventory
@@ -15,19 +15,13 @@ from geltrun.storage.selection import DeploymentCatalog
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cluster_directory", type=Path, help="the output of `geltrun configure`")
-    parser.add_argument(
-        "authority_directory", type=Path, help="holds the signing key; created if it is absent"
-    )
-    parser.add_argument(
-        "--days",
-        type=build_range_parser(1, AUTHORITY_VALIDITY_DAYS),
-        default=365,
-        help="validity (default: %(default)s)",
-    )
+    add = Options(parser).add
+    add("CLUSTER_DIRECTORY", Path, "the output of `geltrun configure`")
+    add("AUTHORITY_DIRECTORY", Path, "holds the signing key; created if it is absent")
+    add("--days N", build_range_parser(1, AUTHORITY_VALIDITY_DAYS), "validity", default=365)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     directory = RunDirectory(arguments.cluster_directory)
     if arguments.authority_directory.resolve().is_relative_to(directory.root.resolve()):
         raise InputError(
@@ -44,4 +38,3 @@ def run_command(arguments: argparse.Namespace) -> int:
         slice_by_name, output_directory, arguments.authority_directory, arguments.days
     )
     print(f"Wrote {len(slice_by_name)} certificates to {output_directory}.")
-    return ExitStatus.SUCCESS

@@ -7,7 +7,6 @@ from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from functools import cached_property
 
-from geltrun.cli.operation_options import add_force_argument
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.ops.operations.client import OperatorClient
@@ -21,11 +20,6 @@ REACTION_WARNINGS = {
     Reaction.SAFE_PLAN: "Slice {} has no controller that plans for {} routers. "
     "They follow the change only on their safe plans.",
 }
-
-
-def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("--dry-run", action="store_true", help="only print the predicted loss")
-    add_force_argument(parser)
 
 
 async def fetch_model(

@@ -5,19 +5,20 @@ from contextlib import suppress
 from dataclasses import replace
 
 from geltrun.cli.argument_types import build_range_parser, parse_positive_number
-from geltrun.cli.change_preview import Preview, add_preview_arguments, fetch_model
+from geltrun.cli.change_preview import Preview, fetch_model
 from geltrun.cli.operation_options import (
     MIGRATION_TIMEOUT_S,
     add_cluster_arguments,
+    add_preview_arguments,
+    open_client,
     print_skipped_nodes,
-    run_operation,
 )
+from geltrun.cli.parser import Options
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
 from geltrun.model.topology import Topology
 from geltrun.ops.operations import circuits
-from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.migrate import Migration, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
 
@@ -31,26 +32,26 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     }.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary)
         add_cluster_arguments(subparser, MIGRATION_TIMEOUT_S)
-        add = subparser.add_argument
-        add("circuit", metavar="CIRCUIT", help="its circuit ID, or the row of an existing link")
+        add = Options(subparser).add
+        add("CIRCUIT", str, "its circuit ID, or the row of an existing link")
         if name == "add":
-            add("sites", nargs=2, metavar="SITE")
-            add("--latency-ms", type=build_range_parser(0.0, MAX_LATENCY_MS), required=True)
-            add("--srlg", nargs="+", metavar="NAME", help="its shared-risk groups")
+            add("sites SITE", nargs=2)
+            add("--latency-ms MS", build_range_parser(0.0, MAX_LATENCY_MS), required=True)
+            add("--srlg NAME", str, "its shared-risk groups", nargs="+")
         if name == "retire":
             subparser.set_defaults(capacity_gbps=0.0, reverse_capacity_gbps=0.0)
         else:
-            add("--capacity-gbps", type=parse_positive_number, required=True, help="per direction")
+            add("--capacity-gbps GBPS", parse_positive_number, "per direction", required=True)
             add(
-                "--reverse-capacity-gbps",
-                type=build_range_parser(0.0, MAX_RATE_GBPS),
-                help="from its second site to its first, if the directions differ",
+                "--reverse-capacity-gbps GBPS",
+                build_range_parser(0.0, MAX_RATE_GBPS),
+                "from its second site to its first, if the directions differ",
             )
         add_preview_arguments(subparser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    async def change_circuit(client: OperatorClient) -> None:
+async def run_command(arguments: argparse.Namespace) -> None:
+    async with open_client(arguments) as client:
         states = await client.fetch_quorum()
         directories = map(client.catalog.get_directory, list_loaded_ids(states))
         loaded = list(map(read_deployment, directories))
@@ -70,8 +71,6 @@ def run_command(arguments: argparse.Namespace) -> int:
             await migration.apply_all_steps()
         print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
         print_skipped_nodes(migration.skipped_nodes)
-
-    return run_operation(arguments, change_circuit)
 
 
 def _edit_topology(arguments: argparse.Namespace, topology: Topology) -> Topology:

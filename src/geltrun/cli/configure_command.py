@@ -6,7 +6,7 @@ from datetime import UTC, datetime
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_cycle_seconds, parse_positive_number
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.cli.run_options import (
     add_integration_arguments,
     add_run_arguments,
@@ -22,29 +22,15 @@ from geltrun.storage.run_directory import write_json
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_run_arguments(parser)
     add_integration_arguments(parser)
-    parser.add_argument(
-        "--inventory",
-        type=Path,
-        required=True,
-        metavar="FILE",
-        help="CSV with the columns node, host, port and data_directory",
+    add = Options(parser).add
+    add("--inventory FILE", Path, "CSV with node,host,port,data_directory", required=True)
+    add(
+        "--cycle-seconds S", parse_cycle_seconds, "wall time of one cycle (default: the scenario's)"
     )
-    parser.add_argument(
-        "--cycle-seconds",
-        type=parse_cycle_seconds,
-        metavar="S",
-        help="wall time of one cycle (default: the traffic's interval)",
-    )
-    parser.add_argument(
-        "--start-delay",
-        type=parse_positive_number,
-        default=300.0,
-        metavar="S",
-        help="seconds from the end of this command to cycle 0 (default: %(default)g)",
-    )
+    add("--start-delay S", parse_positive_number, "from this command's end to cycle 0", default=300)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     def read_inventory(network: Network) -> Inventory:
         return read_inventory_csv(arguments.inventory, list_nodes(network))
 
@@ -55,4 +41,3 @@ def run_command(arguments: argparse.Namespace) -> int:
     run.write_cluster_files(arguments.cycle_seconds or run.settings.interval_s, epoch_s)
     start_time = datetime.fromtimestamp(epoch_s, UTC).isoformat(timespec="seconds")
     print(f"Wrote {arguments.output}. Cycle 0 starts at {start_time}.")
-    return ExitStatus.SUCCESS

@@ -1,35 +1,42 @@
-"""``geltrun drain``: move traffic off links or sites."""
+"""``geltrun drain`` and ``undrain``: move traffic off links or sites, or let it return."""
 
 import argparse
 
-from geltrun.cli.change_preview import Preview, add_preview_arguments, fetch_model
-from geltrun.cli.operation_options import add_drain_arguments, find_drain_targets, run_operation
-from geltrun.ops.operations.client import OperatorClient
+from geltrun.cli.operation_options import add_cluster_arguments, add_preview_arguments, open_client
+from geltrun.cli.parser import Options
 from geltrun.ops.operations.drain import set_drain, wait_until_drained
-from geltrun.storage.deployment import read_deployment
+from geltrun.storage.deployment import read_deployment, read_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add_drain_arguments(parser)
-    add_preview_arguments(parser)
+    add_cluster_arguments(parser)
+    add = Options(parser.add_mutually_exclusive_group(required=True)).add
+    add("--link ID", str, "circuit IDs, or rows of links.csv", nargs="+", default=[])
+    add("--site NAME", str, "applies to transit traffic only", nargs="+", default=[])
+    if parser.get_default("command") == "drain":
+        add_preview_arguments(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    async def drain_targets(client: OperatorClient) -> None:
+async def run_command(arguments: argparse.Namespace) -> None:
+    async with open_client(arguments) as client:
         states = await client.fetch_quorum()
-        deployment = read_deployment(client.find_active_directory(states))
-        topology = deployment.network.topology
-        links, sites = find_drain_targets(arguments, topology)
-        before = await fetch_model(client, states, deployment)
-        preview = Preview(before, before.add_drains(links, sites))
-        if preview.review_change(arguments):
-            async with preview.exclude_conflicts(client, states, links, sites, arguments.force):
-                await set_drain(client, states, links, sites, is_drained=True)
-            if arguments.force:  # The solver must not delay a forced drain.
-                preview.print_prediction()
-            await wait_until_drained(client, topology, links, sites)
-            print(
-                f"Drained: no router sends traffic through these {'links' if links else 'sites'}."
-            )
+        directory = client.find_active_directory(states)
+        topology = read_network(directory).topology
+        links = set(map(topology.get_link_index, arguments.link))
+        sites = set(map(topology.get_site_index, arguments.site))
+        if arguments.command == "undrain":
+            await set_drain(client, states, links, sites, is_drained=False)
+            print("Undrained.")
+            return
+        from geltrun.cli.change_preview import Preview, fetch_model  # loads the solver
 
-    return run_operation(arguments, drain_targets)
+        before = await fetch_model(client, states, read_deployment(directory))
+        preview = Preview(before, before.add_drains(links, sites))
+        if not preview.review_change(arguments):
+            return
+        async with preview.exclude_conflicts(client, states, links, sites, arguments.force):
+            await set_drain(client, states, links, sites, is_drained=True)
+        if arguments.force:  # The solver must not delay a forced drain.
+            preview.print_prediction()
+        await wait_until_drained(client, topology, links, sites)
+    print(f"Drained: no router sends traffic through these {'links' if links else 'sites'}.")

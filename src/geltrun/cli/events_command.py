@@ -4,7 +4,7 @@ import argparse
 from dataclasses import dataclass
 
 from geltrun.cli import inspection_options
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
 
@@ -19,13 +19,12 @@ class _Period:
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     inspection_options.add_directory_argument(parser)
     inspection_options.add_period_arguments(parser)
-    parser.add_argument("--json", action="store_true", help="print JSON instead of a table")
+    Options(parser).add("--json", bool, "print JSON instead of a table")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     recording = Recording(inspection_options.read_cluster(arguments))
     period_s = inspection_options.choose_period(recording, arguments)
     since, until = map(recording.calendar.format_time, period_s)
     view = _Period(since, until, list_timeline(recording, *period_s))
     inspection_options.print_view(view, arguments)
-    return ExitStatus.SUCCESS

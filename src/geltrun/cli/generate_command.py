@@ -4,7 +4,7 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.lab.generator.classes import DEFAULT_CLASS_MIX, assign_classes
 from geltrun.lab.generator.dynamics import add_transfers, divide_cycles
 from geltrun.lab.generator.presets import PRESETS, generate_scenario
@@ -15,39 +15,31 @@ from geltrun.ops.formats.scenario import write_scenario
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
+    add = Options(parser).add
     add("preset", choices=PRESETS)
-    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
-    add("--seed", type=parse_index, default=1, metavar="N", help="default: 1")
-    add("--cycles", type=parse_count, metavar="N", help="default: 12, the peak hour; a day is 288")
+    add("SCENARIO_DIRECTORY", Path)
+    add("--seed N", parse_index, default=1)
+    add("--cycles N", parse_count, "default: 12, the peak hour; a day is 288")
     add(
-        "--load",
-        type=parse_positive_number,
+        "--load FACTOR",
+        parse_positive_number,
+        "multiply the traffic, but not the history or the capacity",
         default=1.0,
-        metavar="FACTOR",
-        help="multiply the traffic, but not the history or the capacity",
     )
-    add("--hold-peak", action="store_true", help="keep every cycle at the daily peak")
+    add("--hold-peak", bool, "keep every cycle at the daily peak")
+    add("--rows-per-cycle N", parse_count, "vary traffic inside each cycle; 10 gives rows of 30 s")
     add(
-        "--rows-per-cycle",
-        type=parse_count,
-        metavar="N",
-        help="let traffic fluctuate inside each cycle; 10 gives rows of 30 s",
+        "--on-off FRACTION",
+        parse_positive_number,
+        "switch this fraction of the pairs on and off every 1 to 6 minutes",
     )
+    add("--heavy-drift", bool, "move the traffic further from the history")
     add(
-        "--on-off",
-        type=parse_positive_number,
-        metavar="FRACTION",
-        help="switch this fraction of the pairs on and off every 1 to 6 minutes",
-    )
-    add("--heavy-drift", action="store_true", help="move the traffic further from the history")
-    add(
-        "--classes",
-        type=_parse_class_mix,
+        "--classes MIX",
+        _parse_class_mix,
+        "divide the traffic into interactive, default and bulk; without MIX, as 15,45,40",
         nargs="?",
         const=DEFAULT_CLASS_MIX,
-        metavar="MIX",
-        help="divide the traffic into interactive, default and bulk; without MIX, as 15,45,40",
     )
 
 
@@ -58,7 +50,7 @@ def _parse_class_mix(text: str) -> tuple[float, ...]:
         raise argparse.ArgumentTypeError(f"{text!r} is not three numbers, as in 15,45,40") from None
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     scenario = generate_scenario(
         arguments.preset,
         arguments.seed,
@@ -75,7 +67,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         scenario = assign_classes(scenario, arguments.classes)
     write_scenario(scenario, arguments.scenario_directory)
     print_summary(scenario, arguments.scenario_directory)
-    return ExitStatus.SUCCESS
 
 
 def print_summary(scenario: Scenario, directory: Path) -> None:

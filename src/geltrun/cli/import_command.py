@@ -6,7 +6,6 @@ from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.generate_command import print_summary
 from geltrun.cli.import_options import (
     add_file_options,
@@ -14,6 +13,7 @@ from geltrun.cli.import_options import (
     find_traffic_file,
     read_traffic_file,
 )
+from geltrun.cli.parser import Options
 from geltrun.lab.generator.imported import synthesize_traffic
 from geltrun.lab.generator.scaling import scale_to_utilization
 from geltrun.lab.generator.traffic import TrafficSettings
@@ -31,42 +31,26 @@ logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add(
-        "topology",
-        type=Path,
-        metavar="TOPOLOGY",
-        help="CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's link list",
-    )
-    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
+    add = Options(parser).add
+    add("TOPOLOGY", Path, "CSV, GraphML, GML, node-link JSON, REPETITA, SNDlib or Abilene's links")
+    add("SCENARIO_DIRECTORY", Path)
     add_file_options(parser)
-    history_options = parser.add_mutually_exclusive_group()
-    history_options.add_argument(
-        "--history", type=Path, metavar="FILE", help="earlier traffic (default: --traffic)"
-    )
-    history_options.add_argument(
-        "--vary", action="store_true", help="synthesize traffic around the mean of --traffic"
-    )
+    history = Options(parser.add_mutually_exclusive_group())
+    history.add("--history FILE", Path, "earlier traffic (default: --traffic)")
+    history.add("--vary", bool, "synthesize traffic around the mean of --traffic")
     add(
-        "--utilization",
-        type=parse_positive_number,
-        metavar="FRACTION",
-        help="scale traffic so that the best routing's busiest link has this utilization in the "
+        "--utilization FRACTION",
+        parse_positive_number,
+        "scale traffic so that the best routing's busiest link has this utilization in the "
         f"median cycle (default: unscaled; {GRAVITY_UTILIZATION} without --traffic)",
     )
-    add(
-        "--interval-seconds",
-        type=parse_count,
-        default=DEFAULT_INTERVAL_S,
-        metavar="S",
-        help="between matrices that have no timestamps (default: 300)",
-    )
-    add("--cycles", type=parse_count, metavar="N", help="default: every matrix, or 12 if synthetic")
-    add("--slices", type=parse_count, metavar="N", help="default: 8, at most one per site")
-    add("--seed", type=parse_index, default=1, metavar="N", help="default: 1")
+    add("--interval-seconds S", parse_count, "between untimed matrices", default=DEFAULT_INTERVAL_S)
+    add("--cycles N", parse_count, "default: every matrix, or 12 if synthetic")
+    add("--slices N", parse_count, "default: 8, at most one per site")
+    add("--seed N", parse_index, default=1)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     topology = import_topology(arguments.topology, build_topology_options(arguments))
     slice_count = arguments.slices or get_default_slice_count(topology)
     if slice_count > topology.site_count:
@@ -78,7 +62,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         scenario = scale_to_utilization(scenario, arguments.utilization or GRAVITY_UTILIZATION)
     write_scenario(scenario, arguments.scenario_directory)
     print_summary(scenario, arguments.scenario_directory)
-    return ExitStatus.SUCCESS
 
 
 def _load_traffic(

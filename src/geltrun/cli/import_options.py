@@ -4,6 +4,7 @@ import argparse
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
+from geltrun.cli.parser import REPEATABLE, Options
 from geltrun.model.errors import InputError
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
@@ -13,47 +14,44 @@ from geltrun.ops.formats.topology_import import TopologyOptions
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S, import_traffic
 from geltrun.ops.formats.units import GBPS_PER_UNIT, MS_PER_UNIT, TRAFFIC_UNITS
 
+_UNIT_HELP = "if the file states none: %(choices)s"
+
 
 def add_file_options(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("input files").add_argument
-    add("--traffic", type=Path, metavar="FILE", help="CSV, text matrices, REPETITA, SNDlib or .npz")
-    add("--sites", type=Path, metavar="FILE", help="CSV with site,latitude,longitude")
-    for option, units in [
-        ("--traffic-unit", TRAFFIC_UNITS),
-        ("--capacity-unit", GBPS_PER_UNIT),
-        ("--latency-unit", MS_PER_UNIT),
-    ]:
-        add(option, choices=units, metavar="UNIT", help="if the file states none: %(choices)s")
+    add = Options(parser.add_argument_group("input files")).add
+    add("--traffic FILE", Path, "CSV, text matrices, REPETITA, SNDlib or .npz")
+    add("--sites FILE", Path, "CSV with site,latitude,longitude")
+    add("--traffic-unit UNIT", str, _UNIT_HELP, choices=TRAFFIC_UNITS)
+    add("--capacity-unit UNIT", str, _UNIT_HELP, choices=GBPS_PER_UNIT)
+    add("--latency-unit UNIT", str, _UNIT_HELP, choices=MS_PER_UNIT)
     add(
-        "--default-capacity-gbps",
-        type=parse_positive_number,
-        metavar="GBPS",
-        help="for links without a speed, which are otherwise an error",
+        "--default-capacity-gbps GBPS",
+        parse_positive_number,
+        "for links without a speed, which are otherwise an error",
     )
     add(
-        "--default-latency-ms",
-        type=parse_positive_number,
+        "--default-latency-ms MS",
+        parse_positive_number,
+        "for links with neither a latency nor coordinates",
         default=TopologyOptions.default_latency_ms,
-        metavar="MS",
-        help="for links with neither a latency nor coordinates (default: %(default)s)",
     )
     add(
         "--directed",
+        bool,
+        "whether each row of the topology is one direction of a link",
         action=argparse.BooleanOptionalAction,
-        help="whether each row of the topology is one direction of a link",
     )
-    for option, metavar, summary in [
-        ("--column", "FIELD=HEADER", "a column of the topology, as in capacity_kbps=CIR"),
-        ("--traffic-column", "FIELD=HEADER", "a column of the traffic, as in rate_mbps=p95"),
-        ("--traffic-class", "LABEL=CLASS", "a label in the class column, as in voice=interactive"),
-    ]:
-        add(option, action="append", default=[], type=_parse_mapping, metavar=metavar, help=summary)
+    for usage, summary in {
+        "--column FIELD=HEADER": "a column of the topology, as in capacity_kbps=CIR",
+        "--traffic-column FIELD=HEADER": "a column of the traffic, as in rate_mbps=p95",
+        "--traffic-class LABEL=CLASS": "a label in the class column, as in voice=interactive",
+    }.items():
+        add(usage, _parse_mapping, summary, **REPEATABLE)
     add(
-        "--active-status",
-        action="append",
-        default=[],
-        metavar="STATUS",
-        help="keep only the circuits with one of these statuses (default: those in service)",
+        "--active-status STATUS",
+        str,
+        "keep only the circuits with one of these statuses (default: those in service)",
+        **REPEATABLE,
     )
 
 

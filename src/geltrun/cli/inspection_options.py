@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
+from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.polling import open_poller
@@ -20,31 +21,23 @@ from geltrun.storage.run_directory import RunDirectory
 
 
 def add_source_arguments(parser: argparse.ArgumentParser) -> None:
-    origin = parser.add_mutually_exclusive_group()
-    origin.add_argument(
-        "--cycle",
-        type=parse_index,
-        metavar="N",
-        help="read the end of this cycle from the logs (default for a finished run: the last)",
-    )
-    origin.add_argument(
-        "--time", metavar="TIME", help=f"read this instant from the logs: {TIME_FORMATS} ago"
-    )
-    origin.add_argument("--live", action="store_true", help="poll the nodes even if they stopped")
-    parser.add_argument(
-        "--timeout",
-        type=parse_positive_number,
-        metavar="S",
-        help="after which a node is unreachable (default: 2 s, plus 1 s per 250 nodes)",
+    add = Options(parser.add_mutually_exclusive_group()).add
+    add("--cycle N", parse_index, "read its end from the logs (default: a finished run's last)")
+    add("--time TIME", str, f"read this instant from the logs: {TIME_FORMATS} ago")
+    add("--live", bool, "poll the nodes even if they stopped")
+    Options(parser).add(
+        "--timeout S",
+        parse_positive_number,
+        "after which a node is unreachable (default: 2 s, plus 1 s per 250 nodes)",
     )
 
 
 def add_period_arguments(parser: argparse.ArgumentParser) -> None:
-    start = parser.add_mutually_exclusive_group()
-    start.add_argument("--cycle", type=parse_index, metavar="N", help="only this cycle")
-    start.add_argument("--time", metavar="TIME", help="only the cycle of this instant")
-    start.add_argument("--since", metavar="TIME", help=f"from this instant: {TIME_FORMATS} ago")
-    parser.add_argument("--until", metavar="TIME", help="up to this instant")
+    add = Options(parser.add_mutually_exclusive_group()).add
+    add("--cycle N", parse_index, "only this cycle")
+    add("--time TIME", str, "only the cycle of this instant")
+    add("--since TIME", str, f"from this instant: {TIME_FORMATS} ago")
+    Options(parser).add("--until TIME", str, "up to this instant")
 
 
 def has_period(arguments: argparse.Namespace) -> bool:
@@ -68,19 +61,13 @@ def choose_period(recording: Recording, arguments: argparse.Namespace) -> tuple[
 
 
 def add_directory_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("directory", type=Path, help="the output of run, simulate or configure")
+    Options(parser).add("DIRECTORY", Path, "the output of run, simulate or configure")
 
 
 def add_view_arguments(parser: argparse.ArgumentParser) -> None:
     add_source_arguments(parser)
-    parser.add_argument("--json", action="store_true", help="print JSON instead of tables")
-    parser.add_argument(
-        "--top",
-        type=parse_count,
-        default=5,
-        metavar="N",
-        help="rows of each ranking (default: %(default)s)",
-    )
+    Options(parser).add("--json", bool, "print JSON instead of tables")
+    Options(parser).add("--top N", parse_count, "rows of each ranking", default=5)
 
 
 def read_cluster(arguments: argparse.Namespace) -> Cluster:

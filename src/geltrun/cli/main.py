@@ -1,11 +1,13 @@
 """Dispatch to a subcommand, and map its outcome to the exit status.
 
 Subcommand ``name`` lives in ``geltrun.cli.name_command``, which defines ``add_arguments(parser)``
-and ``run_command(arguments) -> int``. Only the selected module is imported, so a router process
-never loads the solver.
+and ``run_command(arguments)``. The latter may be a coroutine function, and returns an exit status,
+or None for success. ``undrain`` and ``unfreeze`` share the modules of their opposites. Only the
+selected module is imported, so a router process never loads the solver.
 """
 
 import argparse
+import asyncio
 import errno
 import importlib
 import io
@@ -56,9 +58,9 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
     for name, summary in COMMAND_SUMMARIES.items():
         subparser = subparsers.add_parser(name, help=summary, description=summary)
         if name == selected_command:
-            module = importlib.import_module(f"geltrun.cli.{name}_command")
+            module = importlib.import_module(f"geltrun.cli.{name.removeprefix('un')}_command")
+            subparser.set_defaults(command=name, run_command=module.run_command)
             module.add_arguments(subparser)
-            subparser.set_defaults(run_command=module.run_command)
     return parser
 
 
@@ -72,7 +74,9 @@ def main(argv: Sequence[str] | None = None) -> int:
     argv = sys.argv[1:] if argv is None else argv
     try:
         arguments = build_parser(argv[0] if argv else None).parse_args(argv)
-        return int(arguments.run_command(arguments))
+        result = arguments.run_command(arguments)
+        status = asyncio.run(result) if asyncio.iscoroutine(result) else result
+        return int(status or ExitStatus.SUCCESS)
     except BrokenPipeError:
         # The reader has exited, as `head` does. The flush at exit must not fail again.
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())

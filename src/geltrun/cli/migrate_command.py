@@ -13,9 +13,10 @@ from geltrun.cli.operation_options import (
     MIGRATION_TIMEOUT_S,
     add_cluster_arguments,
     add_force_argument,
+    open_client,
     print_skipped_nodes,
-    run_operation,
 )
+from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
 from geltrun.model.migration import Step
@@ -25,23 +26,31 @@ from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import read_states
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
-from geltrun.storage.deployment import read_deployment, read_network
+from geltrun.storage.deployment import read_deployment
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
+    add = Options(parser).add
     add("step", choices=["status", *map(str, Step)])
     add_cluster_arguments(parser, MIGRATION_TIMEOUT_S)
-    add("--to", type=Path, metavar="DEPLOYMENT_DIRECTORY", help="the target of the step")
-    add("--slice", type=parse_index, nargs="+", default=[], metavar="N", help="default: all")
-    add("--inventory", type=Path, metavar="FILE", help="the inventory CSV with the added routers")
+    add("--to DEPLOYMENT_DIRECTORY", Path, "the target of the step")
+    add("--slice N", parse_index, "default: all", nargs="+", default=[])
+    add("--inventory FILE", Path, "the inventory CSV with the added routers")
     add_force_argument(parser)
     parser.set_defaults(dry_run=False)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    async def apply_step(client: OperatorClient) -> None:
-        target = read_deployment(arguments.to)
+async def run_command(arguments: argparse.Namespace) -> None:
+    if arguments.step == "status":
+        async with open_client(arguments) as client:
+            await _check_status(client)
+        return
+    if arguments.to is None:
+        raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
+    target, inventory = read_deployment(arguments.to), None
+    if arguments.inventory:
+        inventory = read_inventory_csv(arguments.inventory, list_nodes(target.network))
+    async with open_client(arguments) as client:
         states = await client.fetch_quorum()
         other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
         source_id = min(other_ids, default=target.deployment_id)
@@ -55,15 +64,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
-
-    if arguments.step == "status":
-        return run_operation(arguments, _check_status)
-    if arguments.to is None:
-        raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
-    inventory = None
-    if arguments.inventory:
-        inventory = read_inventory_csv(arguments.inventory, list_nodes(read_network(arguments.to)))
-    return run_operation(arguments, apply_step)
 
 
 async def _check_status(client: OperatorClient) -> None:

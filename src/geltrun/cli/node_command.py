@@ -6,7 +6,7 @@ from functools import partial
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions, Serve, run_node
@@ -17,20 +17,19 @@ from geltrun.storage.run_directory import RunDirectory
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
-    parser.add_argument("node", help="controller-N, controller-N-I, router-N or replayer-N")
-    parser.add_argument(
-        "--data-plane",
+    Options(parser).add("NODE", str, "controller-N, controller-N-I, router-N or replayer-N")
+    Options(parser).add(
+        "--data-plane MODULE:CLASS",
+        str,
+        "the driver that forwards a router's traffic",
         default="geltrun.lab.dataplane.emulated:EmulatedDataPlane",
-        metavar="MODULE:CLASS",
-        help="the driver that forwards a router's traffic (default: the emulated one)",
     )
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     options = build_node_options(arguments, inventory, NodeId.from_name(arguments.node))
     run_node(options, partial(_load_role, data_plane_name=arguments.data_plane))
-    return ExitStatus.SUCCESS
 
 
 def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
@@ -53,19 +52,15 @@ def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument("cluster_directory", type=Path, help="the output of `geltrun configure`")
-    parser.add_argument(
-        "--listen", metavar="ADDRESS", help="IP address to bind (default: the inventory's host)"
-    )
-    parser.add_argument(
-        "--insecure", action="store_true", help="allow connections beyond loopback without TLS"
-    )
-    parser.add_argument(
-        "--retained-log-mib",
-        type=parse_count,
+    add = Options(parser).add
+    add("CLUSTER_DIRECTORY", Path, "the output of `geltrun configure`")
+    add("--listen ADDRESS", str, "IP address to bind (default: the inventory's host)")
+    add("--insecure", bool, "allow connections beyond loopback without TLS")
+    add(
+        "--retained-log-mib N",
+        parse_count,
+        "a node's events to keep from after the scenario's last cycle",
         default=DEFAULT_RETAINED_MIB,
-        metavar="N",
-        help="a node's events to keep from after the scenario's last cycle (default: %(default)s)",
     )
 
 

@@ -1,11 +1,41 @@
-"""An argument parser that drops no repeated option. By default argparse keeps only the last."""
+"""How the commands declare and parse their options."""
 
 import argparse
+from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Any
+
+REPEATABLE: dict[str, Any] = {"action": "append", "default": []}
+
+
+@dataclass(frozen=True)
+class Options:
+    container: argparse._ActionsContainer  # a parser, or one of its groups
+
+    def add(
+        self, usage: str, parse: Callable[[str], object] = str, summary: str = "", **settings: Any
+    ) -> None:
+        """``usage`` is as in the help: ``ARGUMENT``, ``--option VALUE`` or ``--flag``.
+
+        For a flag, ``parse`` is ``bool``. The help states a default after ``summary``.
+        """
+        name, _, metavar = usage.partition(" ")
+        if name.isupper():
+            name, metavar = name.lower(), name
+        if settings.get("default") not in (None, [], argparse.SUPPRESS):
+            summary = f"{summary} (default: %(default)s)" if summary else "default: %(default)s"
+        if parse is bool:
+            settings.setdefault("action", "store_true")
+        else:
+            settings.update(type=parse, metavar=metavar or None)
+        self.container.add_argument(name, help=summary, **settings)
 
 
 class StrictParser(argparse.ArgumentParser):
-    """A repeated list option adds its values. Any other option may be repeated only unchanged."""
+    """A repeated list option adds its values. Any other option may be repeated only unchanged.
+
+    By default argparse silently keeps only the last.
+    """
 
     def __init__(self, **options: Any) -> None:
         super().__init__(**options)

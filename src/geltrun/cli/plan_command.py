@@ -11,14 +11,14 @@ from joblib import cpu_count
 
 from geltrun import api
 from geltrun.cli import plan_text
-from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.argument_types import SHARE_MODES, parse_count, parse_index, parse_positive_number
 from geltrun.cli.import_options import (
     add_file_options,
     build_topology_options,
     find_traffic_file,
     read_traffic_file,
 )
+from geltrun.cli.parser import REPEATABLE, Options
 from geltrun.model.alignment import Alignment
 from geltrun.ops.formats.scenario import read_settings
 from geltrun.ops.formats.topology_csv import read_topology
@@ -26,59 +26,44 @@ from geltrun.te.offline.what_if import FailureKind
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add("network", type=Path, metavar="NETWORK", help="a topology file or a scenario directory")
-    add("--cycle", type=parse_index, metavar="N", help="the matrix to plan (default: the busiest)")
-    add(
-        "--max-utilization",
-        type=float,
-        default=1.0,
-        metavar="FRACTION",
-        help="keep every link at or below this (default: 1)",
-    )
-    add("--deployment", type=Path, metavar="DIRECTORY", help="predict its slices and shares")
-    add(
-        "--shares",
-        type=api.ShareMode,
-        choices=[api.ShareMode.STATIC, api.ShareMode.DYNAMIC],
-        default=api.ShareMode.DYNAMIC,
-        help="of --deployment (default: %(default)s)",
-    )
-    for option, metavar in ("--latency-factor", "FACTOR"), ("--latency-slack-ms", "MS"):
-        summary = "of interactive traffic's latency bound (default: as deployed or in the scenario)"
-        add(option, type=float, default=argparse.SUPPRESS, metavar=metavar, help=summary)
-    add("--top", type=parse_count, default=10, metavar="N", help="rows of each table")
-    add("--json", action="store_true", help="print every link, demand and path as JSON")
-    add = parser.add_argument_group(
-        "what-if options; each --fail option may be repeated"
-    ).add_argument
-    add("--fail-link", action="append", default=[], metavar="ID", help="a circuit ID or a row")
-    add("--fail-group", action="append", default=[], metavar="SRLG", help="a shared-risk group")
-    add("--fail-bundle", action="append", default=[], nargs=2, metavar="SITE", help="shared links")
-    add("--fail-site", action="append", default=[], nargs=1, metavar="SITE", help="all its links")
-    add("--load", type=parse_positive_number, default=1.0, metavar="FACTOR", help="1.2 adds 20%%")
-    add = parser.add_argument_group("analyses; they start from the what-if").add_argument
+    add = Options(parser).add
+    add("NETWORK", Path, "a topology file or a scenario directory")
+    add("--cycle N", parse_index, "the matrix to plan (default: the busiest)")
+    add("--max-utilization FRACTION", float, "keep every link at or below this", default=1.0)
+    add("--deployment DIRECTORY", Path, "predict its slices and shares")
+    add("--shares", str, "of --deployment", choices=SHARE_MODES, default=api.ShareMode.DYNAMIC)
+    summary = "of interactive traffic's latency bound (default: as deployed or in the scenario)"
+    add("--latency-factor FACTOR", float, summary, default=argparse.SUPPRESS)
+    add("--latency-slack-ms MS", float, summary, default=argparse.SUPPRESS)
+    add("--top N", parse_count, "rows of each table", default=10)
+    add("--json", bool, "print every link, demand and path as JSON")
+    add = Options(parser.add_argument_group("what-if options; --fail options may be repeated")).add
+    add("--fail-link ID", str, "a circuit ID or a row", **REPEATABLE)
+    add("--fail-group SRLG", str, "a shared-risk group", **REPEATABLE)
+    add("--fail-bundle SITE", str, "shared links", nargs=2, **REPEATABLE)
+    add("--fail-site SITE", str, "all its links", nargs=1, **REPEATABLE)
+    add("--load FACTOR", parse_positive_number, "1.2 adds 20%%", default=1.0)
+    add = Options(parser.add_argument_group("analyses; they start from the what-if")).add
     add(
         "--sweep",
+        str,
+        "rank every failure of these kinds (default: all) by loss and added latency",
         nargs="*",
-        action="extend",
         choices=list(map(str, FailureKind)),
-        help="rank every failure of these kinds (default: all) by loss and added latency",
     )
     add(
-        "--upgrades",
+        "--upgrades GBPS",
+        parse_positive_number,
+        "rank bundles by the gain of one more circuit (default: like their largest)",
         nargs="?",
-        type=parse_positive_number,
         default=argparse.SUPPRESS,
-        metavar="GBPS",
-        help="rank bundles by the gain of one more circuit (default: like their largest)",
     )
-    add("--lowest-peak", action="store_true", help="the least peak utilization of any routing")
-    add("--workers", type=parse_count, default=min(cpu_count(), 8), metavar="N", help="processes")
+    add("--lowest-peak", bool, "the least peak utilization of any routing")
+    add("--workers N", parse_count, "processes", default=min(cpu_count(), 8))
     add_file_options(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     topology, demands, bound = _read_inputs(arguments)
     down_links = list(arguments.fail_link)
     for sites in arguments.fail_bundle + arguments.fail_site:
@@ -124,7 +109,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         print(msgspec.json.encode(results).decode())
     else:
         print(*_format_sections(plan, results, arguments), sep="\n\n")
-    return ExitStatus.SUCCESS
 
 
 def _format_sections(

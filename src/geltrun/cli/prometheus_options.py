@@ -7,6 +7,7 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.import_options import build_mapping
+from geltrun.cli.parser import REPEATABLE, Options
 from geltrun.model.arrays import sum_by_index
 from geltrun.model.classes import TrafficClass
 from geltrun.model.errors import InputError
@@ -28,27 +29,20 @@ MAX_SITE_UTILIZATION = 1.25
 
 
 def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument_group("live traffic").add_argument
-    add("--prometheus", required=True, metavar="URL", help="such as http://localhost:9090")
-    add("--query", required=True, metavar="SELECTOR", help="selects cumulative byte counters")
-    add("--source-label", default="source", metavar="LABEL", help="default: %(default)s")
-    add("--target-label", default="target", metavar="LABEL", help="default: %(default)s")
-    add("--class-label", metavar="LABEL", help="default: the traffic has no classes")
-    add("--site-labels", type=Path, metavar="FILE", help="CSV with label,site for other names")
-    add("--authorization-file", type=abspath, metavar="FILE", help="holds, e.g., 'Bearer TOKEN'")
+    add = Options(parser.add_argument_group("live traffic")).add
+    add("--prometheus URL", str, "such as http://localhost:9090", required=True)
+    add("--query SELECTOR", str, "selects cumulative byte counters", required=True)
+    add("--source-label LABEL", default="source")
+    add("--target-label LABEL", default="target")
+    add("--class-label LABEL", str, "default: the traffic has no classes")
+    add("--site-labels FILE", Path, "CSV with label,site for other names")
+    add("--authorization-file FILE", abspath, "holds, e.g., 'Bearer TOKEN'")
+    add("--header HEADER", _parse_header, "of each query, as in 'X-Scope-OrgID: a'", **REPEATABLE)
+    add("--ca-file FILE", abspath, "PEM certificates that verify the server")
     add(
-        "--header",
-        action="append",
-        default=[],
-        type=_parse_header,
-        help="sent with each query, as in 'X-Scope-OrgID: tenant'",
-    )
-    add("--ca-file", type=abspath, metavar="FILE", help="PEM certificates that verify the server")
-    add(
-        "--poll-seconds",
-        type=parse_positive_number,
-        metavar="S",
-        help=f"at least the scrape interval (default: {DEFAULT_POLL_S:g}, at most a cycle)",
+        "--poll-seconds S",
+        parse_positive_number,
+        f"at least the scrape interval (default: {DEFAULT_POLL_S:g}, at most a cycle)",
     )
 
 

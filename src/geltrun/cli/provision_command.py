@@ -7,7 +7,7 @@ from pathlib import Path
 from tabulate import tabulate
 
 from geltrun.cli.argument_types import parse_count, parse_index
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.model.alignment import align_scenario
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.migration import extend_slices
@@ -21,39 +21,37 @@ from geltrun.te.provision.stress import STRESS_MIXES
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add("scenario_directory", type=Path, metavar="SCENARIO_DIRECTORY")
-    add("deployment_directory", type=Path, metavar="DEPLOYMENT_DIRECTORY")
+    add = Options(parser).add
+    add("SCENARIO_DIRECTORY", Path)
+    add("DEPLOYMENT_DIRECTORY", Path)
     add(
-        "--max-segment-depth",
-        type=parse_count,
-        metavar="N",
-        help="hops in the longest segment list; default: twice the diameter, and at least 12",
+        "--max-segment-depth N",
+        parse_count,
+        "hops in the longest segment list; default: twice the diameter, and at least 12",
     )
     add(
-        "--training-samples",
-        type=parse_index,
+        "--training-samples N",
+        parse_index,
+        "sampled shifts and failures to train the shares on; default: 120 to 480, by size",
         default=ProvisionSettings.training_sample_count,
-        metavar="N",
-        help="sampled shifts and failures to train the shares on; default: 120 to 480, by size",
     )
     add(
         "--train-for",
+        str,
+        "what the shares are fitted to; all is drift, surges and failures",
         choices=STRESS_MIXES,
         default="all",
-        help="what the shares are fitted to; default: all, which is drift, surges and failures",
     )
     add(
-        "--from",
+        "--from DIRECTORY",
+        Path,
+        "a cluster or a deployment; keep its slices and rows, so that it can migrate",
         dest="previous_directory",
-        type=Path,
-        metavar="DIRECTORY",
-        help="a cluster or a deployment; keep its slices and rows, so that it can migrate",
     )
-    add("--workers", type=parse_count, metavar="N", help="default: one per core")
+    add("--workers N", parse_count, "default: one per core")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     check_outside_run(arguments.deployment_directory)
     check_replaceable(arguments.deployment_directory)
     scenario = read_scenario(arguments.scenario_directory)
@@ -77,7 +75,6 @@ def run_command(arguments: argparse.Namespace) -> int:
     write_deployment(deployment, arguments.deployment_directory)
     print(_format_slices(deployment))
     print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")
-    return ExitStatus.SUCCESS
 
 
 def _read_previous_network(directory: Path) -> Network:

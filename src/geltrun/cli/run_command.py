@@ -8,6 +8,7 @@ from functools import partial
 
 from geltrun.cli.argument_types import parse_cycle_seconds
 from geltrun.cli.cycle_line import print_cycle_line
+from geltrun.cli.parser import Options
 from geltrun.cli.report_text import print_report
 from geltrun.cli.run_options import (
     add_integration_arguments,
@@ -27,11 +28,10 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_run_arguments(parser)
     add_integration_arguments(parser)
     add_trace_argument(parser)
-    parser.add_argument(
-        "--cycle-seconds",
-        type=parse_cycle_seconds,
-        metavar="S",
-        help="wall time of one cycle (default: from the network's size and the number of cores)",
+    Options(parser).add(
+        "--cycle-seconds S",
+        parse_cycle_seconds,
+        "wall time of one cycle (default: from the network's size and the number of cores)",
     )
 
 

@@ -8,7 +8,8 @@ from contextlib import suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
-from geltrun.cli.argument_types import parse_count, parse_port
+from geltrun.cli.argument_types import SHARE_MODES, parse_count, parse_port
+from geltrun.cli.parser import Options
 from geltrun.lab.evaluation.report import write_slices
 from geltrun.lab.generator.presets import generate_scenario
 from geltrun.model.alignment import align_scenario
@@ -50,30 +51,18 @@ class PreparedRun:
 
 
 def add_run_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "scenario_directory", nargs="?", type=Path, help="default: the embedded demo network"
-    )
-    parser.add_argument(
-        "--output",
-        type=Path,
-        default=Path("geltrun-output"),
-        metavar="DIRECTORY",
-        help="an earlier run in it is replaced, a cluster never (default: %(default)s)",
-    )
-    parser.add_argument(
-        "--cycles", type=parse_count, metavar="N", help="default: every row of the traffic"
-    )
-    parser.add_argument(
-        "--mode",
-        choices=[mode.value for mode in Mode],
-        default=Mode.BUDGETED,
-        help="only budgeted, the default, prevents overload",
-    )
-    parser.add_argument(
+    add = Options(parser).add
+    add("SCENARIO_DIRECTORY", Path, "default: the embedded demo network", nargs="?")
+    add("--output DIRECTORY", Path, "replaces a run, never a cluster", default="geltrun-output")
+    add("--cycles N", parse_count, "default: every row of the traffic")
+    modes = list(map(str, Mode))
+    add("--mode", str, "only budgeted prevents overload", choices=modes, default=Mode.BUDGETED)
+    add(
         "--shares",
-        choices=[ShareMode.DYNAMIC.value, ShareMode.STATIC.value],
+        str,
+        "whether the slices' shares of each link follow traffic",
+        choices=SHARE_MODES,
         default=ShareMode.DYNAMIC,
-        help="whether the slices' shares of each link follow traffic (default: %(default)s)",
     )
     add_deployment_argument(parser)
     parser.set_defaults(
@@ -85,48 +74,36 @@ def add_run_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def add_deployment_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--deployment",
-        type=Path,
-        metavar="DIRECTORY",
-        help="use this output of `geltrun provision` instead of provisioning",
-    )
+    Options(parser).add("--deployment DIRECTORY", Path, "use this output of `geltrun provision`")
 
 
 def add_integration_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--gnmi-reads",
-        action="store_true",
-        help="controllers read the routers' counters over gNMI, not the scenario's telemetry",
-    )
-    parser.add_argument(
-        "--gnmi-max-updates",
-        type=parse_count,
-        metavar="N",
-        help="updates per gNMI notification; 1 disables bundling (default: %(default)s)",
+    add = Options(parser).add
+    add("--gnmi-reads", bool, "read the routers' counters over gNMI, not the scenario's telemetry")
+    add(
+        "--gnmi-max-updates N",
+        parse_count,
+        "updates per gNMI notification; 1 disables bundling (default: %(default)s)",
     )
     add_announcement_arguments(parser)
 
 
 def add_announcement_arguments(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--identifiers",
-        type=Path,
-        metavar="DIRECTORY",
-        help="CSV files with the network's addresses, SIDs and colors (default: derived ones)",
+    add = Options(parser).add
+    add(
+        "--identifiers DIRECTORY",
+        Path,
+        "CSV files with the network's addresses, SIDs and colors (default: derived ones)",
     )
-    parser.add_argument(
-        "--gobgp-port",
-        type=parse_port,
-        metavar="PORT",
-        help="announce plans as BGP SR Policies through the GoBGP API at 127.0.0.1:PORT",
+    add(
+        "--gobgp-port PORT",
+        parse_port,
+        "announce plans as BGP SR Policies through the GoBGP API at 127.0.0.1:PORT",
     )
 
 
 def add_trace_argument(parser: argparse.ArgumentParser) -> None:
-    parser.add_argument(
-        "--trace", action="store_true", help="write every forwarding change to trace/"
-    )
+    Options(parser).add("--trace", bool, "write every forwarding change to trace/")
 
 
 def prepare_run(

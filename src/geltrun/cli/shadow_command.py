@@ -7,8 +7,8 @@ from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import build_range_parser, parse_count
-from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.import_options import add_file_options, build_topology_options, read_traffic_file
+from geltrun.cli.parser import Options
 from geltrun.cli.prometheus_options import add_prometheus_options, build_traffic_source
 from geltrun.cli.run_options import add_announcement_arguments, add_deployment_argument
 from geltrun.cli.shadow_text import SamplePrinter
@@ -38,38 +38,25 @@ logger = logging.getLogger(__name__)
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
-    add = parser.add_argument
-    add("topology", type=Path, metavar="TOPOLOGY", help="any file that `geltrun import` reads")
+    add = Options(parser).add
+    add("TOPOLOGY", Path, "any file that `geltrun import` reads")
+    add("--output DIRECTORY", Path, "a shadow cluster in it is resumed", default="geltrun-shadow")
+    add("--slices N", parse_count, "default: 8, at most one per site")
+    add("--cycle-seconds S", build_range_parser(1.0, 3600.0), "default: 300")
     add(
-        "--output",
-        type=Path,
-        default=Path("geltrun-shadow"),
-        metavar="DIRECTORY",
-        help="an earlier shadow cluster in it is resumed (default: %(default)s)",
+        "--history-hours H",
+        build_range_parser(0.001, 10_000.0),
+        "of Prometheus, to provision from without --traffic or --deployment",
+        default=24,
     )
-    add("--slices", type=parse_count, metavar="N", help="default: 8, at most one per site")
-    add("--cycle-seconds", type=build_range_parser(1.0, 3600.0), metavar="S", help="default: 300")
-    add(
-        "--history-hours",
-        type=build_range_parser(0.001, 10_000.0),
-        default=24.0,
-        metavar="H",
-        help="of Prometheus, to provision from without --traffic or --deployment (default: 24)",
-    )
-    add(
-        "--retained-log-mib",
-        type=parse_count,
-        default=DEFAULT_RETAINED_MIB,
-        metavar="N",
-        help="the events to keep for each node (default: %(default)s)",
-    )
+    add("--retained-log-mib N", parse_count, "events kept per node", default=DEFAULT_RETAINED_MIB)
     add_deployment_argument(parser)
     add_announcement_arguments(parser)
     add_prometheus_options(parser)
     add_file_options(parser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     directory = RunDirectory(arguments.output.resolve())
     if not directory.is_shadow and any(directory.root.glob("[!.]*")):
         raise InputError(f"{directory.root} is neither empty nor a shadow cluster; choose another")
@@ -97,7 +84,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         )
         options = arguments.gobgp_port, arguments.retained_log_mib, SamplePrinter().print_sample
         asyncio.run(run_until_terminated(run_cluster(directory, source.poll_s, *options)))
-    return ExitStatus.SUCCESS
 
 
 def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:

@@ -2,20 +2,21 @@
 
 import argparse
 
-from geltrun.cli.operation_options import add_cluster_arguments, run_operation
+from geltrun.cli.argument_types import SHARE_MODES
+from geltrun.cli.operation_options import add_cluster_arguments, open_client
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.client import create_version
 from geltrun.ops.operations.commands import change_share_mode, format_routers
 from geltrun.storage.deployment import read_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_cluster_arguments(parser)
-    parser.add_argument("mode", choices=[ShareMode.STATIC.value, ShareMode.DYNAMIC.value])
+    parser.add_argument("mode", choices=SHARE_MODES)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
-    async def switch_mode(client: OperatorClient) -> None:
+async def run_command(arguments: argparse.Namespace) -> None:
+    async with open_client(arguments) as client:
         states = await client.fetch_quorum()
         network = read_network(client.find_active_directory(states))
         sites, mode = range(network.topology.site_count), ShareMode(arguments.mode)
@@ -26,5 +27,3 @@ def run_command(arguments: argparse.Namespace) -> int:
                 f"No response from {format_routers(missing_sites)}. "
                 "Each one switches when it next hears from a neighbour."
             )
-
-    return run_operation(arguments, switch_mode)

@@ -4,7 +4,6 @@ import argparse
 from dataclasses import dataclass
 
 from geltrun.cli import inspection_options
-from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.inspection_options import take_snapshot
 from geltrun.ops.inspection.demand import Cause, DemandDetail, describe_demand
 from geltrun.ops.inspection.equipment import (
@@ -41,10 +40,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     inspection_options.add_view_arguments(subparser)
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     cluster = inspection_options.read_cluster(arguments)
     inspection_options.print_view(arguments.read_view(cluster, arguments), arguments)
-    return ExitStatus.SUCCESS
 
 
 def _read_matches(cluster: Cluster, arguments: argparse.Namespace) -> _SearchResult:

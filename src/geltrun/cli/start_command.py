@@ -5,7 +5,6 @@ import asyncio
 import socket
 from contextlib import ExitStack
 
-from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
@@ -22,7 +21,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--host", help="this machine's name in the inventory (default: hostname)")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
     node_options = [build_node_options(arguments, inventory, node) for node in nodes]
@@ -39,4 +38,3 @@ def run_command(arguments: argparse.Namespace) -> int:
         for options in node_options:
             stack.enter_context(options.lock_node(SUPERVISOR_LOCK_NAME))
         asyncio.run(run_until_terminated(supervise_forever()))
-    return ExitStatus.SUCCESS

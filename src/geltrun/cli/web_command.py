@@ -7,7 +7,7 @@ from pathlib import Path
 
 from geltrun.cli import inspection_options
 from geltrun.cli.argument_types import build_range_parser
-from geltrun.cli.exit_status import ExitStatus
+from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PORT
 from geltrun.node.http_server import serve_http
@@ -25,36 +25,15 @@ from geltrun.storage.run_directory import RunDirectory
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     inspection_options.add_directory_argument(parser)
     inspection_options.add_source_arguments(parser)
-    parser.add_argument(
-        "--output", type=Path, metavar="FILE", help="write a finished run's page, and exit"
-    )
-    parser.add_argument(
-        "--compare",
-        type=Path,
-        nargs="+",
-        default=[],
-        metavar="DIRECTORY",
-        help="finished runs on the same topology, such as the other modes",
-    )
-    parser.add_argument(
-        "--listen",
-        type=ipaddress.ip_address,
-        default="127.0.0.1",
-        metavar="ADDRESS",
-        help="IP address to bind (default: %(default)s)",
-    )
-    parser.add_argument(
-        "--port",
-        type=build_range_parser(0, MAX_PORT),
-        default=8470,
-        help="0 for any free one (default: %(default)s)",
-    )
-    parser.add_argument(
-        "--insecure", action="store_true", help="allow --listen beyond loopback, with no login"
-    )
+    add = Options(parser).add
+    add("--output FILE", Path, "write a finished run's page, and exit")
+    add("--compare DIRECTORY", Path, "finished runs on the same topology", nargs="+", default=[])
+    add("--listen ADDRESS", ipaddress.ip_address, "IP address to bind", default="127.0.0.1")
+    add("--port PORT", build_range_parser(0, MAX_PORT), "0 for any free one", default=8470)
+    add("--insecure", bool, "allow --listen beyond loopback, with no login")
 
 
-def run_command(arguments: argparse.Namespace) -> int:
+def run_command(arguments: argparse.Namespace) -> None:
     if not arguments.listen.is_loopback and not arguments.insecure:
         raise InputError(
             f"{arguments.listen} is beyond loopback and the page has no login;"
@@ -73,7 +52,6 @@ def run_command(arguments: argparse.Namespace) -> int:
         export = build_export(RunSource(cluster, is_live=False, compared_runs=runs), query)
         write_page(render_page(name, query, export), arguments.output)
         print(f"Wrote {arguments.output}.")
-    return ExitStatus.SUCCESS
 
 
 def _choose_first_query(cluster: Cluster, arguments: argparse.Namespace) -> Query:
