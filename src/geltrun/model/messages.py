@@ -65,6 +65,8 @@ class LinkStateUpdate:
     clock_s: float = 0.0  # the sender's
     is_clock_provisional: bool = False  # see ``model.clock``
     is_overloaded: bool = False  # the sender sends, and asks for, fewer hellos
+    clock_vote_s: float = 0.0  # how far the time that the sender votes for is ahead of clock_s
+    clock_voters: frozenset[int] = frozenset()  # of a provisional clock_s
 
     @property
     def is_synchronized(self) -> bool:

@@ -78,6 +78,8 @@ def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate
         clock_s=update.clock_s,
         is_clock_provisional=update.is_clock_provisional,
         is_overloaded=update.is_overloaded,
+        clock_vote_s=update.clock_vote_s,
+        clock_voters=update.clock_voters,
     )
 
 
@@ -87,6 +89,7 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
     check_count("the update", "advertisements", len(message.advertisements), 0, MAX_SITE_COUNT)
     link_end_count = sum(len(entry.down_links) for entry in message.advertisements)
     check_count("the update", "down links", link_end_count, 0, 2 * MAX_LINK_COUNT)
+    check_count("the update", "clock voters", len(message.clock_voters), 0, MAX_SITE_COUNT)
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
@@ -97,6 +100,8 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
         message.clock_s,
         message.is_clock_provisional,
         message.is_overloaded,
+        message.clock_vote_s,
+        frozenset(message.clock_voters),
     )
 
 
