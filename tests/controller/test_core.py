@@ -145,9 +145,9 @@ def test_returning_controller_grants_all_that_a_unresponsive_router_leaves_withi
 ):
     cluster = start_cluster()
     share, unresponsive_router = cluster.deployment.share[0], cluster.routers[4].core
-    reserved = unresponsive_router.config.safe_routing.allowance
+    reserved = unresponsive_router.config.safe_routing.allowance.to_dense(len(share))
     if outage_cycles < LEASE_CYCLES:
-        reserved = reserved.compute_maximum(unresponsive_router.allowance)
+        reserved = reserved.clip(min=unresponsive_router.allowance.to_dense(len(share)))
     cluster.environment.delays_s[LAST_ROUTER] = None
     cluster.stop_controller(cluster.controllers[0][0])
     run_cycles(cluster, outage_cycles)
@@ -155,7 +155,7 @@ def test_returning_controller_grants_all_that_a_unresponsive_router_leaves_withi
     cluster.run_until(cluster.scheduler.now_s + 5.0)
     assert list_bridge_cycles(cluster)[:2] == [outage_cycles + LEASE_CYCLES] * 2
     granted = sum(cluster.routers[site].core.allowance.to_dense(len(share)) for site in (2, 3))
-    assert granted == pytest.approx(share - reserved.to_dense(len(share)), abs=0.001)
+    assert granted == pytest.approx(share - reserved, abs=0.001)
 
 
 @pytest.mark.parametrize("cycle_count", range(3))

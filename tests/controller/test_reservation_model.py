@@ -222,7 +222,7 @@ def test_the_model_detects_a_rebuild_that_ignores_later_cycles(monkeypatch):
     add_report = ReservationTable._add_report
 
     def add_current_report(table, missing, site, now_s):
-        add_report(table, replace(missing, times_s=[now_s] * len(missing.times_s)), site, now_s)
+        add_report(table, replace(missing, time_s=missing.time_s.clip(max=now_s)), site, now_s)
 
     monkeypatch.setattr(ReservationTable, "_add_report", add_current_report)
     assert any(compute_peak_total(seed) > MAX_TOTAL for seed in range(SEEDS.start, 3000))

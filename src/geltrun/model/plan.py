@@ -137,14 +137,8 @@ class Allowance:
         return fraction
 
     def compute_minimum(self, other: "Allowance") -> "Allowance":
-        return Allowance.from_dense(np.minimum(*self._align_with(other)))
-
-    def compute_maximum(self, other: "Allowance") -> "Allowance":
-        return Allowance.from_dense(np.maximum(*self._align_with(other)))
-
-    def _align_with(self, other: "Allowance") -> tuple[FloatArray, FloatArray]:
         arc_count = 1 + max(self.arc.max(initial=0), other.arc.max(initial=0))
-        return self.to_dense(arc_count), other.to_dense(arc_count)
+        return Allowance.from_dense(np.minimum(self.to_dense(arc_count), other.to_dense(arc_count)))
 
 
 NO_ALLOWANCE = Allowance(np.zeros(0, np.int32), np.zeros(0))

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
-from geltrun.router.shares.reservations import Grant
+from geltrun.model.reservations import Grant
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
 
