@@ -72,8 +72,7 @@ def test_merge_keeps_each_path_once_and_locates_both_inputs():
     second = PathSet.from_lists([[[3, 4], [0]], [[7]], []])
     merged = merge_paths(first, second)
     assert convert_to_lists(merged.paths) == [[[0], [1, 2], [3, 4]], [[7]], [[5]]]
-    assert merged.first_index.tolist() == [0, 1, 4]
-    assert merged.second_index.tolist() == [2, 0, 3]
+    assert [index.tolist() for index in merged.indexes] == [[0, 1, 4], [2, 0, 3]]
 
 
 def test_match_with_an_empty_set():

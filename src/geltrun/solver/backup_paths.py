@@ -10,13 +10,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, build_offsets
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, compact_indexes
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.solver.compilation import compile_in_place, compile_inline
 from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
 from geltrun.solver.path_search import Graph, search_guided
-from geltrun.solver.paths import build_graph, compute_distances
+from geltrun.solver.paths import build_graph, search_paths
 
 # In units of the mean weight of a shortest path.
 RISK_PENALTY = 30.0
@@ -58,6 +58,7 @@ def find_backup_paths(
     primaries: PathSet,
     path_count: IntArray,
     max_hops: int,
+    drained_sites: frozenset[int] = frozenset(),
 ) -> PathSet:
     """Return ``path_count[demand]`` paths, which repeat a path if there is no other.
 
@@ -66,12 +67,15 @@ def find_backup_paths(
     primaries, site_count = compile_paths(primaries), topology.site_count
     path_count = path_count * np.diff(primaries.demand_offset)
     source = topology.arc_tail[primaries.arc[primaries.path_offset[:-1]]]
-    sources, source_row = np.unique(source, return_inverse=True)
+    sources, source_row = compact_indexes(source)
     pairs = np.repeat(sources, site_count), np.tile(np.arange(site_count), len(sources))
     distance, hop_distance = (
-        compute_distances(topology, weight, *pairs).reshape(-1, site_count)
+        search_paths(topology, weight, *pairs, None, 0.0, drained_sites)[1].reshape(-1, site_count)
         for weight in (arc_weight, np.where(np.isfinite(arc_weight), 1.0, np.inf))
     )
+    # The search enters no site that is too many hops from the source.
+    hop_distance[:, list(drained_sites)] = np.inf
+    hop_distance[np.arange(len(sources)), sources] = 0.0
     is_reachable = np.isfinite(distance)
     unit = distance[is_reachable].sum() / max(is_reachable.sum(), 1) or 1.0
     graph = build_graph(topology, arc_weight[np.arange(topology.arc_count) ^ 1] / unit)

@@ -23,6 +23,11 @@ def compile_in_place(function: Kernel) -> Kernel:
     return cast(Kernel, enable_cache(_compile(nogil=True, _nrt=False)(function)))
 
 
+def compile_checked(function: Kernel) -> Kernel:
+    """Like ``compile_kernel``, but an index outside its array raises ``IndexError``."""
+    return cast(Kernel, enable_cache(_compile(nogil=True, boundscheck=True)(function)))
+
+
 def compile_inline(function: Kernel) -> Kernel:
     """Like ``compile_in_place``, without a Python entry point: only kernels may call it."""
     return cast(Kernel, _compile(no_cpython_wrapper=True, _nrt=False)(function))

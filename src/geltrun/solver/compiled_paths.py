@@ -1,18 +1,20 @@
 """A PathSet whose operations are kernels. They give the same results without an array per hop."""
 
 from dataclasses import dataclass
-from functools import cache, cached_property
+from functools import cache, cached_property, lru_cache
+from itertools import accumulate, pairwise
+from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compute_row_lengths, select_rows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_in_place, compile_kernel
-from geltrun.solver.path_hashing import hash_paths
 
 # A row is written in runs of this many elements, so that its length rarely decides a branch.
 _COPY_LENGTH = 8
 _PADDING = np.zeros(_COPY_LENGTH, np.int32)
+_MIN_TABLE_LENGTH = 2048  # of a hash table, so that the few paths of one demand rarely collide
 
 
 @dataclass(frozen=True, eq=False)
@@ -21,7 +23,7 @@ class CompiledPathSet(PathSet):
     def path_key(self) -> IntArray:
         """[path], a 64-bit hash of its arcs, which also determine its endpoints."""
         arc_key = _draw_arc_keys(1 << self._min_arc_count.bit_length())
-        return hash_paths(self.path_offset, self.arc, arc_key)
+        return _hash_paths(self.path_offset, self.arc, arc_key)
 
     @cached_property
     def path_demand(self) -> IntArray:
@@ -67,25 +69,14 @@ class CompiledPathSet(PathSet):
         rows = _gather_rows(self.path_offset, padded_arc, path_index.astype(np.uint32))
         return CompiledPathSet(demand_offset, *rows)
 
-    def concatenate_paths(
-        self, other: "CompiledPathSet"
-    ) -> tuple["CompiledPathSet", IntArray, IntArray]:
-        """Append ``other``'s paths to each demand's. Also return both sets' new path indexes."""
-        if other.demand_count != self.demand_count:
-            raise ValueError(f"other has {other.demand_count} demands, not {self.demand_count}")
-        order = np.empty(self.path_count + other.path_count, np.uint32)
-        own_index = _shift_paths(self.path_demand, other.demand_offset, 0, order)
-        other_index = _shift_paths(
-            other.path_demand, self.demand_offset[1:], self.path_count, order
-        )
-        offset = np.concatenate([self.path_offset[:-1], other.path_offset + len(self.arc)])
-        rows = _gather_rows(offset, np.concatenate([self.arc, other.arc, _PADDING]), order)
-        paths = CompiledPathSet(self.demand_offset + other.demand_offset, *rows)
-        return paths, own_index, other_index
-
     @cached_property
     def _min_arc_count(self) -> int:
         return int(self.arc.max(initial=-1)) + 1
+
+
+class MergedPaths(NamedTuple):
+    paths: CompiledPathSet
+    indexes: list[IntArray]  # for each merged set, the index in paths of each of its paths
 
 
 def compile_paths(paths: PathSet) -> CompiledPathSet:
@@ -93,6 +84,50 @@ def compile_paths(paths: PathSet) -> CompiledPathSet:
         return paths
     arrays = paths.demand_offset, paths.path_offset, paths.arc
     return CompiledPathSet(*(np.require(array, np.int32, ["C", "W"]) for array in arrays))
+
+
+def merge_paths(*path_sets: PathSet) -> MergedPaths:
+    """Return each demand's distinct paths, in the order of ``path_sets``."""
+    sets = [compile_paths(paths) for paths in path_sets]
+    path_start = list(accumulate((paths.path_count for paths in sets), initial=0))
+    hop_start = list(accumulate((len(paths.arc) for paths in sets), initial=0))
+    set_offset = np.array([each.demand_offset + path_start[row] for row, each in enumerate(sets)])
+    demand_offset, order, index = _find_distinct_paths(set_offset, sets)
+    hop_end = [each.path_offset[1:] + hop_start[row] for row, each in enumerate(sets)]
+    arc = np.concatenate([*(paths.arc for paths in sets), _PADDING])
+    rows = _gather_rows(np.concatenate([_PADDING[:1], *hop_end]), arc, order)
+    indexes = [index[start:end] for start, end in pairwise(path_start)]
+    return MergedPaths(CompiledPathSet(demand_offset, *rows), indexes)
+
+
+@lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
+def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
+    """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
+    count = reference.path_count
+    set_offset = np.array([[0, count], [count, count + paths.path_count]], np.int32)
+    _, order, index = _find_distinct_paths(
+        set_offset, [compile_paths(reference), compile_paths(paths)]
+    )
+    first = order.take(index[count:]).astype(np.intp)
+    return (first + 1) * (first < count) - 1
+
+
+def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
+    """Return the least value among each demand's paths, or ``inf`` if it has none."""
+    minimum, value = (
+        np.full(paths.demand_count, np.inf),
+        _require_floats(path_value, paths.path_count),
+    )
+    _minimize_indexed(minimum, paths.path_demand, value, np.arange(len(value), dtype=np.int32))
+    return minimum
+
+
+def _find_distinct_paths(
+    set_offset: IntArray, sets: list[CompiledPathSet]
+) -> tuple[IntArray, IntArray, IntArray]:
+    max_count = int(compute_row_lengths(set_offset.sum(axis=0)).max(initial=0))
+    table = np.full(max(4 << max_count.bit_length(), _MIN_TABLE_LENGTH), -1, np.int32)
+    return _merge_keys(set_offset, np.concatenate([paths.path_key for paths in sets]), table)
 
 
 def _require_floats(value: FloatArray, min_length: int) -> FloatArray:
@@ -161,13 +196,45 @@ def _select_elements(offset: IntArray, is_selected: BoolArray) -> tuple[IntArray
 
 
 @compile_kernel
-def _shift_paths(path_demand: IntArray, shift: IntArray, start: int, order: IntArray) -> IntArray:
-    """Return ``path + shift[demand]`` of each path, and store ``start + path`` there in order."""
-    new_index = np.empty(len(path_demand), np.int64)
-    for path in range(len(path_demand)):
-        new_index[path] = path + shift[np.uint32(path_demand[path])]
-        order[np.uint64(new_index[path])] = start + path
-    return new_index
+def _hash_paths(path_offset: IntArray, arc: IntArray, arc_key: IntArray) -> IntArray:
+    """Return the XOR of each path's arc keys. A loop per path would mispredict its exit."""
+    prefix, path_key = np.empty(len(arc) + 1, np.int64), np.empty(len(path_offset) - 1, np.int64)
+    prefix[0] = key = 0
+    for hop in range(len(arc)):
+        prefix[hop + 1] = key = key ^ arc_key[np.uint32(arc[hop])]
+    for path in range(len(path_key)):
+        start, end = np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])
+        path_key[path] = prefix[start] ^ prefix[end]
+    return path_key
+
+
+@compile_kernel
+def _merge_keys(
+    set_offset: IntArray, key: IntArray, table: IntArray
+) -> tuple[IntArray, IntArray, IntArray]:
+    """List each row's distinct keys over all sets. ``set_offset[set, row + 1]`` indexes ``key``.
+
+    Return the rows' offsets in the list, each entry's index in ``key``, and each key's entry.
+    ``table`` is all -1. It serves every row, because an entry of an earlier row counts as empty.
+    """
+    row_offset = np.empty(set_offset.shape[1], np.int32)
+    entry_index, key_entry = np.empty(len(key), np.uint32), np.empty(len(key), np.int64)
+    mask = len(table) - 1
+    row_offset[0] = count = 0
+    for row in range(len(row_offset) - 1):
+        start = count
+        for each in range(len(set_offset)):
+            for index in range(
+                np.uint32(set_offset[each, row]), np.uint32(set_offset[each, row + 1])
+            ):
+                slot = np.uint32(key[index] & mask)
+                while table[slot] >= start and key[entry_index[table[slot]]] != key[index]:
+                    slot = np.uint32((slot + 1) & mask)
+                if table[slot] < start:
+                    table[slot], entry_index[np.uint64(count)], count = count, index, count + 1
+                key_entry[index] = table[slot]
+        row_offset[row + 1] = count
+    return row_offset, entry_index[:count], key_entry
 
 
 @compile_kernel

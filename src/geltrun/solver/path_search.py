@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.solver.compilation import compile_inline, compile_kernel
 
 # Each use of an arc by a demand's earlier candidates multiplies its weight by this factor.
@@ -12,6 +12,11 @@ REUSE_FACTOR = 3.0
 # A search that repeats a candidate applies this factor instead, at most MAX_REPEATS times.
 REPEAT_FACTOR = 1000.0
 MAX_REPEATS = 2
+ROOT_COUNT = 32  # sources that are searched together, one per SIMD lane
+# A label identifies a path. From the high bits, it has the path's hop count, the row of the history
+# with the label of the path without its last arc, and that arc. The empty path has the label 0.
+_HOP_SHIFT, _ROW_SHIFT = 49, 23
+_ROW_MASK, _ARC_MASK = (1 << _HOP_SHIFT - _ROW_SHIFT) - 1, (1 << _ROW_SHIFT) - 1
 
 
 class Graph(NamedTuple):
@@ -21,85 +26,118 @@ class Graph(NamedTuple):
     arc: IntArray  # [edge]
     head: IntArray  # [edge]
     weight: FloatArray  # [edge]
+    arc_head: IntArray  # [arc]
 
 
 @compile_kernel
 def _grow_array(array: IntArray, min_length: int) -> IntArray:
-    grown = np.empty(2 * min_length, np.int32)
+    grown = np.empty(2 * min_length, array.dtype)
     for index in range(len(array)):
         grown[index] = array[index]
     return grown
 
 
-@compile_inline
+@compile_kernel
 def _label_sites(
-    graph: Graph,
-    root: int,
-    max_hops: int,
-    distance: FloatArray,
-    frontier_distance: FloatArray,
-    label: IntArray,
-    labels: IntArray,
-) -> None:
-    """Run Bellman-Ford from ``root``, where round ``h`` finds the best paths of ``h`` hops.
+    graph: Graph, roots: IntArray, is_transit: BoolArray, max_hops: int
+) -> tuple[FloatArray, IntArray, IntArray]:
+    """Run Bellman-Ford from all ``roots`` at once. Round ``h`` finds the best paths of ``h`` hops.
 
-    Under a hop limit the best paths form no tree, so each round appends one row of ``labels``
-    (site, last arc, parent row, hop count) per improved site. ``label[site]`` is its last row.
+    Return ``distance[site, root]``, ``label[site, root]`` and ``history``. Under a hop limit the
+    best paths form no tree, so each round appends the labels of its improved sites to ``history``.
     """
-    for site in range(len(distance)):
-        distance[site], label[site] = np.inf, 0
-    distance[root] = 0.0
-    labels[0, 0], labels[0, 3] = root, 0
-    start, end = 0, 1
-    for hop_count in range(1, max_hops + 1):
-        if start == end:
+    site_count = len(is_transit)
+    shape = site_count, ROOT_COUNT
+    distance, label, frontier_distance = np.empty(shape), np.empty(shape, np.int64), np.empty(shape)
+    frontier, is_reached = np.empty(site_count, np.uint32), np.empty(site_count, np.uint32)
+    for site in range(site_count):
+        distance[site], label[site], is_reached[site] = np.inf, 0, False
+    for root in range(len(roots)):
+        distance[roots[root], root], is_reached[roots[root]] = 0.0, True
+    history: IntArray = np.empty(0, np.int64)
+    row_count = 0
+    for hop_count in range(max_hops):
+        if (row_count + site_count) * ROOT_COUNT > len(history):
+            history = _grow_array(history, (row_count + 4 * site_count) * ROOT_COUNT)
+        frontier_size = 0
+        for site in range(site_count):
+            is_improved = False
+            if is_reached[site] and (is_transit[site] or hop_count == 0):
+                row = history[(row_count + frontier_size) * ROOT_COUNT :]
+                for root in range(ROOT_COUNT):
+                    is_improved |= label[site, root] >> _HOP_SHIFT == hop_count
+                    row[root] = label[site, root]
+                    frontier_distance[frontier_size, root] = distance[site, root]
+            frontier[frontier_size], is_reached[site] = site, False
+            frontier_size += is_improved
+        if frontier_size == 0:
             break
-        label_count = end
-        # Unsigned indexes, because numba tests every signed index for a negative value.
-        for parent in range(start, end):
-            frontier_distance[parent - start] = distance[np.uint32(labels[parent, 0])]
-        for parent in range(start, end):
-            tail, tail_distance = np.uint32(labels[parent, 0]), frontier_distance[parent - start]
-            for edge in range(graph.offset[tail], graph.offset[tail + 1]):
-                head, head_distance = graph.head[edge], tail_distance + graph.weight[edge]
-                if head_distance < distance[head]:
-                    is_new = label[head] < end
-                    row = np.uint32(label_count if is_new else label[head])
-                    label_count += is_new
-                    distance[head], label[head] = head_distance, row
-                    labels[row, 0], labels[row, 1] = head, graph.arc[edge]
-                    labels[row, 2], labels[row, 3] = parent, hop_count
-        start, end = end, label_count
+        for index in range(frontier_size):
+            parent = (hop_count + 1) << _HOP_SHIFT | (row_count + index) << _ROW_SHIFT
+            for edge in range(graph.offset[frontier[index]], graph.offset[frontier[index] + 1]):
+                head, weight, new_label = (
+                    graph.head[edge],
+                    graph.weight[edge],
+                    parent | graph.arc[edge],
+                )
+                is_reached[head] = True
+                for root in range(ROOT_COUNT):  # the compiler vectorizes this loop
+                    old, new = distance[head, root], frontier_distance[index, root] + weight
+                    label[head, root] = new_label if new < old else label[head, root]
+                    distance[head, root] = new if new < old else old
+        row_count += frontier_size
+    return distance, label, history
 
 
 @compile_kernel
 def search_shortest_paths(
-    graph: Graph, source: IntArray, target: IntArray, max_hops: int, max_weight: FloatArray
-) -> tuple[FloatArray, IntArray, IntArray]:
-    """Return (distance[demand], hop_count[demand], arcs); hop_count is 0 for an omitted path."""
-    site_count = len(graph.offset) - 1
-    max_hops = min(max_hops, site_count)
-    site_distance, frontier_distance = np.empty(site_count), np.empty(site_count)
-    label = np.empty(site_count, np.int32)
-    labels = np.empty((site_count * max_hops + 1, 4), np.int32)
-    distance = np.empty(len(source))
-    hop_count = np.empty(len(source), np.int32)
-    arcs: IntArray = np.empty(0, np.int32)
-    end = 0
-    for demand in range(len(source)):
-        if demand == 0 or source[demand] != source[demand - 1]:
-            _label_sites(
-                graph, source[demand], max_hops, site_distance, frontier_distance, label, labels
-            )
-        distance[demand] = site_distance[target[demand]]
-        row = label[target[demand]] if distance[demand] < max_weight[demand] else 0
-        hop_count[demand] = labels[row, 3]
-        end += hop_count[demand]
-        if end > len(arcs):
-            arcs = _grow_array(arcs, end)
-        for hop in range(hop_count[demand]):
-            arcs[end - 1 - hop], row = labels[row, 1], labels[row, 2]
-    return distance, hop_count, arcs[:end]
+    graph: Graph,
+    is_transit: BoolArray,
+    max_hops: int,
+    source: IntArray,
+    target: IntArray,
+    last_arc: IntArray,
+    max_weight: FloatArray,
+) -> tuple[FloatArray, IntArray, IntArray, IntArray]:
+    """Return ``distance[demand]``, and a PathSet's arrays for the paths below ``max_weight``.
+
+    Unless ``last_arc[demand]`` is -1, the path continues over it, or is omitted if that is a loop.
+    """
+    distance, demand_root = np.empty(len(source)), np.empty(len(source), np.uint32)
+    demand_offset = np.empty(len(source) + 1, np.int32)
+    path_offset = np.empty(len(source) + 1, np.int32)
+    roots = np.empty(ROOT_COUNT, np.int32)
+    arcs: IntArray = np.empty(4 * len(source), np.int32)
+    demand_offset[0] = path_offset[0] = end = path_count = 0
+    while end < len(source):
+        start, root_count = end, 0
+        while end < len(source):
+            if end == start or source[end] != source[end - 1]:
+                if root_count == ROOT_COUNT:
+                    break
+                roots[root_count], root_count = source[end], root_count + 1
+            demand_root[end], end = root_count - 1, end + 1
+        site_distance, label, history = _label_sites(
+            graph, roots[:root_count], is_transit, max_hops
+        )
+        for demand in range(start, end):
+            site, root = np.uint32(target[demand]), demand_root[demand]
+            distance[demand], hop_label = site_distance[site, root], label[site, root]
+            if distance[demand] < max_weight[demand]:
+                hop_start, last = path_offset[path_count], last_arc[demand]
+                hop_end = hop_start + (hop_label >> _HOP_SHIFT)
+                if hop_end >= len(arcs):
+                    arcs = _grow_array(arcs, hop_end + 1)
+                arcs[hop_end], path_offset[path_count + 1] = last, hop_end + (last >= 0)
+                last_site = graph.arc_head[last] if last >= 0 else -1
+                is_valid = hop_label > 0 or last >= 0
+                for hop in range(hop_end - 1, hop_start - 1, -1):
+                    arcs[np.uint64(hop)] = hop_label & _ARC_MASK
+                    is_valid &= graph.arc_head[hop_label & _ARC_MASK] != last_site
+                    hop_label = history[(hop_label >> _ROW_SHIFT & _ROW_MASK) * ROOT_COUNT + root]
+                path_count += is_valid
+            demand_offset[demand + 1] = path_count
+    return distance, demand_offset, path_offset[: path_count + 1], arcs[: path_offset[path_count]]
 
 
 @compile_inline
@@ -214,43 +252,3 @@ def search_detours(
                 hop_count[path_end] = length[index]
                 path_end, arc_end = path_end + 1, arc_end + length[index]
     return detour_count, hop_count[:path_end], arcs[:arc_end]
-
-
-@compile_kernel
-def search_last_hop_paths(
-    graph: Graph,
-    source: IntArray,
-    target: IntArray,
-    max_count: IntArray,
-    last_hops: Graph,
-    max_hops: int,
-) -> tuple[IntArray, IntArray, IntArray]:
-    """Return (path_count[demand], hop_count[path], arcs). ``last_hops`` lists arcs by head."""
-    site_count = len(graph.offset) - 1
-    max_hops = min(max_hops, site_count)
-    distance, frontier_distance = np.empty(site_count), np.empty(site_count)
-    label = np.empty(site_count, np.int32)
-    labels = np.empty((site_count * max_hops + 1, 4), np.int32)
-    max_path_count = 0
-    for count in max_count:
-        max_path_count += count
-    path_count, hop_count = np.empty(len(source), np.int32), np.empty(max_path_count, np.int32)
-    arcs = np.empty(max_path_count * max_hops, np.int32)
-    path = end = 0
-    for demand in range(len(source)):
-        if demand == 0 or source[demand] != source[demand - 1]:
-            _label_sites(
-                graph, source[demand], max_hops - 1, distance, frontier_distance, label, labels
-            )
-        path_count[demand], first = 0, np.int64(last_hops.offset[target[demand]])
-        last = min(first + max_count[demand], np.int64(last_hops.offset[target[demand] + 1]))
-        for edge in range(first, last):
-            row, is_valid = label[last_hops.head[edge]], distance[last_hops.head[edge]] < np.inf
-            length = labels[row, 3]
-            arcs[end + length], hop_count[path] = last_hops.arc[edge], length + 1
-            for hop in range(length):
-                is_valid &= labels[row, 0] != target[demand]
-                arcs[end + length - 1 - hop], row = labels[row, 1], labels[row, 2]
-            path_count[demand] += is_valid
-            path, end = path + is_valid, end + is_valid * (length + 1)
-    return path_count, hop_count[:path], arcs[:end]

@@ -7,30 +7,20 @@ a site twice.
 """
 
 from functools import lru_cache
-from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, build_offsets
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
-from geltrun.solver.path_hashing import match_keys
-from geltrun.solver.path_search import (
-    Graph,
-    search_detours,
-    search_last_hop_paths,
-    search_shortest_paths,
-)
+from geltrun.solver.compiled_paths import CompiledPathSet, MergedPaths
+from geltrun.solver.compiled_paths import compute_demand_minimum as compute_demand_minimum
+from geltrun.solver.compiled_paths import match_paths as match_paths
+from geltrun.solver.compiled_paths import merge_paths as merge_paths
+from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
 
 # A detour search overstates the remaining distance by this factor, which halves its time.
 HEURISTIC_FACTOR = 1.1
-
-
-class MergedPaths(NamedTuple):
-    paths: PathSet
-    first_index: IntArray  # [path of the first set], its index in paths
-    second_index: IntArray  # [path of the second set]
 
 
 def compute_distances(
@@ -62,21 +52,28 @@ def search_paths(
     target: IntArray,
     max_hops: int | None,
     max_weight: FloatArray | float,
-) -> tuple[PathSet, FloatArray]:
-    """Return the shortest paths that weigh less than ``max_weight``, and every distance."""
+    drained_sites: frozenset[int] = frozenset(),
+    last_arc: IntArray | int = -1,
+) -> tuple[CompiledPathSet, FloatArray]:
+    """Return the shortest paths that weigh less than ``max_weight``, and every distance.
+
+    No path transits ``drained_sites``. ``last_arc[demand]`` extends a path beyond its target.
+    """
     sites = np.concatenate([source, target])
     if sites.min(initial=0) < 0 or sites.max(initial=-1) >= topology.site_count:
         raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
-    distance, hop_count, arc = search_shortest_paths(
+    is_transit = np.ones(topology.site_count, bool)
+    is_transit[list(drained_sites)] = False
+    distance, demand_offset, path_offset, arc = search_shortest_paths(
         build_graph(topology, arc_weight),
+        is_transit,
+        topology.site_count if max_hops is None else int(max_hops),
         source.astype(np.int32),
         target.astype(np.int32),
-        topology.site_count if max_hops is None else int(max_hops),
+        np.full(len(source), last_arc, np.int32),
         np.full(len(source), max_weight, np.float64),
     )
-    has_path = hop_count > 0
-    demand_offset = build_offsets(has_path.astype(np.int32))
-    return CompiledPathSet(demand_offset, build_offsets(hop_count[has_path]), arc), distance
+    return CompiledPathSet(demand_offset, path_offset, arc), distance
 
 
 def find_diverse_paths(
@@ -108,32 +105,7 @@ def find_diverse_paths(
         topology.site_count if max_hops is None else int(max_hops),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
-    return concatenate_paths(shortest, detours.select_demands(np.argsort(order))).paths
-
-
-def find_last_hop_paths(
-    topology: Topology,
-    arc_weight: FloatArray,
-    arc_width: FloatArray,
-    source: IntArray,
-    target: IntArray,
-    path_count: IntArray,
-    max_hops: int,
-) -> PathSet:
-    """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
-    arc = np.flatnonzero(np.isfinite(arc_weight))
-    arc = arc[np.lexsort((-arc_width[arc], topology.arc_head[arc]))].astype(np.int32)
-    offset = build_offsets(np.bincount(topology.arc_head[arc], minlength=topology.site_count))
-    tail = topology.arc_tail[arc].astype(np.uint32)
-    found_count, hop_count, path_arc = search_last_hop_paths(
-        build_graph(topology, arc_weight),
-        source.astype(np.int32),
-        target.astype(np.int32),
-        path_count.astype(np.int32),
-        Graph(offset.astype(np.uint32), arc, tail, arc_weight[arc].astype(np.float64)),
-        int(max_hops),
-    )
-    return CompiledPathSet(build_offsets(found_count), build_offsets(hop_count), path_arc)
+    return merge_paths(shortest, detours.select_demands(np.argsort(order))).paths
 
 
 def add_priced_paths(
@@ -154,43 +126,20 @@ def add_priced_paths(
     best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
     threshold = np.minimum(best_weight, max_weight) - min_gain
     added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
-    return concatenate_paths(paths, added)
-
-
-def merge_paths(first: PathSet, second: PathSet) -> MergedPaths:
-    """Return, for the same demands, the paths of ``first`` followed by those new in ``second``."""
-    match = match_paths(second, first)
-    is_new = match < 0
-    paths, first_index, new_index = concatenate_paths(first, second.select_paths(is_new))
-    second_index = np.append(first_index, -1).take(match)
-    second_index[np.flatnonzero(is_new)] = new_index
-    return MergedPaths(paths, first_index, second_index)
-
-
-@lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
-def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
-    """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
-    table = np.full(4 << reference.path_count.bit_length(), -1, np.int32)
-    return match_keys(compile_paths(paths).path_key, compile_paths(reference).path_key, table)
-
-
-def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
-    """Return the least value among each demand's paths, or ``inf`` if it has none."""
-    minimum = np.full(paths.demand_count, np.inf)
-    np.minimum.at(minimum, paths.path_demand, path_value)
-    return minimum
-
-
-def concatenate_paths(first: PathSet, second: PathSet) -> MergedPaths:
-    """Like ``merge_paths``, for sets that have no path in common."""
-    return MergedPaths(*compile_paths(first).concatenate_paths(compile_paths(second)))
+    return merge_paths(paths, added)
 
 
 def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
     if not np.all(arc_weight >= 0):
         raise ValueError(f"arc_weight must be non-negative, but its minimum is {arc_weight.min()}")
     offset, arc, head = _build_adjacency(topology)
-    return Graph(offset, arc, head, arc_weight.take(arc).astype(np.float64))
+    return Graph(
+        offset,
+        arc,
+        head,
+        arc_weight.take(arc).astype(np.float64),
+        topology.arc_head.astype(np.int32),
+    )
 
 
 @lru_cache(maxsize=4)

@@ -22,11 +22,8 @@ from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
 from geltrun.solver.column_generation import generate_columns
-from geltrun.solver.paths import (
-    compute_demand_minimum,
-    concatenate_paths,
-    search_paths,
-)
+from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.paths import search_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, compute_relative_gap
 
 # In the first phase an arc's price is this times its utilization.
@@ -194,7 +191,7 @@ class _ColumnGenerator:
             is_kept &= drained_count == np.isin(source, list(self.drained_sites))
         paths = _select_pairs(paths.select_paths(is_kept), warm_start.demands, self.demands)
         max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
-        return concatenate_paths(paths, self._search_paths(warm_start.price, max_price)[0]).paths
+        return merge_paths(paths, self._search_paths(warm_start.price, max_price)[0]).paths
 
     def exchange_paths(self, flows: FlowSolution, min_gain: float) -> _Exchange:
         """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones."""
@@ -207,7 +204,7 @@ class _ColumnGenerator:
         is_self_pair = demands.source == demands.target
         profit_gbps = self.tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
         return _Exchange(
-            concatenate_paths(kept, added).paths,
+            merge_paths(kept, added).paths,
             profit_gbps + float(np.sum(flows.price * self.capacity_gbps)),
             profit_gbps - self.tiers.compute_profit(least_price),
         )
@@ -215,20 +212,11 @@ class _ColumnGenerator:
     def _search_paths(
         self, price: FloatArray, max_price: FloatArray | float
     ) -> tuple[PathSet, FloatArray]:
-        """Search once, and once more from each drained site, whose arcs only it may use."""
-        live_weight = np.where(self.capacity_gbps > 0, price, np.inf)
-        weight = np.where(self._is_from_drained_site, np.inf, live_weight)
-        topology, pairs = self.topology, (self.demands.source, self.demands.target)
-        paths, distance = search_paths(topology, weight, *pairs, self.max_hops, max_price)
-        for site in sorted(self.drained_sites):
-            is_own = self.demands.source == site
-            own_weight = np.where(topology.arc_tail == site, live_weight, weight)
-            own_paths, own_distance = search_paths(
-                topology, own_weight, *pairs, self.max_hops, np.where(is_own, max_price, 0.0)
-            )
-            paths = concatenate_paths(paths, own_paths).paths
-            distance[is_own] = own_distance[is_own]
-        return paths, distance
+        weight = np.where(self.capacity_gbps > 0, price, np.inf)
+        pairs = self.demands.source, self.demands.target
+        return search_paths(
+            self.topology, weight, *pairs, self.max_hops, max_price, self.drained_sites
+        )
 
 
 def _select_pairs(paths: PathSet, old_demands: Demands, demands: Demands) -> PathSet:

@@ -22,7 +22,7 @@ from geltrun.model.packing import (
 )
 from geltrun.model.paths import PathSet
 from geltrun.solver.column_generation import finish_solve, generate_columns
-from geltrun.solver.paths import compute_demand_minimum, concatenate_paths, match_paths, merge_paths
+from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility
@@ -109,7 +109,7 @@ def allocate_flows(
         np.maximum(default_gbps + bulk_gbps - headroom_gbps, 0.0),
         np.maximum(default_gbps - headroom_gbps, 0.0),
     ).solve()
-    paths, first_index, second_index = merge_paths(first_paths, second.problem.paths)
+    paths, (first_index, second_index) = merge_paths(first_paths, second.problem.paths)
     first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
     second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
     class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
@@ -228,7 +228,7 @@ class _Stage(ABC):
         total_gain = np.minimum(gain, 1.0) @ self.rate_gbps.take(found.path_demand)
         if gain.max(initial=0) < 1 and total_gain <= settings.round_gain * self.rate_gbps.sum():
             return None
-        return concatenate_paths(problem.paths, found.select_paths(gain > 0)).paths
+        return merge_paths(problem.paths, found.select_paths(gain > 0)).paths
 
 
 class _Classless(_Stage):

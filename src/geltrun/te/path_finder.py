@@ -1,7 +1,6 @@
 """The paths that a plan may use: live, within the segment depth, and around drained sites."""
 
-from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -11,14 +10,8 @@ from geltrun.model.deployment import Network
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
-from geltrun.solver.compiled_paths import compile_paths
-from geltrun.solver.paths import (
-    concatenate_paths,
-    find_last_hop_paths,
-    match_paths,
-    merge_paths,
-    search_paths,
-)
+from geltrun.solver.compiled_paths import compile_paths, merge_paths
+from geltrun.solver.paths import search_paths
 from geltrun.te.latency import compute_relative_latency
 
 
@@ -76,56 +69,46 @@ class PathFinder:
         self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf
     ) -> PathSet:
         """Return each demand's path of least weight, if that is below ``max_weight``."""
-        network, pairs = self.network, (self.demands.source, self.demands.target)
-
-        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
-            limit = np.where(is_searched, max_weight, 0.0)
-            return search_paths(network.topology, weight, *pairs, network.max_segment_depth, limit)[
-                0
-            ]
-
-        return self._search_around_drains(search, arc_weight)
+        pairs, depth = (self.demands.source, self.demands.target), self.network.max_segment_depth
+        weight = self._close_dead_arcs(arc_weight)
+        return search_paths(
+            self.network.topology, weight, *pairs, depth, max_weight, self.drained_sites
+        )[0]
 
     def find_last_hop_paths(
         self, arc_weight: FloatArray, budget_gbps: FloatArray, path_count: IntArray
     ) -> PathSet:
         """Return the shortest path over each of a target's ``path_count[demand]`` widest arcs."""
-        topology, depth = self.network.topology, self.network.max_segment_depth
-        pairs = self.demands.source, self.demands.target
-
-        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
-            count = path_count * is_searched
-            return find_last_hop_paths(topology, weight, budget_gbps, *pairs, count, depth)
-
-        return self._search_around_drains(search, arc_weight)
+        topology, demands = self.network.topology, self.demands
+        weight = self._close_dead_arcs(arc_weight)
+        arcs = np.flatnonzero(np.isfinite(weight) & ~self._is_from_drained_site)
+        arcs = arcs[np.lexsort((-budget_gbps[arcs], topology.arc_head[arcs]))]
+        in_degree = np.bincount(topology.arc_head[arcs], minlength=topology.site_count)
+        path_count = np.minimum(path_count, in_degree.take(demands.target))
+        offset = build_offsets(path_count)
+        shift = build_offsets(in_degree).take(demands.target) - offset[:-1]
+        last_arc = arcs.take(shift.repeat(path_count) + np.arange(offset[-1]))
+        pairs = demands.source.repeat(path_count), topology.arc_tail.take(last_arc)
+        depth = self.network.max_segment_depth - 1
+        paths, _ = search_paths(
+            topology, weight, *pairs, depth, np.inf, self.drained_sites, last_arc
+        )
+        return replace(paths, demand_offset=paths.demand_offset.take(offset))
 
     def find_backup_paths(
         self, arc_weight: FloatArray, primaries: PathSet, path_count: IntArray
     ) -> PathSet:
-        """Return up to ``path_count[demand]`` paths that avoid the risks of their primary."""
+        """Return ``path_count[demand]`` paths, with repeats, that avoid their primary's risks."""
         topology, depth = self.network.topology, self.network.max_segment_depth
-
-        def search(weight: FloatArray, is_searched: BoolArray) -> PathSet:
-            return find_backup_paths(
-                topology,
-                weight,
-                primaries.select_paths(is_searched.take(primaries.path_demand)),
-                path_count,
-                depth,
-            )
-
-        paths = self._search_around_drains(search, arc_weight)
-        return paths.select_paths(match_paths(paths, paths) == np.arange(paths.path_count))
-
-    @cached_property
-    def _is_drained_site(self) -> BoolArray:
-        is_drained = np.zeros(self.network.topology.site_count, bool)
-        is_drained[list(self.drained_sites)] = True
-        return is_drained
+        weight = self._close_dead_arcs(arc_weight)
+        return find_backup_paths(topology, weight, primaries, path_count, depth, self.drained_sites)
 
     @cached_property
     def _is_from_drained_site(self) -> BoolArray:
-        return self._is_drained_site.take(self.network.topology.arc_tail)
+        return np.isin(self.network.topology.arc_tail, list(self.drained_sites))
+
+    def _close_dead_arcs(self, arc_weight: FloatArray) -> FloatArray:
+        return np.where(self.capacity_gbps > 0, arc_weight, np.inf)
 
     def _find_demands(self, source: IntArray, target: IntArray) -> IntArray:
         """Return each pair's index in ``demands``, or -1. Row 0 is for sites without a demand."""
@@ -135,17 +118,3 @@ class PathFinder:
         table = np.full(row_start.max() + site_count, -1)
         table[row_start.take(demands.source) + demands.target] = np.arange(len(demands.source))
         return table.take(row_start.take(source) + target)
-
-    def _search_around_drains(
-        self, search: Callable[[FloatArray, BoolArray], PathSet], arc_weight: FloatArray
-    ) -> PathSet:
-        """Call ``search`` with weights and a mask of demands, once more per drained source."""
-        tail, source = self.network.topology.arc_tail, self.demands.source
-        live_weight = np.where(self.capacity_gbps > 0, arc_weight, np.inf)
-        weight = np.where(self._is_from_drained_site, np.inf, live_weight)
-        is_drained = self._is_drained_site.take(source)
-        paths = search(weight, ~is_drained)
-        for site in np.unique(source[is_drained]):
-            own_paths = search(np.where(tail == site, live_weight, weight), source == site)
-            paths = concatenate_paths(paths, own_paths).paths
-        return paths

@@ -2,10 +2,11 @@
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, compute_row_lengths, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
 from geltrun.model.plan import PolicyTable, Routing
+from geltrun.solver.compilation import compile_checked
 
 
 class PlanningError(RunError):
@@ -18,27 +19,65 @@ def verify_routings(
     """Check that limits fit allowances, and that allowances fit ``share``, with no tolerance."""
     total_fraction = np.zeros(len(share))
     for site, routing in routings.items():
-        policies, paths = routing.policies, routing.policies.paths
-        verify_paths(network, site, policies)
+        load_gbps = verify_paths(network, site, routing.policies)
         fraction = routing.allowance.to_dense(len(share))
         total_fraction += fraction
-        flow_gbps = policies.rate_limit_gbps.take(paths.path_demand) * policies.compute_splits()
-        hop_gbps = flow_gbps.repeat(compute_row_lengths(paths.path_offset))
-        load_gbps = sum_by_index(paths.arc, hop_gbps, len(share))
         _verify_bound(f"the load in Gbps of headend {site}", load_gbps, fraction * capacity_gbps)
     _verify_bound("the sum of allowances", total_fraction, share)
 
 
-def verify_paths(network: Network, headend: int, policies: PolicyTable) -> None:
-    """Check that each segment list leads from ``headend`` to its endpoint within the depth."""
-    if not policies.has_valid_paths(network.topology, headend):
+def verify_paths(network: Network, headend: int, policies: PolicyTable) -> FloatArray:
+    """Check that each segment list leads from ``headend`` to its endpoint within the depth.
+
+    Return each arc's load in Gbps at the rate limits.
+    """
+    topology, paths = network.topology, policies.paths
+    load_gbps = np.zeros(topology.arc_count)
+    is_valid, depth = _follow_paths(
+        topology.arc_tail, topology.arc_head, int(headend), policies.endpoint,
+        policies.rate_limit_gbps, policies.weight, paths.demand_offset, paths.path_offset,
+        paths.arc, load_gbps,
+    )  # fmt: skip
+    if not is_valid:
         raise PlanningError(f"headend {headend} has a path that does not lead to its endpoint")
-    depth = compute_row_lengths(policies.paths.path_offset).max(initial=0)
     if depth > network.max_segment_depth:
         raise PlanningError(
             f"headend {headend} has a path of {depth} segments; "
             f"max_segment_depth is {network.max_segment_depth}"
         )
+    return load_gbps
+
+
+@compile_checked
+def _follow_paths(
+    arc_tail: IntArray,
+    arc_head: IntArray,
+    headend: int,
+    endpoint: IntArray,
+    limit_gbps: FloatArray,
+    weight: IntArray,
+    demand_offset: IntArray,
+    path_offset: IntArray,
+    path_arc: IntArray,
+    load_gbps: FloatArray,
+) -> tuple[bool, int]:
+    """Add to ``load_gbps``. Return whether all paths are valid, and the largest hop count."""
+    is_valid, depth = True, 0
+    for policy in range(len(endpoint)):
+        first, last = np.uint32(demand_offset[policy]), np.uint32(demand_offset[policy + 1])
+        total_weight = 0.0
+        for path in range(first, last):
+            total_weight += weight[path]
+        for path in range(first, last):
+            site, flow_gbps = headend, limit_gbps[policy] * (weight[path] / max(total_weight, 1.0))
+            depth = max(depth, path_offset[path + 1] - path_offset[path])
+            for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
+                arc = np.uint32(path_arc[hop])
+                is_valid &= arc_tail[arc] == site
+                site = arc_head[arc]
+                load_gbps[arc] += flow_gbps
+            is_valid &= site == endpoint[policy]
+    return is_valid, depth
 
 
 def _verify_bound(description: str, value: FloatArray, bound: FloatArray) -> None:

@@ -8,7 +8,7 @@ from geltrun.model.arrays import FloatArray, IntArray, build_offsets, sum_by_ind
 from geltrun.model.packing import EPSILON_GBPS, compute_spare, limit_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compile_paths
-from geltrun.solver.paths import compute_demand_minimum, concatenate_paths, match_paths, merge_paths
+from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
 from geltrun.te.allocation import Allocation
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.path_finder import PathFinder
@@ -61,13 +61,13 @@ def select_policy_paths(
     bursts = finder.find_last_hop_paths(arc_weight, budget_gbps, burst_count.astype(np.int32))
 
     is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
-    paths, kept_index, backup_index = merge_paths(allocation.paths.select_paths(is_kept), backups)
-    paths, index, _ = merge_paths(paths, bursts)
+    kept = allocation.paths.select_paths(is_kept)
+    paths, (kept_index, backup_index, _) = merge_paths(kept, backups, bursts)
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
-    class_flow_gbps[:, index[kept_index]] = expected_gbps.compress(is_kept, axis=1)
+    class_flow_gbps[:, kept_index] = expected_gbps.compress(is_kept, axis=1)
     backup_gbps = primary_gbps / np.maximum(np.diff(backups.demand_offset), 1)
     repair_gbps = sum_by_index(
-        index[backup_index], backup_gbps.take(backups.path_demand), paths.path_count
+        backup_index, backup_gbps.take(backups.path_demand), paths.path_count
     )
     return _limit_path_count(
         PolicyPaths(paths, class_flow_gbps, repair_gbps, arc_cost, allocation, search)
@@ -83,7 +83,7 @@ def _update_backups(
 ) -> BackupPaths:
     """Keep the ``previous`` backup paths of most pairs whose primary is unchanged."""
     if previous is None:
-        paths = finder.find_backup_paths(arc_weight, primaries, path_count)
+        paths = merge_paths(finder.find_backup_paths(arc_weight, primaries, path_count)).paths
         return BackupPaths(paths, primaries, path_count, 0)
     generation = previous.generation + 1
     is_kept = np.zeros(len(path_count), bool)
@@ -92,9 +92,7 @@ def _update_backups(
     is_kept[generation % _BACKUP_LIFETIME :: _BACKUP_LIFETIME] = False
     searched = primaries.select_paths(~is_kept.take(primaries.path_demand))
     kept = previous.paths.select_paths(is_kept.take(previous.paths.path_demand))
-    paths = concatenate_paths(
-        kept, finder.find_backup_paths(arc_weight, searched, path_count)
-    ).paths
+    paths = merge_paths(kept, finder.find_backup_paths(arc_weight, searched, path_count)).paths
     return BackupPaths(paths, primaries, path_count, generation)
 
 

@@ -18,7 +18,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.shares import ShareMode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
-from geltrun.solver.paths import concatenate_paths
+from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
 from geltrun.te.offline.routing import round_flows, route_demands
 from geltrun.te.path_finder import PathFinder
@@ -85,7 +85,7 @@ class Predictor:
             rounded.append(round_flows(finder, allocations[-1]))
         slice_paths, slice_flow_gbps = zip(*rounded, strict=True)
         paths = reduce(
-            lambda first, second: concatenate_paths(first, second).paths,
+            lambda first, second: merge_paths(first, second).paths,
             (
                 _expand_demands(each, demand_slice == index)
                 for index, each in enumerate(slice_paths)

@@ -147,7 +147,7 @@ class SlicePricer:
     def _update_paths(self, previous: FlowSolution, budget_gbps: FloatArray) -> None:
         """New paths avoid the arcs without ``budget_gbps``, so a failure's detours get a price."""
         usage, is_retained = self._usage, self._usage > MIN_USAGE
-        self._paths, retained_index, _ = add_priced_paths(
+        self._paths, (retained_index, _) = add_priced_paths(
             self._network.topology,
             self._paths.select_paths(is_retained),
             np.where(budget_gbps > 0, previous.price + self._arc_cost, np.inf),
