@@ -19,7 +19,7 @@ from geltrun.model.shares import (
     quantize_shares,
 )
 from geltrun.node.context import NodeContext
-from geltrun.protocols.rpc.share_streams import ShareSender, ShareService
+from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.router.shares.records import OwnerSet, RecordChecksum
 from geltrun.router.shares.view import sort_relay_candidates
 
@@ -42,25 +42,23 @@ class RelayPeer:
         self._network = network
         self._class_count = class_count
         self._generator = np.random.default_rng(self._site)
-        self._sender = ShareSender(context)
-        self._causal_context = b""
-        self.service = ShareService(context, lambda: network, self._receive_message)
+        self.service = ShareTransport(context, lambda: network)
+        self.service.receive_message = self._receive_message
         self.round_index = 0
 
     async def run_forever(self) -> None:
-        async with self._sender.tasks:
+        async with self.service.tasks:
             while True:
                 report = self._build_report(time.time())
-                self._sender.send_message(self._relay_site, report, self._causal_context)
+                self.service.send_message(self._relay_site, report)
                 await asyncio.sleep(REPORT_INTERVAL_S)
 
-    def _receive_message(self, message: ShareMessage, causal_context: bytes) -> None:
-        self._causal_context = causal_context or self._causal_context
+    def _receive_message(self, message: ShareMessage) -> None:
         if isinstance(message, SliceClaims):
             self.round_index = message.round_index
             load_root = np.roll(message.load_root, self._site, axis=1)
             claims = msgspec.structs.replace(message, sender=self._site, load_root=load_root)
-            self._sender.send_message(self._relay_site, claims, b"")
+            self.service.send_message(self._relay_site, claims)
 
     def _build_report(self, now_s: float) -> MemberReport | RelayReport:
         network, site_count = self._network, self._network.topology.site_count

@@ -30,7 +30,7 @@ class UnorderedForwarder(Forwarder):
 
 
 class GenerationOnlyForwarder(Forwarder):
-    def merge_generations(self, site, generation):
+    def merge_vector_clock(self, generation):
         pass
 
 

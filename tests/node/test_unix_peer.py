@@ -10,7 +10,7 @@ from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
 async def test_a_stream_of_another_user_is_closed(monkeypatch):
     monkeypatch.setattr(os, "geteuid", lambda: os.getuid() + 1)
     address = f"test-{os.getpid()}"
-    async with serve_unix_streams(address, None):
+    async with serve_unix_streams(address):
         reader, writer = await asyncio.open_unix_connection(get_socket_path(address))
         assert await reader.read() == b""
         writer.close()

@@ -86,8 +86,8 @@ class FluidNetwork:
         return headend.generation
 
     def merge_generations(self, site, generations):
-        sites, values = np.array(list(generations.items()), np.int64).reshape(-1, 2).T
-        self.forwarders[site].merge_generations(sites, values)
+        vector_clock = [generations.get(each, 0) for each in range(self.topology.site_count)]
+        self.forwarders[site].merge_vector_clock(np.array(vector_clock))
 
     def run_for(self, duration_s):
         end_s = self.now_s + duration_s

@@ -12,7 +12,7 @@ from contextlib import ExitStack
 
 import numpy as np
 
-from geltrun.lab.dataplane.emulated import EmulatedDataPlane
+from geltrun.lab.dataplane.service import EmulatedRouterService
 from geltrun.lab.emulator.replayer import serve_replayer
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.messages import Fence
@@ -29,7 +29,6 @@ from geltrun.node.inventory import Inventory, InventoryEntry, get_node_slice, li
 from geltrun.node.transport import OBSERVER, OPERATOR, Connector, read_credentials
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.router.core import build_initial_record
-from geltrun.router.service import serve_router
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory
@@ -108,7 +107,7 @@ class LoopbackCluster:
         context.data_directory.mkdir(exist_ok=True)
         is_router = context.node.role is Role.ROUTER
         service = (
-            serve_router(context, EmulatedDataPlane, **router_options)
+            EmulatedRouterService(context, **router_options).run_forever()
             if is_router
             else serve_replayer(context, self._scenario)
         )
@@ -123,8 +122,9 @@ class LoopbackCluster:
     def get_address(self, name):
         return self._inventory.entries[name].address
 
-    async def connect(self, caller, name):
-        channel = self._build_connector(caller).open_channel(NodeId.from_name(name))
+    async def connect(self, caller, name, interceptors=()):
+        connector = dataclasses.replace(self._build_connector(caller), interceptors=interceptors)
+        channel = connector.open_channel(NodeId.from_name(name))
         self._channels.append(channel)
         await channel.channel_ready()
         return channel

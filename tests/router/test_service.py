@@ -7,9 +7,9 @@ import grpc
 import numpy as np
 import pytest
 
+from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.events import NeighbourLost
-from geltrun.model.flows import CONTEXT_ENTRY
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import ForwardingKind
@@ -21,7 +21,6 @@ from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import liveness, service
-from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.event_log import read_events
 from geltrun.storage.store import SqliteStore, StoreError
@@ -201,15 +200,16 @@ async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
 
 @run_in_event_loop
 async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_path, monkeypatch):
-    monkeypatch.setattr(RouterRuntime, "receive_share_message", lambda *_: None)
-    merged_sites, tokens = [], {3: np.array([(3, 10**17)], CONTEXT_ENTRY).tobytes()}
-    monkeypatch.setattr(
-        Forwarder, "merge_generations", lambda _, site, __: merged_sites.extend(site)
-    )
+    def record_vector_clock(_, generation):
+        merged_sites.extend(np.flatnonzero(generation))
+
+    merged_sites, interceptor = [], ContextInterceptor()
+    interceptor.entries[3] = np.array([(3, 10**17)], CONTEXT_ENTRY).tobytes()
+    monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         for site in 1, 0:
-            client = RouterClient(await cluster.connect("controller-0", f"router-{site}"), tokens)
-            await client.send_request(Fence("square", 0, site, 0), TIMEOUT_S)
+            channel = await cluster.connect("controller-0", f"router-{site}", (interceptor,))
+            await RouterClient(channel).send_request(Fence("square", 0, site, 0), TIMEOUT_S)
     assert merged_sites == [1]
 
 

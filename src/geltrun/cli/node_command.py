@@ -14,6 +14,8 @@ from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB
 from geltrun.storage.run_directory import RunDirectory
 
+EMULATED_DATA_PLANE = "geltrun.lab.dataplane.emulated:EmulatedDataPlane"
+
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
     add_node_arguments(parser)
@@ -22,7 +24,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
         "--data-plane MODULE:CLASS",
         str,
         "the driver that forwards a router's traffic",
-        default="geltrun.lab.dataplane.emulated:EmulatedDataPlane",
+        default=EMULATED_DATA_PLANE,
     )
 
 
@@ -34,21 +36,22 @@ def run_command(arguments: argparse.Namespace) -> None:
 
 def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:
     """Import one role only. The lab is needed just for a replayer and the default data plane."""
+    if options.node.role is Role.REPLAYER or data_plane_name == EMULATED_DATA_PLANE:
+        from geltrun.lab.supervisor.roles import load_emulated_role
+
+        return load_emulated_role(options)
     if options.node.role is Role.CONTROLLER:
         from geltrun.controller.role import load_controller
 
         return load_controller(options)
-    if options.node.role is Role.REPLAYER:
-        from geltrun.lab.supervisor.roles import load_emulated_role
-
-        return load_emulated_role(options)
     from geltrun.router.role import load_router
+    from geltrun.router.service import RouterService
 
     try:
         build_data_plane = pkgutil.resolve_name(data_plane_name)
     except (ImportError, AttributeError, ValueError) as error:
         raise InputError(f"cannot load --data-plane {data_plane_name!r}: {error}") from error
-    return load_router(options, build_data_plane)
+    return load_router(options, partial(RouterService, build_data_plane=build_data_plane))
 
 
 def add_node_arguments(parser: argparse.ArgumentParser) -> None:

@@ -97,9 +97,8 @@ async def _serve_deployment(
         async def open_channel(role: Role, index: int) -> grpc.aio.Channel:
             return await stack.enter_async_context(context.open_channel(NodeId(role, index)))
 
-        tokens: dict[int, bytes] = {}
         routers = {
-            site: RouterClient(await open_channel(Role.ROUTER, site), tokens)
+            site: RouterClient(await open_channel(Role.ROUTER, site))
             for site in config.network.find_slice_sites(config.slice_index)
         }
         site_count = config.network.topology.site_count

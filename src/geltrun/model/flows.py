@@ -20,7 +20,6 @@ FLOW_HEADER = np.dtype(
 )
 # Generations start at the time in microseconds; this bound leaves room to increment any of them.
 MAX_GENERATION = 2**62
-CONTEXT_ENTRY = np.dtype([("site", "<u4"), ("generation", "<i8")])  # of a causal context
 
 
 @dataclass(frozen=True, eq=False)

@@ -1,4 +1,4 @@
-"""Respond with INVALID_ARGUMENT to a request that is not a protobuf message.
+"""Respond with INVALID_ARGUMENT to a request that is not a protobuf message, or is invalid.
 
 gRPC decodes outside the handler, where an error becomes status UNKNOWN and a logged traceback.
 """
@@ -10,6 +10,8 @@ from typing import Any
 
 import grpc
 from google.protobuf.message import DecodeError
+
+from geltrun.model.errors import InputError
 
 
 class DecodingInterceptor(grpc.aio.ServerInterceptor):
@@ -29,35 +31,33 @@ def _wrap_handler(handler: Any) -> Any:
     cardinality = "_".join("stream" if each else "unary" for each in is_streaming)
     method = getattr(handler, cardinality)
 
-    async def decode_message(content: bytes, call: Any) -> Any:
-        try:
-            return handler.request_deserializer(content)
-        except DecodeError as error:
-            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
+    def decode_request(request: Any, call: Any) -> Any:
+        return decode_stream(call) if handler.request_streaming else decode_message(request)
 
-    async def decode_request(request: Any, call: Any) -> Any:
-        if handler.request_streaming:
-            return decode_stream(call)
-        return await decode_message(request, call)
-
-    async def read_message(call: Any) -> Any:
-        if (content := await call.read()) is grpc.aio.EOF:
+    def decode_message(content: Any) -> Any:
+        if content is grpc.aio.EOF:
             raise EOFError
-        return await decode_message(content, call)
+        return handler.request_deserializer(content)
 
     async def decode_stream(call: Any) -> AsyncIterator[Any]:
         # A loop variable, here or in gRPC's iterator, would retain each message until the next.
         with suppress(EOFError):
             while True:
-                yield await read_message(call)
+                yield decode_message(await call.read())
 
     async def return_response(request: Any, call: Any) -> Any:
-        return await method(await decode_request(request, call), call)
+        try:
+            return await method(decode_request(request, call), call)
+        except (DecodeError, InputError) as error:
+            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
     async def yield_responses(request: Any, call: Any) -> AsyncIterator[Any]:
-        async with aclosing(method(await decode_request(request, call), call)) as responses:
-            async for response in responses:
-                yield response
+        try:
+            async with aclosing(method(decode_request(request, call), call)) as responses:
+                async for response in responses:
+                    yield response
+        except (DecodeError, InputError) as error:
+            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
     return getattr(grpc, f"{cardinality}_rpc_method_handler")(
         yield_responses if inspect.isasyncgenfunction(method) else return_response,

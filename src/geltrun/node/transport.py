@@ -75,6 +75,7 @@ class Connector:
     inventory: Inventory
     credentials: Credentials | None
     authenticator: Authenticator
+    interceptors: tuple[grpc.aio.ClientInterceptor, ...] = ()
 
     @classmethod
     def from_directory(cls, directory: RunDirectory, name: str) -> "Connector":
@@ -93,10 +94,12 @@ class Connector:
         address = self.inventory.get_entry(node).address
         options: list[tuple[str, int | str]] = list(CHANNEL_OPTIONS.items())
         if self.credentials is None:
-            return grpc.aio.insecure_channel(address, options)
+            return grpc.aio.insecure_channel(address, options, interceptors=self.interceptors)
         # The server must prove that it is this node, on whichever host it runs.
         options.append(("grpc.default_authority", str(node)))
         credentials = grpc.ssl_channel_credentials(
             self.credentials.authority, self.credentials.private_key, self.credentials.certificate
         )
-        return grpc.aio.secure_channel(address, credentials, options)
+        return grpc.aio.secure_channel(
+            address, credentials, options, interceptors=self.interceptors
+        )

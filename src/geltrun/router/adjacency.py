@@ -35,7 +35,7 @@ class Adjacency:
         self.liveness = Liveness()
         self.has_signal = asyncio.Event()
         self.has_signal.set()
-        self._neighbour = neighbour
+        self.neighbour = neighbour
         self._synchronizer = synchronizer
         self._receive_response = receive_response
         self._needs_synchronization = asyncio.Event()
@@ -44,7 +44,7 @@ class Adjacency:
 
     @property
     def links(self) -> frozenset[int]:
-        return self._synchronizer.bundles[self._neighbour]
+        return self._synchronizer.bundles[self.neighbour]
 
     async def run_streams(self, client: ForwardingClient) -> None:
         async with asyncio.TaskGroup() as tasks:
@@ -74,18 +74,16 @@ class Adjacency:
     async def _run_synchronizations(self, client: ForwardingClient) -> None:
         while True:
             await self._needs_synchronization.wait()
-            update = self._synchronizer.build_update(self._neighbour, node_clock.read_time())
+            update = self._synchronizer.build_update(self.neighbour, node_clock.read_time())
             sent_at_s = node_clock.read_boot_clock()
             try:
                 response = await client.synchronize_database(update)
             except (grpc.aio.AioRpcError, InputError) as error:
-                logger.debug(
-                    "the synchronization with router-%d failed: %s", self._neighbour, error
-                )
+                logger.debug("the synchronization with router-%d failed: %s", self.neighbour, error)
             else:
                 self._needs_synchronization.clear()
                 round_trip_s = node_clock.read_boot_clock() - sent_at_s
-                self._receive_response(self._neighbour, response, round_trip_s)
+                self._receive_response(self.neighbour, response, round_trip_s)
             await asyncio.sleep(SYNCHRONIZATION_INTERVAL_S)
 
     async def _generate_advertisements(self) -> AsyncGenerator[LinkStateUpdate]:
@@ -98,7 +96,7 @@ class Adjacency:
                 self._advertisements_changed.clear()
                 advertisements, self._unsent_advertisements = self._unsent_advertisements, {}
                 update = self._synchronizer.build_update(
-                    self._neighbour, node_clock.read_time(), advertisements.values()
+                    self.neighbour, node_clock.read_time(), advertisements.values()
                 )
                 hello_interval_s = self.liveness.get_hello_interval()
                 yield replace(update, is_overloaded=self.liveness.is_overloaded)

@@ -1,6 +1,6 @@
 """The interface between a router's control plane and whatever forwards its traffic."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from typing import Protocol
 
 import numpy as np
@@ -9,9 +9,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState, RouterStatus
 from geltrun.model.plan import NO_POLICIES, Allowance, PolicyTable
-from geltrun.model.shares import ShareMessage
 from geltrun.node.context import NodeContext
-from geltrun.protocols.rpc.streams import ForwardingClient
 
 
 class DataPlaneListener(Protocol):
@@ -37,9 +35,6 @@ class DataPlane:
     async def run(self, listener: DataPlaneListener) -> None:
         """Report to ``listener`` until cancelled."""
 
-    async def run_adjacency(self, neighbour: int, client: ForwardingClient) -> None:
-        """Use the router's connection to ``neighbour`` until cancelled."""
-
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Take a migration's topology, in which links and sites may be added, resized or gone."""
         self.config = config
@@ -59,21 +54,6 @@ class DataPlane:
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Take links that have just failed anywhere in the network, in bundles that remain up."""
-
-    def filter_share_message(self, message: ShareMessage) -> ShareMessage | None:
-        """Return what passes of a share message to or from this router."""
-        return message
-
-    def get_causal_context(self, sites: Sequence[int] | None = None) -> bytes:
-        """Return a token to send with a message that lets other traffic replace that of ``sites``.
-
-        Only a data plane whose traffic can be slower than control messages needs tokens. They are
-        joined by concatenation. ``sites`` defaults to all.
-        """
-        return b""
-
-    def merge_causal_context(self, token: bytes, sites: Sequence[int] | None = None) -> None:
-        """Take what ``token`` says of ``sites``, before the message that carried it is acted on."""
 
     def read_state(self, status: RouterStatus, allowance: Allowance, now_s: float) -> RouterState:
         """Return the control plane's state together with the policies and the counters."""

@@ -6,7 +6,6 @@ import math
 import secrets
 import time
 from collections.abc import AsyncGenerator, Callable, Collection
-from contextlib import suppress
 from dataclasses import replace
 
 from geltrun.clock import node_clock
@@ -23,8 +22,9 @@ from geltrun.model.messages import (
     RouterStatus,
 )
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import ShareMessage, SliceClaims
+from geltrun.model.shares import ShareMessage
 from geltrun.model.topology import Topology
+from geltrun.node.timer import DeadlineTimer
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
@@ -51,7 +51,7 @@ class RouterRuntime:
         log: EventLogWriter,
         data_plane: DataPlane,
         load_config: LoadConfig = refuse_migration,
-        send_share_message: Callable[[int, ShareMessage, bytes], None] = lambda *_: None,
+        send_share_message: Callable[[int, ShareMessage], None] = lambda *_: None,
         locked_at_monotonic_s: float = math.inf,
     ) -> None:
         """No other process of this router has run since ``locked_at_monotonic_s``.
@@ -81,7 +81,7 @@ class RouterRuntime:
         self._overload = OverloadDetector()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer
-        self._is_synchronized = asyncio.Event()
+        self.is_synchronized = asyncio.Event()
         self.data_plane = data_plane
         self.adjacencies: dict[int, Adjacency] = {}  # by neighbour
         self.adjacencies_changed = asyncio.Event()
@@ -96,8 +96,7 @@ class RouterRuntime:
         self._throttle = AdvertisementThrottle(self.topology)
         self._epoch_s = settings.epoch_s
         self._polled_at_s = time.monotonic()
-        self._wake_at_s = -math.inf
-        self._deadline_moved = asyncio.Event()
+        self._timer = DeadlineTimer()
         self._follow_config(now_s)
 
     @property
@@ -128,9 +127,6 @@ class RouterRuntime:
         self._core.receive_intent(write, now_s)
         self._publish_changes(now_s)
 
-    async def wait_until_synchronized(self) -> None:
-        await self._is_synchronized.wait()
-
     def get_operational_state(self) -> OperationalState:
         return self._core.get_operational_state()
 
@@ -145,15 +141,12 @@ class RouterRuntime:
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self._sequencer.receive_reading(reading_gbps, self._read_clock())
-        self._reschedule_timers()
+        self._timer.limit_deadline(self._get_next_deadline())
 
-    def receive_share_message(self, message: ShareMessage, causal_context: bytes) -> None:
+    def receive_share_message(self, message: ShareMessage) -> None:
         """The timer task acts on it, so that messages which arrive together cost one refit."""
-        if causal_context:
-            self.data_plane.merge_causal_context(causal_context)
-        if self.data_plane.filter_share_message(message):
-            self._sequencer.receive_share_message(message)
-            self._reschedule_timers()
+        self._sequencer.receive_share_message(message)
+        self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
@@ -225,14 +218,9 @@ class RouterRuntime:
             if now_s >= self._sequencer.get_share_deadline():
                 await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
                 self._publish_changes(now_s := self._read_clock(), defers_shares=False)
-            self._wake_at_s = min(self._get_next_deadline(), poll_at_s)
-            self._deadline_moved.clear()
-            with suppress(TimeoutError):
-                async with asyncio.timeout(
-                    min(self._wake_at_s - self._read_clock(), MAX_READING_INTERVAL_S)
-                ):
-                    await self._deadline_moved.wait()
-            due_at_s, woken_at_s = max(self._wake_at_s, now_s), node_clock.read_time()
+            wake_at_s = min(self._get_next_deadline(), poll_at_s)
+            await self._timer.wait_until(wake_at_s)
+            due_at_s, woken_at_s = max(wake_at_s, now_s), node_clock.read_time()
             if woken_at_s > due_at_s + self._clock_error_s and not self._synchronizer.is_starting:
                 self._log.append(TimerDelayed(woken_at_s, due_at_s))
 
@@ -254,10 +242,6 @@ class RouterRuntime:
 
     def _get_next_deadline(self) -> float:
         return min(self._sequencer.get_next_deadline(), self._throttle.get_next_deadline())
-
-    def _reschedule_timers(self) -> None:
-        if self._get_next_deadline() < self._wake_at_s:
-            self._deadline_moved.set()
 
     def _poll_neighbours(self, now_s: float) -> float:
         """Return the time until the next poll."""
@@ -301,7 +285,7 @@ class RouterRuntime:
         for neighbour in synchronizer.list_awaited_neighbours():
             self.adjacencies[neighbour].request_synchronization()
         if synchronizer.is_synchronized:
-            self._is_synchronized.set()
+            self.is_synchronized.set()
 
     def _publish_changes(self, now_s: float, defers_shares: bool = True) -> None:
         """Pass the core's output on to the store, neighbours, data plane, watchers and timers."""
@@ -319,15 +303,11 @@ class RouterRuntime:
         if self._core.shares.policer_share is not self._policer_share:
             self._policer_share = self._core.shares.policer_share
             self.data_plane.set_policer_share(self._policer_share, now_s)
-        if output.envelopes:
-            causal_context = self.data_plane.get_causal_context()
-            for receiver, message in output.envelopes:
-                moves_capacity = not isinstance(message, SliceClaims)
-                if passed := self.data_plane.filter_share_message(message):
-                    self._send_share_message(receiver, passed, causal_context * moves_capacity)
+        for receiver, message in output.envelopes:
+            self._send_share_message(receiver, message)
         if output.status:
             self._push_status(output.status, now_s)
-        self._reschedule_timers()
+        self._timer.limit_deadline(self._get_next_deadline())
 
     def _push_status(self, status: RouterStatus, now_s: float) -> None:
         down_links = collect_down_links(status.advertisements)

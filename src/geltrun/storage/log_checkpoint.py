@@ -4,7 +4,9 @@ Routers log only changes, so deleting old segments would otherwise lose a drain 
 """
 
 import msgspec
+import numpy as np
 
+from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import (
     Event,
     GrantsChanged,
@@ -45,6 +47,15 @@ class LoggedState:
             self._events[type(event)] = event
         elif isinstance(event, RouterStarted):
             self.record_event(IntentChanged(event.time_s, (), (), ()))
+
+    def record_config(self, config: RouterConfig) -> None:
+        """A starting router logs no event for its deployments, nor for the links that are up."""
+        other_id = config.other.deployment_id if config.other else ""
+        self.record_event(MigrationStepApplied(0.0, config.deployment_id, other_id))
+        topology = config.network.topology
+        is_own = (topology.link_source == config.site) | (topology.link_target == config.site)
+        for link in np.flatnonzero(is_own).tolist():
+            self.record_event(LinkStatusChanged(0.0, link, is_up=True))
 
     def build_checkpoint(self, time_s: float) -> Checkpoint:
         return Checkpoint(time_s, tuple(self._events.values()))

@@ -176,11 +176,11 @@ class Forwarder:
         vector_clock[self._config.site] = self.generation
         return vector_clock
 
-    def merge_generations(self, site: IntArray, generation: IntArray) -> None:
-        """Merge entries of another router's vector clock. Those out of range are ignored."""
-        is_valid = (site < len(self._min_generation)) & (generation < MAX_GENERATION)
-        self._min_generation = self._min_generation.copy()
-        np.maximum.at(self._min_generation, site[is_valid], generation[is_valid])
+    def merge_vector_clock(self, generation: IntArray) -> None:
+        """Merge another router's ``generation[site]``. Entries out of range are ignored."""
+        generation = resize_with_zeros(generation, len(self._min_generation))
+        valid_generation = generation * (generation < MAX_GENERATION)
+        self._min_generation = np.maximum(self._min_generation, valid_generation)
 
     def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
         self._min_generation = np.maximum(self._min_generation, update.min_generation)

@@ -8,9 +8,9 @@ import numpy.ma
 import tornado.platform.asyncio
 
 import geltrun.cli.main
-import geltrun.lab.dataplane.emulated
+import geltrun.lab.dataplane.service
 import geltrun.lab.supervisor.processes
-import geltrun.router.service
+import geltrun.router.role
 
 # A collection in a child would otherwise write to every inherited object and copy its page.
 gc.freeze()

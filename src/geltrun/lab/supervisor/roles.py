@@ -3,10 +3,10 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
+from geltrun.lab.dataplane.causal_context import add_context_interceptor
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
 from geltrun.node.entry import NodeOptions, Serve
-from geltrun.router.role import load_router
 
 # Called in the node's process with its options and its controller_rogue faults.
 RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
@@ -15,18 +15,19 @@ RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
 def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ()) -> Serve:
     match options.node.role:
         case Role.ROUTER:
-            from geltrun.lab.dataplane.emulated import EmulatedDataPlane
+            from geltrun.lab.dataplane.service import EmulatedRouterService
+            from geltrun.router.role import load_router
 
-            return load_router(options, EmulatedDataPlane)
+            return load_router(options, EmulatedRouterService)
         case Role.CONTROLLER:
             from geltrun.controller.role import load_controller
 
             serve_controller = load_controller(options)
-            if not rogue_faults:
-                return serve_controller
-            from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
+            if rogue_faults:
+                from geltrun.lab.supervisor.rogue_periods import serve_rogue_periods
 
-            return partial(serve_rogue_periods, faults=rogue_faults)
+                serve_controller = partial(serve_rogue_periods, faults=rogue_faults)
+            return lambda context: serve_controller(add_context_interceptor(context))
         case Role.REPLAYER:
             from geltrun.lab.emulator.replayer import serve_replayer
             from geltrun.ops.formats.scenario import read_scenario

@@ -4,8 +4,7 @@ Every call raises ``grpc.aio.AioRpcError`` if it fails or times out, and ``Input
 response is malformed.
 """
 
-from collections.abc import AsyncGenerator, Iterable
-from typing import Any
+from collections.abc import AsyncGenerator
 
 import grpc
 
@@ -33,34 +32,15 @@ from geltrun.protocols.rpc.generated import (
 )
 from geltrun.protocols.rpc.telemetry_messages import decode_telemetry
 
-CONTEXT_METADATA_KEY = "geltrun-causal-context-bin"
-# gRPC refuses metadata above 8 KiB, so only the most recent tokens are sent.
-MAX_TOKEN_COUNT = 256
-
 
 class RouterClient:
-    """All clients of one controller share ``tokens``, initially empty.
-
-    It holds each router's latest causal context (see ``router.data_plane``), which travels in the
-    calls' metadata as a tracing context does.
-    """
-
-    def __init__(self, channel: grpc.aio.Channel, tokens: dict[int, bytes] | None = None) -> None:
+    def __init__(self, channel: grpc.aio.Channel) -> None:
         self._stub = control_pb2_grpc.RouterStub(channel)
-        self._tokens = {} if tokens is None else tokens
 
     async def send_request(self, request: RouterRequest, timeout_s: float) -> RouterReply:
         """Wait up to ``timeout_s`` for a connection and the reply."""
-        token = b"".join(list(self._tokens.values())[-MAX_TOKEN_COUNT:])
-        call = self._stub.SendRequest(
-            encode_request(request),
-            metadata=((CONTEXT_METADATA_KEY, token),),
-            timeout=timeout_s,
-            wait_for_ready=True,
-        )
-        reply, token = await call, get_causal_context(await call.trailing_metadata())
-        self._tokens.pop(request.headend, None)
-        self._tokens[request.headend] = token
+        message = encode_request(request)
+        reply = await self._stub.SendRequest(message, timeout=timeout_s, wait_for_ready=True)
         return decode_reply(reply)
 
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
@@ -105,7 +85,3 @@ async def fetch_controller_state(
     return ControllerState(
         response.is_frozen, response.software_version, response.deployment_id, response.is_standby
     )
-
-
-def get_causal_context(metadata: Iterable[Any] | None) -> bytes:
-    return b"".join(value for key, value in metadata or () if key == CONTEXT_METADATA_KEY)

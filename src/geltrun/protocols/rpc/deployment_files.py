@@ -41,8 +41,6 @@ class DeploymentFileService:
         arguments = self._context.node, message.deployment_id, message.name, message.content
         try:
             name = await asyncio.to_thread(self._catalog.store_file, *arguments)
-        except InputError as error:
-            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
         except OSError as error:
             await call.abort(grpc.StatusCode.INTERNAL, f"cannot store {message.name}: {error}")
         return operations_pb2.MissingFile(name=name)

@@ -4,11 +4,12 @@ import asyncio
 import itertools
 import logging
 from collections.abc import AsyncGenerator, AsyncIterator, Callable
-from contextlib import suppress
-from dataclasses import dataclass
-from functools import cached_property
+from contextlib import nullcontext, suppress
+from functools import cache, partial
+from typing import Any
 
 import grpc
+from google.protobuf.message import Message
 
 from geltrun.model.codec import encode_value
 from geltrun.model.deployment import Network
@@ -17,12 +18,7 @@ from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
 from geltrun.protocols.rpc.generated import shares_pb2, shares_pb2_grpc
 from geltrun.protocols.rpc.share_messages import decode_share_message
-from geltrun.protocols.rpc.streams import (
-    REOPEN_DELAY_S,
-    SENDER_METADATA_KEY,
-    authorize_sender,
-    consume_stream,
-)
+from geltrun.protocols.rpc.streams import REOPEN_DELAY_S, SENDER_METADATA_KEY, StreamReceiver
 from geltrun.protocols.rpc.unix_streams import run_unix_stream
 
 # A connection is closed after this long without a message, or without progress.
@@ -33,39 +29,47 @@ _METHOD_PATH = "/geltrun.v1.Shares/StreamLoans"
 logger = logging.getLogger(__name__)
 
 
-@dataclass
-class _Envelope:
-    message: ShareMessage
-    causal_context: bytes
-
-    @cached_property
-    def content(self) -> bytes:
-        """Serialized once, however many receivers it has."""
-        return shares_pb2.ShareEnvelope(
-            message=encode_value(self.message), causal_context=self.causal_context
-        ).SerializeToString()
-
-
-class ShareSender:
+class ShareTransport:
     """Keeps the newest unsent message of each type for each receiver, and connects on demand."""
 
-    def __init__(self, context: NodeContext) -> None:
+    envelope_type: type[Message] = shares_pb2.ShareEnvelope
+    receive_message: Callable[[ShareMessage], None]  # the caller sets it before it serves
+
+    def __init__(self, context: NodeContext, get_network: Callable[[], Network]) -> None:
         self._context = context
+        self._get_network = get_network
         self.tasks = asyncio.TaskGroup()  # the caller enters it
         self._mailboxes: dict[int, _Mailbox] = {}
-        self._last_envelope: _Envelope | None = None
+        self._last_message: ShareMessage | None = None
+        self.StreamLoans = _CreditingReceiver(
+            context,
+            self.envelope_type,
+            lambda: [
+                NodeId(Role.ROUTER, site) for site in range(get_network().topology.site_count)
+            ],
+            lambda sender: nullcontext(partial(self._handle_envelope, sender)),
+        )
 
-    def send_message(self, receiver: int, message: ShareMessage, causal_context: bytes) -> None:
+    def add_to_server(self, server: grpc.aio.Server) -> None:
+        shares_pb2_grpc.add_SharesServicer_to_server(self, server)
+
+    def send_message(self, receiver: int, message: ShareMessage) -> None:
         if receiver not in self._mailboxes:
             self._mailboxes[receiver] = _Mailbox()
             self.tasks.create_task(self._serve_mailbox(receiver))
-        envelope = self._last_envelope
-        if not (
-            envelope and envelope.message is message and envelope.causal_context == causal_context
-        ):
-            envelope = self._last_envelope = _Envelope(message, causal_context)
-        self._mailboxes[receiver].envelopes[type(message)] = envelope
+        if message is not self._last_message:  # It is encoded once for all of its receivers.
+            self._last_message = message
+            self._last_encoder = cache(partial(self._encode_envelope, message))
+        self._mailboxes[receiver].encoders[type(message)] = self._last_encoder
         self._mailboxes[receiver].has_messages.set()
+
+    def _encode_envelope(self, message: ShareMessage) -> bytes:
+        return shares_pb2.ShareEnvelope(message=encode_value(message)).SerializeToString()
+
+    def _handle_envelope(self, sender: int, envelope: Any) -> None:
+        network, site = self._get_network(), self._context.node.index
+        if sender < network.topology.site_count:
+            self.receive_message(decode_share_message(envelope.message, network, sender, site))
 
     async def _serve_mailbox(self, receiver: int) -> None:
         node = NodeId(Role.ROUTER, receiver)
@@ -105,7 +109,7 @@ class ShareSender:
 
 class _Mailbox:
     def __init__(self) -> None:
-        self.envelopes: dict[type, _Envelope] = {}
+        self.encoders: dict[type, Callable[[], bytes]] = {}  # by message type
         self.has_messages = asyncio.Event()
 
     async def generate_envelopes(self) -> AsyncGenerator[bytes]:
@@ -113,45 +117,22 @@ class _Mailbox:
             yield self.take_envelope()
 
     def take_envelope(self) -> bytes:
-        envelope = self.envelopes.pop(next(iter(self.envelopes)))
-        if not self.envelopes:
+        encode_envelope = self.encoders.pop(next(iter(self.encoders)))
+        if not self.encoders:
             self.has_messages.clear()
-        return envelope.content
+        return encode_envelope()
 
 
-class ShareService:
-    def __init__(
-        self,
-        context: NodeContext,
-        get_network: Callable[[], Network],
-        receive_message: Callable[[ShareMessage, bytes], None],
-    ) -> None:
-        self._context = context
-        self._get_network = get_network
-        self._receive_message = receive_message
+class _CreditingReceiver(StreamReceiver):
+    """Only gRPC needs credits. The buffer of a Unix socket bounds a sender's backlog."""
 
-    def add_to_server(self, server: grpc.aio.Server) -> None:
-        shares_pb2_grpc.add_SharesServicer_to_server(self, server)
-
-    async def StreamLoans(  # noqa: N802 (gRPC dictates the name)
-        self, envelopes: AsyncIterator[shares_pb2.ShareEnvelope], call: Call
-    ) -> None:
-        def handle_envelope(envelope: shares_pb2.ShareEnvelope) -> None:
-            network, site = self._get_network(), self._context.node.index
-            if sender.index < network.topology.site_count:
-                message = decode_share_message(envelope.message, network, sender.index, site)
-                self._receive_message(message, envelope.causal_context)
-
-        async def read_envelopes() -> AsyncIterator[shares_pb2.ShareEnvelope]:
+    async def __call__(self, messages: AsyncIterator[Message], call: Call) -> Any:
+        async def read_envelopes() -> AsyncIterator[Message]:
             counts = itertools.count(1)
-            async for envelope in envelopes:
+            async for envelope in messages:
                 yield envelope
                 del envelope  # It would otherwise stay in memory until the next one arrives.
                 if next(counts) % ENVELOPES_PER_CREDIT == 0:
                     await call.write(shares_pb2.ShareCredit())
 
-        site_count = self._get_network().topology.site_count
-        sender = await authorize_sender(
-            self._context, call, [NodeId(Role.ROUTER, site) for site in range(site_count)]
-        )
-        await consume_stream(read_envelopes(), sender, handle_envelope)
+        await super().__call__(read_envelopes(), call)

@@ -2,8 +2,9 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Collection, Iterator
+from contextlib import AbstractContextManager, aclosing, contextmanager, suppress
+from dataclasses import dataclass
 from typing import Any, TypeVar
 
 import grpc
@@ -88,28 +89,58 @@ class ForwardingClient:
             call.cancel()
 
 
-async def authorize_sender(context: NodeContext, call: Call, allowed: Collection[NodeId]) -> NodeId:
-    """Return the sender named in the metadata, if it is allowed and matches the caller."""
-    name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
-    if name not in map(str, allowed):
-        detail = f"sender {name[:40]!r} may not make this call on {context.node}"
-        await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
-    await context.authorize(call, [name])
-    return NodeId.from_name(name)
+@dataclass(frozen=True)
+class StreamReceiver:
+    """The server's end of one method's streams. Calling it serves one gRPC call.
 
+    ``open_handler`` takes the sender's index. Its context lasts as long as the stream, and gives
+    the function that handles each message.
+    """
 
-async def consume_stream(
-    messages: AsyncIterator[Value], sender: NodeId, handle_message: Callable[[Value], None]
-) -> forwarding_pb2.StreamSummary:
-    """Handle each message. One that raises ``InputError`` is counted; the first is logged."""
-    summary = forwarding_pb2.StreamSummary()
-    async for message in messages:
+    context: NodeContext
+    message_type: type[Message]
+    list_senders: Callable[[], Collection[NodeId]]
+    open_handler: Callable[[int], AbstractContextManager[Callable[[Any], None]]]
+
+    async def __call__(
+        self, messages: AsyncIterator[Message], call: Call
+    ) -> forwarding_pb2.StreamSummary:
+        summary = forwarding_pb2.StreamSummary()
+        with self.open_stream(await self.authorize_sender(call), summary) as receive_message:
+            async for message in messages:
+                receive_message(message)
+                del message  # It would otherwise stay in memory until the next one arrives.
+        return summary
+
+    async def authorize_sender(self, call: Call) -> NodeId:
+        """Return the sender named in the metadata, if it is allowed and matches the caller."""
+        name = str(dict(call.invocation_metadata() or ()).get(SENDER_METADATA_KEY))
         try:
-            handle_message(message)
+            sender = self.find_sender(name)
         except InputError as error:
-            if not summary.discarded_count:
-                logger.warning("discarded a message from %s: %s", sender, error)
-            summary.discarded_count += 1
-            summary.last_error = str(error)
-        del message  # It would otherwise stay in memory until the next one arrives.
-    return summary
+            await call.abort(grpc.StatusCode.PERMISSION_DENIED, str(error))
+        await self.context.authorize(call, [sender])
+        return sender
+
+    def find_sender(self, name: str) -> NodeId:
+        if name not in map(str, self.list_senders()):
+            raise InputError(f"sender {name[:40]!r} may not make this call on {self.context.node}")
+        return NodeId.from_name(name)
+
+    @contextmanager
+    def open_stream(
+        self, sender: NodeId, summary: forwarding_pb2.StreamSummary
+    ) -> Iterator[Callable[[Message], None]]:
+        """A message that raises ``InputError`` is counted in ``summary``; the first is logged."""
+
+        def receive_message(message: Message) -> None:
+            try:
+                handle_message(message)
+            except InputError as error:
+                if not summary.discarded_count:
+                    logger.warning("discarded a message from %s: %s", sender, error)
+                summary.discarded_count += 1
+                summary.last_error = str(error)
+
+        with self.open_handler(sender.index) as handle_message:
+            yield receive_message

@@ -11,10 +11,8 @@ import logging
 import os
 import socket
 import struct
-from collections.abc import AsyncGenerator, AsyncIterator, Callable
+from collections.abc import AsyncGenerator, AsyncIterator, Callable, Generator
 from contextlib import aclosing, asynccontextmanager, closing, suppress
-from dataclasses import dataclass
-from typing import NoReturn
 
 import grpc
 from google.protobuf.message import DecodeError, Message
@@ -23,17 +21,11 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.node import NodeId
 from geltrun.node.context import NodeContext
-from geltrun.protocols.rpc.generated import forwarding_pb2, shares_pb2
-from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient, Value, ValueSource
+from geltrun.protocols.rpc.generated import forwarding_pb2
+from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver, Value, ValueSource
 
 FRAME_LENGTH = struct.Struct("<I")
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
-MESSAGE_TYPES: dict[str, type[Message]] = {
-    "StreamFlows": forwarding_pb2.FlowUpdate,
-    "StreamLinkState": forwarding_pb2.LinkStateUpdate,
-    "StreamConditions": forwarding_pb2.SiteConditions,
-    "StreamLoans": shares_pb2.ShareEnvelope,
-}
 
 logger = logging.getLogger(__name__)
 
@@ -88,7 +80,7 @@ async def run_unix_stream(
         logger.debug("cannot open %s: %s", method_name, error)
         return
     try:
-        if _is_same_user(writer):
+        if _is_same_user(writer.transport):
             async with asyncio.TaskGroup() as tasks:
                 task = tasks.create_task(write_frames())
                 with suppress(OSError):
@@ -98,8 +90,8 @@ async def run_unix_stream(
         writer.transport.abort()
 
 
-def _is_same_user(writer: asyncio.StreamWriter) -> bool:
-    credentials = writer.get_extra_info("socket").getsockopt(
+def _is_same_user(transport: asyncio.BaseTransport) -> bool:
+    credentials = transport.get_extra_info("socket").getsockopt(
         socket.SOL_SOCKET, socket.SO_PEERCRED, PEER_CREDENTIALS.size
     )
     _, user_id, _ = PEER_CREDENTIALS.unpack(credentials)
@@ -108,72 +100,78 @@ def _is_same_user(writer: asyncio.StreamWriter) -> bool:
     return bool(user_id == os.geteuid())
 
 
-@dataclass(frozen=True, eq=False)
-class _UnixCall:
-    """The part of ``grpc.aio.ServicerContext`` that a handler uses."""
-
-    sender_name: str
-
-    def invocation_metadata(self) -> list[tuple[str, str]]:
-        return [(SENDER_METADATA_KEY, self.sender_name)]
-
-    def auth_context(self) -> dict[str, list[bytes]]:
-        """The peer's user owns the cluster key, so it may act as any node."""
-        return {"x509_common_name": [self.sender_name.encode()]}
-
-    async def write(self, _: Message) -> None:
-        """A sender needs no credits, because the socket's buffer bounds its backlog."""
-
-    async def abort(self, _: grpc.StatusCode, detail: str) -> NoReturn:
-        raise InputError(detail)
-
-
-@asynccontextmanager
-async def serve_unix_streams(address: str, *services: object) -> AsyncIterator[None]:
-    """Pass each stream to the one of the gRPC ``services`` that has its method."""
-    tasks: set[asyncio.Task[None]] = set()
-
-    def accept_stream(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-        if not _is_same_user(writer):
-            writer.close()
-            return
-        tasks.add(task := asyncio.create_task(_handle_stream(reader, services)))
-        task.add_done_callback(tasks.remove)
-        task.add_done_callback(lambda _: writer.close())
-
-    try:
-        with closing(await asyncio.start_unix_server(accept_stream, get_socket_path(address))):
-            yield
-    finally:
-        for task in tasks:
-            task.cancel()
-
-
 async def _write_frame(writer: asyncio.StreamWriter, content: bytes) -> None:
     writer.write(FRAME_LENGTH.pack(len(content)) + content)
     await writer.drain()
 
 
-async def _handle_stream(reader: asyncio.StreamReader, services: tuple[object, ...]) -> None:
-    async def read_messages() -> AsyncIterator[Message]:
-        while True:
-            yield MESSAGE_TYPES[method_name].FromString(await _read_frame(reader))
-
+@asynccontextmanager
+async def serve_unix_streams(address: str, *services: object) -> AsyncIterator[None]:
+    """Serve the methods of the gRPC ``services`` that are a ``StreamReceiver``."""
+    receivers = {
+        name: method
+        for service in services
+        for name, method in vars(service).items()
+        if isinstance(method, StreamReceiver)
+    }
+    transports: set[asyncio.BaseTransport] = set()
+    server = await asyncio.get_running_loop().create_unix_server(
+        lambda: _StreamProtocol(receivers, transports), get_socket_path(address)
+    )
     try:
-        method_name = (await _read_frame(reader)).decode()
-        if method_name not in MESSAGE_TYPES:
-            raise InputError(f"method {method_name[:40]!r} is not one of {list(MESSAGE_TYPES)}")
-        call = _UnixCall((await _read_frame(reader)).decode())
-        (service,) = (each for each in services if hasattr(each, method_name))
-        await getattr(service, method_name)(read_messages(), call)
-    except (asyncio.IncompleteReadError, ConnectionError) as error:
-        logger.debug("stream ended: %s", error)
-    except (InputError, DecodeError, UnicodeDecodeError) as error:
-        logger.warning("closed a stream: %.200s", error)
+        yield
+    finally:
+        server.close()
+        for transport in transports:
+            transport.close()
 
 
-async def _read_frame(reader: asyncio.StreamReader) -> bytes:
-    (length,) = FRAME_LENGTH.unpack(await reader.readexactly(FRAME_LENGTH.size))
-    if length > MAX_MESSAGE_BYTES:
-        raise InputError(f"a frame has {length} bytes; expected at most {MAX_MESSAGE_BYTES}")
-    return await reader.readexactly(length)
+class _StreamProtocol(asyncio.Protocol):
+    """Handles each message as it arrives. A task per stream would double the event loop's work."""
+
+    def __init__(
+        self, receivers: dict[str, StreamReceiver], transports: set[asyncio.BaseTransport]
+    ) -> None:
+        self._receivers = receivers
+        self._transports = transports
+        self._buffer = bytearray()
+        self._consumer = self._consume_frames()
+        next(self._consumer)
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = transport
+        self._transports.add(transport)
+        if not _is_same_user(transport):
+            transport.close()
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self._transports.remove(self._transport)
+        self._consumer.close()
+
+    def data_received(self, data: bytes) -> None:
+        self._buffer += data
+        try:
+            while end := self._find_frame_end():
+                self._consumer.send(bytes(self._buffer[FRAME_LENGTH.size : end]))
+                del self._buffer[:end]
+        except (InputError, DecodeError, UnicodeDecodeError) as error:
+            logger.warning("closed a stream: %.200s", error)
+            self._transport.close()
+
+    def _find_frame_end(self) -> int | None:
+        if len(self._buffer) < FRAME_LENGTH.size:
+            return None
+        (length,) = FRAME_LENGTH.unpack_from(self._buffer)
+        if length > MAX_MESSAGE_BYTES:
+            raise InputError(f"a frame has {length} bytes; expected at most {MAX_MESSAGE_BYTES}")
+        end = FRAME_LENGTH.size + length
+        return end if end <= len(self._buffer) else None
+
+    def _consume_frames(self) -> Generator[None, bytes]:
+        method_name = (yield).decode()
+        if not (receiver := self._receivers.get(method_name)):
+            raise InputError(f"method {method_name[:40]!r} is not one of {list(self._receivers)}")
+        sender = receiver.find_sender((yield).decode())
+        with receiver.open_stream(sender, forwarding_pb2.StreamSummary()) as receive_message:
+            while True:
+                receive_message(receiver.message_type.FromString((yield)))

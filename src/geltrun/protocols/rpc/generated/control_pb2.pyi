@@ -186,11 +186,11 @@ class IntentRecord(_message.Message):
     nonce: int
     step: int
     is_set: bool
-    selections: _containers.RepeatedCompositeFieldContainer[Selection]
+    selections: _containers.RepeatedCompositeFieldContainer[LoadedDeployments]
     share_mode: str
-    def __init__(self, kind: _Optional[str] = ..., target: _Optional[int] = ..., sequence: _Optional[int] = ..., nonce: _Optional[int] = ..., step: _Optional[int] = ..., is_set: bool = ..., selections: _Optional[_Iterable[_Union[Selection, _Mapping]]] = ..., share_mode: _Optional[str] = ...) -> None: ...
+    def __init__(self, kind: _Optional[str] = ..., target: _Optional[int] = ..., sequence: _Optional[int] = ..., nonce: _Optional[int] = ..., step: _Optional[int] = ..., is_set: bool = ..., selections: _Optional[_Iterable[_Union[LoadedDeployments, _Mapping]]] = ..., share_mode: _Optional[str] = ...) -> None: ...
 
-class Selection(_message.Message):
+class LoadedDeployments(_message.Message):
     __slots__ = ("active_id", "other_id", "is_prepared")
     ACTIVE_ID_FIELD_NUMBER: _ClassVar[int]
     OTHER_ID_FIELD_NUMBER: _ClassVar[int]

@@ -68,6 +68,14 @@ class SiteConditions(_message.Message):
     share_faults: _containers.RepeatedScalarFieldContainer[str]
     def __init__(self, effective_at_s: _Optional[float] = ..., offered_gbps: _Optional[bytes] = ..., down_links: _Optional[_Iterable[int]] = ..., site_count: _Optional[int] = ..., has_classes: bool = ..., reading_time_s: _Optional[bytes] = ..., reading_gbps: _Optional[bytes] = ..., share_faults: _Optional[_Iterable[str]] = ...) -> None: ...
 
+class EmulatedShareEnvelope(_message.Message):
+    __slots__ = ("message", "vector_clock")
+    MESSAGE_FIELD_NUMBER: _ClassVar[int]
+    VECTOR_CLOCK_FIELD_NUMBER: _ClassVar[int]
+    message: bytes
+    vector_clock: bytes
+    def __init__(self, message: _Optional[bytes] = ..., vector_clock: _Optional[bytes] = ...) -> None: ...
+
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")
     DISCARDED_COUNT_FIELD_NUMBER: _ClassVar[int]

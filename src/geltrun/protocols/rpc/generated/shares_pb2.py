@@ -24,7 +24,7 @@ _sym_db = _symbol_database.Default()
 
 
 
-DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n,geltrun/protocols/rpc/generated/shares.proto\x12\ngeltrun.v1\"8\n\rShareEnvelope\x12\x0f\n\x07message\x18\x01 \x01(\x0c\x12\x16\n\x0e\x63\x61usal_context\x18\x02 \x01(\x0c\"\r\n\x0bShareCredit2O\n\x06Shares\x12\x45\n\x0bStreamLoans\x12\x19.geltrun.v1.ShareEnvelope\x1a\x17.geltrun.v1.ShareCredit(\x01\x30\x01\x62\x06proto3')
+DESCRIPTOR = _descriptor_pool.Default().AddSerializedFile(b'\n,geltrun/protocols/rpc/generated/shares.proto\x12\ngeltrun.v1\"&\n\rShareEnvelope\x12\x0f\n\x07message\x18\x01 \x01(\x0cJ\x04\x08\x02\x10\x03\"\r\n\x0bShareCredit2O\n\x06Shares\x12\x45\n\x0bStreamLoans\x12\x19.geltrun.v1.ShareEnvelope\x1a\x17.geltrun.v1.ShareCredit(\x01\x30\x01\x62\x06proto3')
 
 _globals = globals()
 _builder.BuildMessageAndEnumDescriptors(DESCRIPTOR, _globals)
@@ -32,9 +32,9 @@ _builder.BuildTopDescriptorsAndMessages(DESCRIPTOR, 'geltrun.protocols.rpc.gener
 if not _descriptor._USE_C_DESCRIPTORS:
   DESCRIPTOR._loaded_options = None
   _globals['_SHAREENVELOPE']._serialized_start=60
-  _globals['_SHAREENVELOPE']._serialized_end=116
-  _globals['_SHARECREDIT']._serialized_start=118
-  _globals['_SHARECREDIT']._serialized_end=131
-  _globals['_SHARES']._serialized_start=133
-  _globals['_SHARES']._serialized_end=212
+  _globals['_SHAREENVELOPE']._serialized_end=98
+  _globals['_SHARECREDIT']._serialized_start=100
+  _globals['_SHARECREDIT']._serialized_end=113
+  _globals['_SHARES']._serialized_start=115
+  _globals['_SHARES']._serialized_end=194
 # @@protoc_insertion_point(module_scope)

@@ -1,0 +1,92 @@
+"""A router process in an emulated network.
+
+It adds three things to ``RouterService``: the streams of traffic, the scenario's share faults, and
+the causal context on each control message that lets one headend's traffic replace another's.
+"""
+
+import asyncio
+import math
+
+import numpy as np
+
+from geltrun.lab.dataplane.causal_context import (
+    CONTEXT_ENTRY,
+    CONTEXT_METADATA_KEY,
+    get_causal_context,
+)
+from geltrun.lab.dataplane.emulated import EmulatedDataPlane
+from geltrun.lab.emulator.share_faults import apply_share_faults
+from geltrun.model.codec import encode_value
+from geltrun.model.scenario import FaultKind
+from geltrun.model.shares import ShareMessage, SliceClaims
+from geltrun.node.context import Call, NodeContext
+from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
+from geltrun.protocols.rpc.packed_arrays import INT64, pack_array, unpack_array
+from geltrun.protocols.rpc.share_streams import ShareTransport
+from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.router.adjacency import Adjacency
+from geltrun.router.service import RouterService
+
+
+class EmulatedRouterService(RouterService):
+    _data_plane: EmulatedDataPlane
+
+    def __init__(self, context: NodeContext, locked_at_monotonic_s: float = math.inf) -> None:
+        super().__init__(context, locked_at_monotonic_s, EmulatedDataPlane)
+        self.StreamFlows = self._data_plane.flow_receiver
+        self.StreamConditions = self._data_plane.condition_receiver
+
+    async def SendRequest(  # noqa: N802 (gRPC dictates the name)
+        self, message: control_pb2.RouterRequest, call: Call
+    ) -> control_pb2.RouterReply:
+        await self._context.authorize(call, [self._controller])
+        forwarder, config = self._data_plane.forwarder, self._data_plane.config
+        content = get_causal_context(call.invocation_metadata())
+        entries = np.frombuffer(content, CONTEXT_ENTRY, len(content) // CONTEXT_ENTRY.itemsize)
+        vector_clock = np.zeros(config.network.topology.site_count, np.int64)
+        entries = entries[entries["site"] < len(vector_clock)]
+        vector_clock[entries["site"]] = entries["generation"]
+        # A rogue controller must not hide the flows of other slices.
+        forwarder.merge_vector_clock(
+            vector_clock * (config.network.site_slice == config.slice_index)
+        )
+        reply = await super().SendRequest(message, call)
+        entry = np.array((config.site, forwarder.generation), CONTEXT_ENTRY)
+        call.set_trailing_metadata(((CONTEXT_METADATA_KEY, entry.tobytes()),))
+        return reply
+
+    def _build_share_transport(self) -> ShareTransport:
+        return _EmulatedShareTransport(self._data_plane)
+
+    async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(adjacency.run_streams(client))
+            tasks.create_task(self._data_plane.stream_flows(adjacency.neighbour, client))
+
+
+class _EmulatedShareTransport(ShareTransport):
+    envelope_type = forwarding_pb2.EmulatedShareEnvelope
+
+    def __init__(self, data_plane: EmulatedDataPlane) -> None:
+        super().__init__(data_plane.context, lambda: data_plane.config.network)
+        self._data_plane = data_plane
+
+    def send_message(self, receiver: int, message: ShareMessage) -> None:
+        if FaultKind.SHARE_OUTAGE not in self._data_plane.conditions.share_faults:
+            super().send_message(receiver, message)
+
+    def _encode_envelope(self, message: ShareMessage) -> bytes:
+        if FaultKind.SHARE_ROGUE in self._data_plane.conditions.share_faults:
+            site, network = message.sender, self._get_network()
+            message = apply_share_faults(message, site, [FaultKind.SHARE_ROGUE], network) or message
+        envelope = forwarding_pb2.EmulatedShareEnvelope(message=encode_value(message))
+        if not isinstance(message, SliceClaims):  # Those move no capacity.
+            envelope.vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
+        return envelope.SerializeToString()
+
+    def _handle_envelope(self, sender: int, envelope: forwarding_pb2.EmulatedShareEnvelope) -> None:
+        if envelope.vector_clock:
+            vector_clock = unpack_array(envelope, "vector_clock", INT64)
+            self._data_plane.forwarder.merge_vector_clock(vector_clock)
+        if FaultKind.SHARE_OUTAGE not in self._data_plane.conditions.share_faults:
+            super()._handle_envelope(sender, envelope)
