@@ -6,8 +6,6 @@ from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
 
-import msgspec
-
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError, RunError
@@ -17,7 +15,7 @@ from geltrun.ops.inspection.recording import NO_RECORDS, Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.tables import format_view
 from geltrun.ops.inspection.times import TIME_FORMATS
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.run_directory import RunDirectory, format_json
 
 
 def add_source_arguments(parser: argparse.ArgumentParser) -> None:
@@ -119,7 +117,4 @@ def take_snapshot(
 
 
 def print_view(view: object, arguments: argparse.Namespace) -> None:
-    if arguments.json:
-        print(msgspec.json.format(msgspec.json.encode(view)).decode())
-    else:
-        print(format_view(view))
+    print(format_json(view).decode() if arguments.json else format_view(view))

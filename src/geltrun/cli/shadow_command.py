@@ -21,13 +21,13 @@ from geltrun.node.entry import run_until_terminated
 from geltrun.ops.formats.identifiers_csv import import_identifiers
 from geltrun.ops.formats.scenario import get_default_slice_count
 from geltrun.ops.formats.topology_import import import_topology
-from geltrun.shadow.cluster import create_cluster, run_cluster, write_source
+from geltrun.shadow.cluster import create_cluster, run_cluster
 from geltrun.shadow.prometheus.matrix import Measurement
 from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
-from geltrun.storage.files import hold_lock
+from geltrun.storage.files import hold_lock, replace_file
 from geltrun.storage.identifiers import write_identifiers
-from geltrun.storage.run_directory import RunDirectory, read_json
+from geltrun.storage.run_directory import RunDirectory, format_json, read_json
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
@@ -71,10 +71,10 @@ def run_command(arguments: argparse.Namespace) -> None:
         if is_resumed:
             _check_resumable(arguments, directory, topology)
             _check_resumed_source(directory, source)
-            write_source(directory, source)
         else:
             deployment = _load_deployment(arguments, topology, source)
-            write_source(directory, source)
+        replace_file(directory.traffic_source_path, format_json(source))
+        if not is_resumed:
             create_cluster(directory, deployment, settings)
         write_identifiers(directory, identifiers)
         print(

@@ -15,10 +15,11 @@ from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.web.export import build_export
 from geltrun.ops.web.follower import DirectoryFollower
-from geltrun.ops.web.page import check_page_path, render_page, write_page
+from geltrun.ops.web.page import check_page_path, render_page
 from geltrun.ops.web.reports import ComparedRun, has_same_topology, read_compared_run
 from geltrun.ops.web.server import PageServer
 from geltrun.ops.web.source import Query, RunSource
+from geltrun.storage.files import replace_file
 from geltrun.storage.run_directory import RunDirectory
 
 
@@ -50,7 +51,7 @@ def run_command(arguments: argparse.Namespace) -> None:
     else:
         check_page_path(arguments.output)
         export = build_export(RunSource(cluster, is_live=False, compared_runs=runs), query)
-        write_page(render_page(name, query, export), arguments.output)
+        replace_file(arguments.output, render_page(name, query, export))
         print(f"Wrote {arguments.output}.")
 
 

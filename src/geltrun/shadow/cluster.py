@@ -23,15 +23,15 @@ from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.shadow.archive import ArchiveRow, add_comparison
 from geltrun.shadow.comparison import compare_routings
-from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.shadow.report import PeriodFigures, summarize_rows
 from geltrun.shadow.roles import load_shadow_role
 from geltrun.storage.deployment import read_network, write_deployment
-from geltrun.storage.files import stage_files
+from geltrun.storage.files import replace_file, stage_files
 from geltrun.storage.run_directory import (
     RUN_SUPERVISOR_NAME,
     RunDirectory,
     RunManifest,
+    format_json,
     write_json,
 )
 
@@ -39,11 +39,6 @@ SUPERVISOR_NAME = f"{RUN_SUPERVISOR_NAME}-shadow"
 
 # Called with a cycle, and with a sample's figures or the reason why it does not count.
 OnSample = Callable[[int, PeriodFigures | str], None]
-
-
-def write_source(directory: RunDirectory, source: TrafficSource) -> None:
-    with stage_files(directory.root) as staging_directory:
-        write_json(source, RunDirectory(staging_directory).traffic_source_path)
 
 
 def create_cluster(
@@ -56,7 +51,8 @@ def create_cluster(
         write_slices(deployment.network, staged)
         write_cluster_key(staged.key_path)
         staged.write_faults(())
-    _write_manifest(directory, RunManifest(settings, 0, False, cluster_id=secrets.token_hex(8)))
+    manifest = RunManifest(settings, 0, False, cluster_id=secrets.token_hex(8))
+    replace_file(directory.manifest_path, format_json(manifest))
 
 
 async def run_cluster(
@@ -75,7 +71,7 @@ async def run_cluster(
         delay_s = MIN_CONNECT_TIME_S + router_load_s + 2 * settings.clock_error_s
         epoch_s = settings.epoch_s or time.time() + delay_s
         settings = replace(settings, epoch_s=epoch_s, gobgp_port=gobgp_port)
-        _write_manifest(directory, replace(manifest, settings=settings))
+        replace_file(directory.manifest_path, format_json(replace(manifest, settings=settings)))
 
     nodes = list_nodes(read_network(directory.deployment_directory))
     with reserve_loopback_ports(nodes) as inventory:
@@ -118,8 +114,3 @@ def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str
     except RunError as error:  # A full disk must not stop the nodes.
         return str(error)
     return summarize_rows([ArchiveRow(cycle, cycle, comparison)], cluster.manifest.settings)
-
-
-def _write_manifest(directory: RunDirectory, manifest: RunManifest) -> None:
-    with stage_files(directory.root) as staging_directory:
-        RunDirectory(staging_directory).write_manifest(manifest)

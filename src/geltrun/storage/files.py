@@ -59,6 +59,12 @@ def stage_files(directory: Path) -> Iterator[Path]:
             sync_path(parent)
 
 
+def replace_file(path: Path, content: bytes) -> None:
+    """The replacement is atomic, and durable on return."""
+    with stage_files(path.parent) as staging_directory:
+        (staging_directory / path.name).write_bytes(content)
+
+
 @contextmanager
 def hold_lock(path: Path) -> Iterator[None]:
     """Lock the file ``path`` during the block. Raise ``RunError`` if it is locked already."""

@@ -13,7 +13,7 @@ from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.errors import InputError
 from geltrun.model.segments import DERIVED_IDENTIFIERS, NO_LABEL, Identifiers
 from geltrun.model.topology import Topology
-from geltrun.storage.files import read_file, stage_files
+from geltrun.storage.files import read_file, replace_file
 from geltrun.storage.run_directory import RunDirectory
 
 
@@ -30,9 +30,8 @@ def write_identifiers(directory: RunDirectory, tables: IdentifierTables | None) 
     """With None, the nodes derive their identifiers."""
     if tables is None:
         directory.identifier_path.unlink(missing_ok=True)
-        return
-    with stage_files(directory.root) as staging_directory:
-        RunDirectory(staging_directory).identifier_path.write_bytes(encode_value(tables))
+    else:
+        replace_file(directory.identifier_path, encode_value(tables))
 
 
 def read_identifiers(

@@ -40,95 +40,55 @@ class RunManifest:
 
 
 @dataclass(frozen=True)
+class _Entry:
+    """An attribute of ``RunDirectory`` whose value is the path ``root / name``."""
+
+    name: str
+
+    def __get__(self, directory: "RunDirectory", _: type) -> Path:
+        return directory.root / self.name
+
+
+class _Result(_Entry):
+    """An entry that the next run in the same directory deletes."""
+
+
+@dataclass(frozen=True)
 class RunDirectory:
     root: Path
 
-    @property
-    def scenario_directory(self) -> Path:
-        return self.root / "scenario"
-
-    @property
-    def deployment_directory(self) -> Path:
-        return self.root / "deployment"
-
-    @property
-    def migration_directory(self) -> Path:
-        """Holds later deployments, and which of them each node runs."""
-        return self.root / "migration"
-
-    @property
-    def log_directory(self) -> Path:
-        return self.root / "logs"
+    scenario_directory = _Entry("scenario")
+    deployment_directory = _Entry("deployment")
+    certificate_directory = _Entry("certificates")
+    manifest_path = _Result("run.json")
+    inventory_path = _Result("inventory.json")
+    key_path = _Result("cluster.key")
+    identifier_path = _Result("identifiers.msgpack")
+    metrics_targets_path = _Result("prometheus-targets.json")
+    fault_list_path = _Result("faults.json")
+    process_list_path = _Result("processes.json")
+    resource_usage_path = _Result("resources.json")
+    log_directory = _Result("logs")
+    migration_directory = _Result("migration")  # later deployments, and which one each node runs
+    reference_directory = _Result("reference")
+    report_path = _Result("report.json")
+    slice_list_path = _Result("slices.csv")
+    trace_directory = _Result("trace")
+    node_directory = _Result("nodes")
+    # Only a shadow cluster has these.
+    traffic_source_path = _Entry("traffic-source.json")
+    comparison_path = _Entry("comparisons.sqlite")
+    shadow_report_path = _Entry("shadow-report.json")
 
     @property
     def reference(self) -> "RunDirectory":
         """The manifest and logs of the same run without its controller faults, if it was made."""
-        return RunDirectory(self.root / "reference")
+        return RunDirectory(self.reference_directory)
 
     @property
     def static_reference(self) -> "RunDirectory":
         """Likewise, of the same run with static shares."""
-        return RunDirectory(self.reference.root / "static")
-
-    @property
-    def manifest_path(self) -> Path:
-        return self.root / "run.json"
-
-    @property
-    def report_path(self) -> Path:
-        return self.root / "report.json"
-
-    @property
-    def slice_list_path(self) -> Path:
-        return self.root / "slices.csv"
-
-    @property
-    def trace_directory(self) -> Path:
-        return self.root / "trace"
-
-    @property
-    def inventory_path(self) -> Path:
-        return self.root / "inventory.json"
-
-    @property
-    def metrics_targets_path(self) -> Path:
-        return self.root / "prometheus-targets.json"
-
-    @property
-    def certificate_directory(self) -> Path:
-        return self.root / "certificates"
-
-    @property
-    def key_path(self) -> Path:
-        return self.root / "cluster.key"
-
-    @property
-    def fault_list_path(self) -> Path:
-        return self.root / "faults.json"
-
-    @property
-    def process_list_path(self) -> Path:
-        return self.root / "processes.json"
-
-    @property
-    def resource_usage_path(self) -> Path:
-        return self.root / "resources.json"
-
-    @property
-    def identifier_path(self) -> Path:
-        return self.root / "identifiers.msgpack"
-
-    @property
-    def traffic_source_path(self) -> Path:
-        return self.root / "traffic-source.json"
-
-    @property
-    def comparison_path(self) -> Path:
-        return self.root / "comparisons.sqlite"
-
-    @property
-    def shadow_report_path(self) -> Path:
-        return self.root / "shadow-report.json"
+        return RunDirectory(self.reference_directory / "static")
 
     @property
     def is_shadow(self) -> bool:
@@ -190,7 +150,7 @@ class RunDirectory:
                 f"{self.root} is the directory of a cluster, which may be running;"
                 " choose another --output"
             )
-        for path in self.root.glob(f"nodes/*/{NODE_LOCK_NAME}"):
+        for path in self.node_directory.glob(f"*/{NODE_LOCK_NAME}"):
             try:
                 with hold_lock(path):
                     pass
@@ -198,35 +158,16 @@ class RunDirectory:
                 raise InputError(f"{error}; choose another --output") from error
 
     def _list_result_paths(self) -> list[Path]:
-        return [
-            self.manifest_path,
-            self.inventory_path,
-            self.key_path,
-            self.identifier_path,
-            self.metrics_targets_path,
-            self.fault_list_path,
-            self.process_list_path,
-            self.resource_usage_path,
-            self.log_directory,
-            self.migration_directory,
-            self.reference.root,
-            self.report_path,
-            self.slice_list_path,
-            self.trace_directory,
-            self.root / "nodes",
-        ]
+        entries = vars(RunDirectory).values()
+        return [self.root / entry.name for entry in entries if isinstance(entry, _Result)]
 
 
 def check_outside_run(path: Path) -> None:
     """Raise ``InputError`` if ``path`` is the directory of a run or cluster, or one of its own."""
     for candidate in (path.absolute(), path.resolve()):
         for run in map(RunDirectory, [candidate, *candidate.parents]):
-            own_paths = [
-                run.scenario_directory,
-                run.deployment_directory,
-                run.certificate_directory,
-            ]
-            own_paths += run._list_result_paths()
+            own_paths = [run.scenario_directory, run.deployment_directory]
+            own_paths += [run.certificate_directory, *run._list_result_paths()]
             is_own = candidate == run.root or any(map(candidate.is_relative_to, own_paths))
             if is_own and run.manifest_path.exists():
                 raise InputError(
@@ -234,10 +175,14 @@ def check_outside_run(path: Path) -> None:
                 )
 
 
+def format_json(value: object) -> bytes:
+    return msgspec.json.format(msgspec.json.encode(value))
+
+
 def write_json(value: object, path: Path) -> None:
     """Replace ``path`` atomically, since other processes may be reading it."""
     temporary_path = path.with_name(f".{path.name}.tmp")
-    temporary_path.write_bytes(msgspec.json.format(msgspec.json.encode(value)))
+    temporary_path.write_bytes(format_json(value))
     temporary_path.replace(path)
 
 

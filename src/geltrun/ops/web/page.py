@@ -12,7 +12,6 @@ import msgspec
 from geltrun.model.errors import InputError
 from geltrun.ops.web.export import Export
 from geltrun.ops.web.source import Query
-from geltrun.storage.files import stage_files
 
 LIBRARY_NAMES = ("preact.umd.js", "hooks.umd.js", "htm.umd.js", "uPlot.iife.min.js", "leaflet.js")
 SCRIPT_NAMES = (
@@ -51,11 +50,6 @@ def check_page_path(path: Path) -> None:
                 raise InputError(
                     f"{path} exists and is not a geltrun page; choose another --output"
                 )
-
-
-def write_page(document: bytes, path: Path) -> None:
-    with stage_files(path.parent) as staging_directory:
-        (staging_directory / path.name).write_bytes(document)
 
 
 def _read_asset(name: str) -> str:
