@@ -1,19 +1,11 @@
 """``geltrun events``: what happened in a period."""
 
 import argparse
-from dataclasses import dataclass
 
 from geltrun.cli import inspection_options
 from geltrun.cli.parser import Options
 from geltrun.ops.inspection.recording import Recording
-from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
-
-
-@dataclass(frozen=True)
-class _Period:
-    since: str
-    until: str
-    events: list[TimelineEntry]
+from geltrun.ops.inspection.timeline import list_timeline
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -26,5 +18,5 @@ def run_command(arguments: argparse.Namespace) -> None:
     recording = Recording(inspection_options.read_cluster(arguments))
     period_s = inspection_options.choose_period(recording, arguments)
     since, until = map(recording.calendar.format_time, period_s)
-    view = _Period(since, until, list_timeline(recording, *period_s))
+    view = {"since": since, "until": until, "events": list_timeline(recording, *period_s)}
     inspection_options.print_view(view, arguments)

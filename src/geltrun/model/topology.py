@@ -152,6 +152,9 @@ class Topology:
     def get_link_sites(self, link: int) -> tuple[str, str]:
         return self.site_names[self.link_source[link]], self.site_names[self.link_target[link]]
 
+    def get_arc_sites(self, arc: int | np.intp) -> tuple[str, str]:
+        return self.site_names[self.arc_tail[arc]], self.site_names[self.arc_head[arc]]
+
     def describe_link(self, link: int) -> str:
         noun = "circuit" if link in (self.circuit_ids or {}) else "link"
         source_name, target_name = self.get_link_sites(link)
@@ -174,6 +177,19 @@ class Topology:
         if site_name not in self.site_names:
             raise InputError(f"site {site_name!r} is not in the topology")
         return self.site_names.index(site_name)
+
+    def find_site_links(self, site: int) -> list[int]:
+        return np.flatnonzero((self.link_source == site) | (self.link_target == site)).tolist()
+
+    def find_bundle_links(self, bundle: int) -> list[int]:
+        return np.flatnonzero(self.link_bundle == bundle).tolist()
+
+    def find_arc(self, source_name: str, target_name: str) -> int:
+        source, target = map(self.get_site_index, (source_name, target_name))
+        is_selected = (self.arc_tail == source) & (self.arc_head == target)
+        if not is_selected.any():
+            raise InputError(f"no link joins {source_name!r} and {target_name!r}")
+        return int(is_selected.argmax())
 
     def find_outgoing_arcs(self, site: int) -> IntArray:
         """Return the arcs from ``site`` to its neighbours, ascending."""

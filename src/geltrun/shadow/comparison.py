@@ -55,7 +55,7 @@ class Comparison:
 
 def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
     """Return the totals if the state of ``snapshot`` lasts for ``duration_s``."""
-    network, link_state = snapshot.cluster.network, snapshot.link_state
+    network, link_state = snapshot.network, snapshot.link_state
     unused_links = link_state.down_links | link_state.drained_links
     routing = _build_routing(network.topology, unused_links, link_state.drained_sites)
     shape = CLASS_COUNT if network.has_classes else 1, *routing.lowest_latency_ms.shape
@@ -71,7 +71,9 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
     def build_outcome(
         capacity_gbps: FloatArray, delivered_gbps: FloatArray, load_gbps: FloatArray
     ) -> Outcome:
-        peak = _find_peak(snapshot, compute_utilization(load_gbps, capacity_gbps))
+        utilization = compute_utilization(load_gbps, capacity_gbps)
+        link = network.topology.get_arc_sites(utilization.argmax())
+        peak = PeakLoad(float(utilization.max()), snapshot.time_s, link)
         is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
         return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)
 
@@ -82,9 +84,3 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
         build_outcome(snapshot.capacity_gbps, delivered_gbps, snapshot.slice_load_gbps.sum(axis=0)),
         build_outcome(routing.capacity_gbps, *routing.route_traffic(offered_gbps)),
     )
-
-
-def _find_peak(snapshot: Snapshot, utilization: FloatArray) -> PeakLoad:
-    topology, arc = snapshot.cluster.network.topology, utilization.argmax()
-    link = topology.site_names[topology.arc_tail[arc]], topology.site_names[topology.arc_head[arc]]
-    return PeakLoad(float(utilization[arc]), snapshot.time_s, link)

@@ -15,9 +15,6 @@ from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT, CLASS_NAMES, NO_CLASSES, ClassName
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import LEASE_CYCLES, Mode
-from geltrun.model.topology import Topology
-from geltrun.ops.inspection.equipment import get_router
-from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
 from geltrun.ops.inspection.status import ROUNDING_LOSS, ClassRow, describe_classes
 from geltrun.ops.inspection.transit import compute_dropped_rates
@@ -95,7 +92,7 @@ class DemandDetail:
 
 
 def describe_demand(snapshot: Snapshot, source: int, target: int) -> DemandDetail:
-    network, router = snapshot.cluster.network, get_router(snapshot, source)
+    network, router = snapshot.network, snapshot.get_router(source)
     paths = _list_paths(snapshot, source, target)
     offered_gbps = np.atleast_1d(router.offered_gbps[..., target])
     admitted_gbps = np.atleast_1d(router.admitted_gbps[..., target])
@@ -162,7 +159,7 @@ def _is_closed(router: RouterSnapshot, paths: list[PathRow]) -> bool:
 
 
 def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -> Cause:
-    arc = find_arc(snapshot.cluster.network.topology, *path.bottleneck)
+    arc = snapshot.topology.find_arc(*path.bottleneck)
     if path.capacity_gbps == 0:
         return Cause.LINK_DOWN
     if math.isnan(path.utilization):
@@ -182,11 +179,11 @@ def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -
 
 def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cause:
     """Return why the headend's allowance of ``arc`` is too small, although the share has room."""
-    (source, target), network = pair, snapshot.cluster.network
+    (source, target), network = pair, snapshot.network
     router, slice_index = snapshot.routers[source], int(network.site_slice[source])
     if router.lease_state is not ForwardingKind.PLAN:
         return Cause.SAFE_PLAN
-    lease_cycles = (router.safe_at_s - snapshot.time_s) / snapshot.cluster.manifest.settings.cycle_s
+    lease_cycles = (router.safe_at_s - snapshot.time_s) / snapshot.settings.cycle_s
     # A cycle counts as missed from its middle, because its rollout takes some time.
     if slice_index in snapshot.frozen_slices or lease_cycles < LEASE_CYCLES - 1.5:
         return Cause.OLD_PLAN
@@ -209,32 +206,28 @@ def _find_plan_cause(snapshot: Snapshot, pair: tuple[int, int], arc: int) -> Cau
 
 def _needs_more_segments(snapshot: Snapshot, pair: tuple[int, int], is_usable: BoolArray) -> bool:
     """Return whether the arcs of ``is_usable`` join ``pair``, but only beyond the segment depth."""
-    network = snapshot.cluster.network
+    topology = snapshot.topology
     drained_sites = list(snapshot.link_state.drained_sites - {pair[0]})
-    is_usable = is_usable & ~np.isin(network.topology.arc_tail, drained_sites)
-    return network.max_segment_depth < _count_hops(network.topology, *pair, is_usable) < math.inf
-
-
-def _count_hops(topology: Topology, source: int, target: int, is_usable: BoolArray) -> float:
-    is_reached, hop_count = np.arange(topology.site_count) == source, 0
-    while not is_reached[target]:
+    is_usable = is_usable & ~np.isin(topology.arc_tail, drained_sites)
+    is_reached, hop_count = np.arange(topology.site_count) == pair[0], 0
+    while not is_reached[pair[1]]:
         is_next = is_usable & is_reached[topology.arc_tail] & ~is_reached[topology.arc_head]
         if not is_next.any():
-            return math.inf
+            return False
         is_reached[topology.arc_head[is_next]] = True
         hop_count += 1
-    return hop_count
+    return hop_count > snapshot.network.max_segment_depth
 
 
 def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
     """Return the paths by class, and then in descending order of their splits."""
-    network, router = snapshot.cluster.network, snapshot.routers[source]
+    network, router = snapshot.network, snapshot.routers[source]
     topology, paths = network.topology, router.policies.paths
     budget_gbps = _compute_budget(snapshot, source)
     slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
     share_use = slice_load_gbps / np.where(budget_gbps > 0, budget_gbps, np.nan)
     headroom_gbps, split = _compute_headroom(snapshot, source), router.policies.compute_splits()
-    flow_gbps = router.policies.compute_path_flow(router.offered_gbps)
+    flow_gbps = router.path_flow_gbps
     order = np.lexsort((-split, paths.path_demand))
     latency_ms, rows = topology.compute_arc_latency(snapshot.link_state.down_links), []
     for path in order[router.policies.endpoint[paths.path_demand] == target]:
@@ -259,11 +252,10 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
 
 def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
     """Return the Gbps that the slice of ``source`` may use of each arc; NaN if it has no limit."""
-    cluster = snapshot.cluster
-    if cluster.manifest.settings.mode is not Mode.BUDGETED:
+    if snapshot.settings.mode is not Mode.BUDGETED:
         return np.full_like(snapshot.capacity_gbps, np.nan)
-    router, slice_index = snapshot.routers[source], cluster.network.site_slice[source]
-    share, policer_share = cluster.share[slice_index], snapshot.share[slice_index]
+    router, slice_index = snapshot.routers[source], snapshot.network.site_slice[source]
+    share, policer_share = snapshot.cluster.share[slice_index], snapshot.share[slice_index]
     if router.granted_share is not None:
         share = np.maximum(router.granted_share, MIN_SHARE_FRACTION * share)
     elif not snapshot.is_live:  # The logs hold only what each owner has granted.
@@ -274,9 +266,9 @@ def _compute_budget(snapshot: Snapshot, source: int) -> FloatArray:
 
 def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
     """Return the Gbps that ``source`` could add to each arc; negative where traffic is dropped."""
-    network, router = snapshot.cluster.network, snapshot.routers[source]
+    network, router = snapshot.network, snapshot.routers[source]
     link_headroom_gbps = snapshot.capacity_gbps - snapshot.load_gbps
-    if snapshot.cluster.manifest.settings.mode is not Mode.BUDGETED:
+    if snapshot.settings.mode is not Mode.BUDGETED:
         return link_headroom_gbps
     slice_load_gbps = snapshot.slice_load_gbps[network.site_slice[source]]
     budget_gbps = _compute_budget(snapshot, source)
@@ -291,7 +283,7 @@ def _compute_headroom(snapshot: Snapshot, source: int) -> FloatArray:
 
 def _bound_allowance(snapshot: Snapshot, source: int) -> FloatArray:
     """Return the slice's budget less the rate limits of its other routers, in Gbps per arc."""
-    network, budget_gbps = snapshot.cluster.network, _compute_budget(snapshot, source)
+    network, budget_gbps = snapshot.network, _compute_budget(snapshot, source)
     saturating_gbps = np.full(
         (CLASS_COUNT, network.topology.site_count), snapshot.capacity_gbps.sum()
     )

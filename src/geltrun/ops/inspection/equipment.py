@@ -1,14 +1,16 @@
-"""One router or one bundle of a snapshot. Field names are the keys of ``geltrun show --json``."""
+"""The views of ``geltrun show``. Field names are the keys of its JSON."""
 
+from collections.abc import Sequence
 from dataclasses import dataclass
 
 import numpy as np
 
 from geltrun.model.classes import ClassName
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import ForwardingKind
-from geltrun.ops.inspection.snapshot import RouterSnapshot, Snapshot
+from geltrun.ops.inspection.demand import DemandDetail, describe_demand
+from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.ops.inspection.status import (
     ArcRow,
     ClassRow,
@@ -68,16 +70,27 @@ class LinkDetail:
     largest_flows: list[FlowRow]
 
 
-def get_router(snapshot: Snapshot, site: int) -> RouterSnapshot:
-    node = NodeId(Role.ROUTER, site)
-    if node in snapshot.node_errors:
-        name = snapshot.cluster.network.topology.site_names[site]
-        raise RunError(f"{node} at {name!r} is unreachable: {snapshot.node_errors[node]}")
-    return snapshot.routers[site]
+View = RouterDetail | LinkDetail | DemandDetail
+
+
+def describe_subject(
+    snapshot: Snapshot, subject: str, site_names: Sequence[str], row_count: int
+) -> View:
+    match subject, list(map(snapshot.topology.get_site_index, site_names)):
+        case "router", [site]:
+            return describe_router(snapshot, site, row_count)
+        case "link", [_, _]:
+            return describe_link(snapshot, snapshot.topology.find_arc(*site_names), row_count)
+        case "demand", [source, target]:
+            return describe_demand(snapshot, source, target)
+    raise InputError(
+        f"show is {subject!r} with {len(site_names)} sites;"
+        " expected router with 1, or link or demand with 2"
+    )
 
 
 def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDetail:
-    network, router = snapshot.cluster.network, get_router(snapshot, site)
+    network, router = snapshot.network, snapshot.get_router(site)
     return RouterDetail(
         network.topology.site_names[site],
         str(NodeId(Role.ROUTER, site)),
@@ -98,8 +111,7 @@ def describe_router(snapshot: Snapshot, site: int, row_count: int) -> RouterDeta
 
 
 def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
-    links = np.flatnonzero(snapshot.cluster.network.topology.link_bundle == arc // 2)
-    members = describe_members(snapshot, links.tolist())
+    members = describe_members(snapshot, snapshot.topology.find_bundle_links(arc // 2))
     slices = [
         ShareRow(
             index,
@@ -117,14 +129,12 @@ def describe_link(snapshot: Snapshot, arc: int, row_count: int) -> LinkDetail:
 
 def _list_flows(snapshot: Snapshot, arc: int) -> list[FlowRow]:
     """Return what each demand sends towards ``arc``, largest first."""
-    names, rows = snapshot.cluster.network.topology.site_names, []
-    is_selected = np.zeros(len(snapshot.capacity_gbps))
-    is_selected[arc] = 1.0
+    names, rows = snapshot.topology.site_names, []
+    is_arc = (np.arange(snapshot.topology.arc_count) == arc).astype(float)
     for site, router in snapshot.routers.items():
         policies, paths = router.policies, router.policies.paths
         if arc in paths.arc:
-            path_flow_gbps = policies.compute_path_flow(router.offered_gbps)
-            flow_gbps = paths.sum_by_demand(path_flow_gbps * paths.sum_along_paths(is_selected))
+            flow_gbps = paths.sum_by_demand(router.path_flow_gbps * paths.sum_along_paths(is_arc))
             rows += [
                 FlowRow(
                     names[site],

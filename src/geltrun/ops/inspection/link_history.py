@@ -1,6 +1,7 @@
 """One direction of a bundle over time: each slice's share and load."""
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass, replace
 from functools import lru_cache
 
@@ -23,15 +24,20 @@ class LinkSample:
     load_gbps: list[float]  # [slice], before the policer
 
 
-def sample_link(snapshot: Snapshot, arc: int) -> LinkSample:
-    return LinkSample(
-        snapshot.calendar.format_time(snapshot.time_s),
-        snapshot.cluster.manifest.settings.to_cycles(snapshot.time_s),
-        float(snapshot.capacity_gbps[arc]),
-        float(snapshot.utilization[arc]),
-        snapshot.share[:, arc].tolist(),
-        snapshot.slice_load_gbps[:, arc].tolist(),
-    )
+def sample_link(snapshots: Iterable[Snapshot], arc: int) -> list[LinkSample]:
+    """A snapshot from before a migration added ``arc`` has no sample."""
+    return [
+        LinkSample(
+            snapshot.calendar.format_time(snapshot.time_s),
+            snapshot.settings.to_cycles(snapshot.time_s),
+            float(snapshot.capacity_gbps[arc]),
+            float(snapshot.utilization[arc]),
+            snapshot.share[:, arc].tolist(),
+            snapshot.slice_load_gbps[:, arc].tolist(),
+        )
+        for snapshot in snapshots
+        if arc < snapshot.topology.arc_count
+    ]
 
 
 def read_link_history(recording: Recording, arc: int, until_s: float) -> list[LinkSample]:
@@ -43,10 +49,9 @@ def read_link_history(recording: Recording, arc: int, until_s: float) -> list[Li
     samples_per_cycle = min(row_count, MAX_SAMPLES_PER_CYCLE)
     step_s = recording.settings.cycle_s / samples_per_cycle
     snapshots = _read_link_snapshots(recording, until_s, step_s)
-    samples = [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
     return [
         replace(sample, cycle=math.floor(sample.cycle * samples_per_cycle) / samples_per_cycle)
-        for sample in samples
+        for sample in sample_link(snapshots, arc)
     ]
 
 

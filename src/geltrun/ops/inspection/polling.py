@@ -21,8 +21,8 @@ from geltrun.model.shares import decode_granted_share
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
-from geltrun.storage.deployment import MANIFEST_NAME
 from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.selection import DeploymentCatalog
 
 # A first call takes four round trips with TLS, and all calls share this process's CPU time.
 BASE_TIMEOUT_S = 2.0
@@ -56,7 +56,7 @@ class Poller:
     def __init__(
         self, directory: RunDirectory, channels: dict[NodeId, grpc.aio.Channel], timeout_s: float
     ) -> None:
-        self._directory = directory
+        self._catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels = channels
         self._timeout_s = timeout_s
         self._read_cluster = cache(partial(Cluster.from_directory, directory))
@@ -88,11 +88,8 @@ class Poller:
 
     def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
         """Of the deployments whose topology fits most routers, return the one that most run."""
-        manifest_paths = sorted(self._directory.migration_directory.glob(f"[!.]*/{MANIFEST_NAME}"))
-        directories = [self._directory.deployment_directory]
-        directories += [path.parent for path in manifest_paths]
         return max(
-            map(self._read_cluster, directories),
+            map(self._read_cluster, self._catalog.list_directories()),
             key=lambda cluster: (
                 sum(_fits_network(state, cluster.network) for state in states),
                 sum(state.status.deployment_id == cluster.deployment_id for state in states),

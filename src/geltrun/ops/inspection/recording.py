@@ -112,7 +112,7 @@ class Recording:
         for site in range(self.history.network.topology.site_count):
             samples = self._sample_router(site, times_s)
             for snapshot, measured, sample in zip(snapshots, measurements, samples, strict=True):
-                is_present = site < snapshot.cluster.network.topology.site_count
+                is_present = site < snapshot.topology.site_count
                 if is_present and NodeId(Role.ROUTER, site) not in snapshot.node_errors:
                     router = self._build_router(site, sample, snapshot)
                     _add_router_load(snapshot, site, router, sample.share)
@@ -239,7 +239,7 @@ class Recording:
         yield from itertools.repeat(sample, len(times_s) - index)
 
     def _build_router(self, site: int, sample: _RouterSample, snapshot: Snapshot) -> RouterSnapshot:
-        topology, time_s = snapshot.cluster.network.topology, snapshot.time_s
+        topology, time_s = snapshot.topology, snapshot.time_s
         if sample.policies.paths.arc.max(initial=-1) >= topology.arc_count:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
@@ -267,7 +267,7 @@ class Recording:
         if self.scenario:
             offset_s = self.settings.get_offset(snapshot.cycle, snapshot.time_s)
             return self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
-        network = snapshot.cluster.network
+        network = snapshot.network
         replayer = NodeId(Role.REPLAYER, int(network.site_slice[site]))
         demands = self._read_demands(replayer, snapshot.time_s)
         if demands is None:
@@ -289,7 +289,7 @@ class Recording:
 def _add_router_load(
     snapshot: Snapshot, site: int, router: RouterSnapshot, share: FloatArray | None
 ) -> None:
-    network = snapshot.cluster.network
+    network = snapshot.network
     arcs = network.topology.find_outgoing_arcs(site)
     load_gbps = router.compute_arc_load(network.topology.arc_count)
     snapshot.slice_load_gbps[network.site_slice[site]] += load_gbps
@@ -300,11 +300,11 @@ def _add_router_load(
 def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChanged]) -> Snapshot:
     """Police the computed loads, and replace them where ``measured[site]`` exists."""
     load_gbps, drop_gbps = snapshot.slice_load_gbps, snapshot.policer_drop_gbps
-    if snapshot.cluster.manifest.settings.mode is Mode.BUDGETED:
+    if snapshot.settings.mode is Mode.BUDGETED:
         passed_gbps = police_load(load_gbps, snapshot.share, snapshot.capacity_gbps)
         drop_gbps[:] = (load_gbps - passed_gbps) * (snapshot.capacity_gbps > 0)
     for site, measurement in measured.items():
-        arcs = snapshot.cluster.network.topology.find_outgoing_arcs(site)
+        arcs = snapshot.topology.find_outgoing_arcs(site)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
     if not measured or NO_RECORDS in snapshot.node_errors.values():

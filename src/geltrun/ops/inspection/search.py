@@ -14,7 +14,6 @@ from typing import Literal
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
-from geltrun.model.topology import Topology
 
 MAX_QUERY_LENGTH = 200
 
@@ -25,14 +24,6 @@ class Match:
     sites: tuple[str, ...]  # the arguments of ``geltrun show SUBJECT``
     alias: str | None = None  # the name that matched, unless it is a site's
     slice: int | None = None
-
-
-def find_arc(topology: Topology, source_name: str, target_name: str) -> int:
-    source, target = map(topology.get_site_index, (source_name, target_name))
-    is_selected = (topology.arc_tail == source) & (topology.arc_head == target)
-    if not is_selected.any():
-        raise InputError(f"no link joins {source_name!r} and {target_name!r}")
-    return int(is_selected.argmax())
 
 
 def list_named_matches(network: Network) -> Iterator[Match]:
@@ -61,8 +52,7 @@ def find_matches(network: Network, query: str, row_count: int) -> list[Match]:
         raise InputError(f"query has {len(query)} characters; expected at most {MAX_QUERY_LENGTH}")
     named_matches, words = list(list_named_matches(network)), _split_words(query)
     sites = [match for match in named_matches if match.alias is None]
-    names, arc_tail = network.topology.site_names, network.topology.arc_tail
-    arcs = {(names[site], names[arc_tail[arc ^ 1]]) for arc, site in enumerate(arc_tail)}
+    arcs = set(map(network.topology.get_arc_sites, range(network.topology.arc_count)))
 
     def list_pairs() -> Iterator[tuple[str, ...]]:
         for index in range(len(words), 0, -1):

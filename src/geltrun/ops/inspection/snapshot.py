@@ -9,12 +9,14 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network
+from geltrun.model.errors import RunError
 from geltrun.model.link_state import LinkState
 from geltrun.model.messages import ControllerState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
-from geltrun.model.topology import compute_utilization
+from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.deployment import read_manifest, read_network, read_router_config
@@ -53,10 +55,8 @@ class Cluster:
 
     @cached_property
     def share(self) -> FloatArray:
-        """[slice, arc], as provisioned; from the configuration of each slice's first router."""
-        directory = self.deployment_directory
-        sites = np.unique(self.network.site_slice, return_index=True)[1]
-        return np.stack([read_router_config(directory, site).share for site in sites])
+        """[slice, arc], as provisioned."""
+        return read_router_config(self.deployment_directory, 0).slice_share
 
 
 @dataclass(frozen=True, eq=False)
@@ -85,10 +85,13 @@ class RouterSnapshot:
         admitted_gbps = np.minimum(policies.select_rates(self.offered_gbps), limit_gbps)
         return policies.scatter_rates(admitted_gbps, self.offered_gbps.shape)
 
+    @property
+    def path_flow_gbps(self) -> FloatArray:
+        return self.policies.compute_path_flow(self.offered_gbps)
+
     def compute_arc_load(self, arc_count: int) -> FloatArray:
         """Return the Gbps that this headend sends towards each arc."""
-        flow_gbps = self.policies.compute_path_flow(self.offered_gbps)
-        return self.policies.paths.compute_arc_load(flow_gbps, arc_count)
+        return self.policies.paths.compute_arc_load(self.path_flow_gbps, arc_count)
 
 
 # asyncio.run formats its result when it restores the SIGINT handler: seconds, with these arrays.
@@ -118,20 +121,38 @@ class Snapshot:
     read_estimate: Callable[[int], Demands | None] = lambda _: None
 
     @property
+    def network(self) -> Network:
+        return self.cluster.network
+
+    @property
+    def topology(self) -> Topology:
+        return self.cluster.network.topology
+
+    @property
+    def settings(self) -> ClusterSettings:
+        return self.cluster.manifest.settings
+
+    @property
     def cycle(self) -> int:
-        return self.cluster.manifest.settings.get_cycle(self.time_s)
+        return self.settings.get_cycle(self.time_s)
 
     @property
     def unreachable_sites(self) -> list[int]:
-        sites = range(self.cluster.network.topology.site_count)
+        sites = range(self.topology.site_count)
         return [site for site in sites if NodeId(Role.ROUTER, site) in self.node_errors]
+
+    def get_router(self, site: int) -> RouterSnapshot:
+        if (node := NodeId(Role.ROUTER, site)) in self.node_errors:
+            name = self.topology.site_names[site]
+            raise RunError(f"{node} at {name!r} is unreachable: {self.node_errors[node]}")
+        return self.routers[site]
 
     @cached_property
     def usable_capacity_gbps(self) -> FloatArray:
         """[arc], of the members that are neither down nor drained."""
         unused_links = self.link_state.down_links | self.link_state.drained_links
-        capacity_gbps = self.cluster.network.topology.compute_arc_capacity(unused_links)
-        drained_arcs = self.cluster.network.topology.link_arcs[list(self.link_state.drained_links)]
+        capacity_gbps = self.topology.compute_arc_capacity(unused_links)
+        drained_arcs = self.topology.link_arcs[list(self.link_state.drained_links)]
         usable_gbps = self.capacity_gbps.copy()
         usable_gbps[drained_arcs] = capacity_gbps[drained_arcs]
         return usable_gbps

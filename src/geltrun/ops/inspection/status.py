@@ -104,7 +104,7 @@ class ClusterStatus:
 
 
 def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
-    network = snapshot.cluster.network
+    network = snapshot.network
     names = network.topology.site_names
     router_names = {NodeId(Role.ROUTER, site): name for site, name in enumerate(names)}
     slices = [_describe_slice(snapshot, index) for index in range(network.slice_count)]
@@ -116,7 +116,7 @@ def describe_cluster(snapshot: Snapshot, row_count: int) -> ClusterStatus:
         origin="live" if snapshot.is_live else "logs",
         time=snapshot.calendar.format_time(snapshot.time_s),
         cycle=snapshot.cycle,
-        mode=snapshot.cluster.manifest.settings.mode,
+        mode=snapshot.settings.mode,
         share_modes=dict(Counter(router.share_mode.value for router in snapshot.routers.values())),
         deployments=dict(Counter(router.deployment_id for router in snapshot.routers.values())),
         software_versions=dict(Counter(snapshot.software_versions.values())) or None,
@@ -160,7 +160,7 @@ def describe_classes(
 
 
 def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow]:
-    topology = snapshot.cluster.network.topology
+    topology = snapshot.topology
     return [
         MemberRow(
             link,
@@ -175,7 +175,7 @@ def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow
 
 
 def _get_member_state(snapshot: Snapshot, link: int) -> MemberState:
-    if link in snapshot.cluster.network.topology.retired_links:
+    if link in snapshot.topology.retired_links:
         return "retired"
     if link in snapshot.link_state.down_links:
         return "down"
@@ -183,21 +183,15 @@ def _get_member_state(snapshot: Snapshot, link: int) -> MemberState:
 
 
 def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
-    topology = snapshot.cluster.network.topology
-    return ArcRow(
-        topology.site_names[topology.arc_tail[arc]],
-        topology.site_names[topology.arc_head[arc]],
-        float(snapshot.capacity_gbps[arc]),
-        float(snapshot.load_gbps[arc]),
-        float(snapshot.utilization[arc]),
-    )
+    columns = snapshot.capacity_gbps, snapshot.load_gbps, snapshot.utilization
+    return ArcRow(*snapshot.topology.get_arc_sites(arc), *(float(each[arc]) for each in columns))
 
 
 def list_limited_demands(
     snapshot: Snapshot, sources: Iterable[int], row_count: int
 ) -> list[DemandRow]:
     """Return the demands that lose most, at their headends and in transit, except self pairs."""
-    names, rows = snapshot.cluster.network.topology.site_names, []
+    names, rows = snapshot.topology.site_names, []
     for source in sources:
         router = snapshot.routers[source]
         offered_gbps, admitted_gbps = np.atleast_2d(router.offered_gbps, router.admitted_gbps)
@@ -236,8 +230,8 @@ def _compute_delivered_rate(snapshot: Snapshot) -> float | None:
 
 
 def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
-    settings = snapshot.cluster.manifest.settings
-    sites = snapshot.cluster.network.find_slice_sites(slice_index)
+    settings = snapshot.settings
+    sites = snapshot.network.find_slice_sites(slice_index)
     routers = [snapshot.routers[site] for site in sites if site in snapshot.routers]
     state_counts = Counter(router.lease_state.value for router in routers)
     state_counts += {"unreachable": len(sites) - len(routers)}

@@ -12,8 +12,9 @@ FRACTION_SUFFIXES = ("utilization", "share", "share_use", "split")
 
 
 def format_view(view: object) -> str:
+    """``view`` is a dataclass, or a dictionary of its fields."""
     scalars, sections = [], []
-    for name, value in vars(view).items():
+    for name, value in (view if isinstance(view, dict) else vars(view)).items():
         if isinstance(value, list) and value and dataclasses.is_dataclass(value[0]):
             sections.append(f"{_format_name(name).capitalize()}\n{_format_rows(value)}")
         elif value is not None:

@@ -18,14 +18,11 @@ CACHED_SNAPSHOT_COUNT = 3
 @lru_cache(CACHED_SNAPSHOT_COUNT)
 def compute_dropped_rates(snapshot: Snapshot) -> dict[int, FloatArray]:
     """Return, by headend, the part of its ``admitted_gbps`` that is lost in transit."""
-    network = snapshot.cluster.network
+    network = snapshot.network
     class_gbps = np.zeros((CLASS_COUNT, *snapshot.slice_load_gbps.shape))
     flows = {}
     for site, router in snapshot.routers.items():
-        paths, flow_gbps = (
-            router.policies.paths,
-            router.policies.compute_path_flow(router.offered_gbps),
-        )
+        paths, flow_gbps = router.policies.paths, router.path_flow_gbps
         hop_class = router.policies.policy_class[paths.path_demand[paths.hop_path]]
         hop_index = hop_class, network.site_slice[site], paths.arc
         np.add.at(class_gbps, hop_index, flow_gbps[paths.hop_path])

@@ -7,13 +7,7 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.faults import ROUTER_FAULTS
 from geltrun.ops.history.history import History
 from geltrun.ops.inspection.demand import DemandDetail, describe_demand
-from geltrun.ops.inspection.equipment import (
-    LinkDetail,
-    RouterDetail,
-    describe_link,
-    describe_router,
-)
-from geltrun.ops.inspection.search import find_arc
+from geltrun.ops.inspection.equipment import View, describe_subject
 from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.ops.inspection.status import ClusterStatus, describe_cluster
 from geltrun.ops.web.problems import Problem, list_problems
@@ -36,7 +30,7 @@ class Overview:
 class Detail:
     """What ``geltrun show`` prints: a view, or an error."""
 
-    view: RouterDetail | LinkDetail | DemandDetail | None = None
+    view: View | None = None
     error: str | None = None
 
 
@@ -47,7 +41,7 @@ class HistoryPoint:
 
 
 def build_overview(snapshot: Snapshot) -> Overview:
-    topology, routers = snapshot.cluster.network.topology, snapshot.routers
+    topology, routers = snapshot.topology, snapshot.routers
     status = describe_cluster(snapshot, ROW_COUNT)
     pairs = dict.fromkeys((row.source, row.target) for row in status.most_limited_demands)
     return Overview(
@@ -63,24 +57,13 @@ def build_overview(snapshot: Snapshot) -> Overview:
 
 
 def build_figures(snapshot: Snapshot, status: ClusterStatus) -> CycleFigures:
-    cycle = snapshot.cluster.manifest.settings.to_cycles(snapshot.time_s)
+    cycle = snapshot.settings.to_cycles(snapshot.time_s)
     return CycleFigures(cycle, status.offered_gbps, status.delivered_gbps, status.max_utilization)
 
 
 def build_detail(snapshot: Snapshot, subject: str, site_names: Sequence[str]) -> Detail:
-    topology = snapshot.cluster.network.topology
     try:
-        match subject, list(map(topology.get_site_index, site_names)):
-            case "router", [site]:
-                return Detail(describe_router(snapshot, site, ROW_COUNT))
-            case "link", [_, _]:
-                return Detail(describe_link(snapshot, find_arc(topology, *site_names), ROW_COUNT))
-            case "demand", [source, target]:
-                return Detail(describe_demand(snapshot, source, target))
-        raise InputError(
-            f"show is {subject!r} with {len(site_names)} sites;"
-            " expected router with 1, or link or demand with 2"
-        )
+        return Detail(describe_subject(snapshot, subject, site_names, ROW_COUNT))
     except (InputError, RunError) as error:
         return Detail(error=str(error))
 

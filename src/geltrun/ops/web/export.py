@@ -78,9 +78,8 @@ def _list_linked_selections(overview: Overview) -> Iterator[ShowArguments]:
 
 
 def _list_all_selections(snapshot: Snapshot) -> Iterator[ShowArguments]:
-    topology = snapshot.cluster.network.topology
-    names = topology.site_names
+    names = snapshot.topology.site_names
     yield from (("router", name) for name in names)
     for arc in np.argsort(-snapshot.utilization):
-        yield "link", names[topology.arc_tail[arc]], names[topology.arc_head[arc]]
+        yield "link", *snapshot.topology.get_arc_sites(arc)
     yield from (("demand", *pair) for pair in itertools.permutations(names, 2))

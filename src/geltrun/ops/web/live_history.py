@@ -47,7 +47,7 @@ class LiveHistory:
 
     def add_snapshot(self, snapshot: Snapshot, recording: Recording | None) -> Samples:
         snapshot = self._add_last_known_traffic(snapshot, recording)
-        settings, overview = snapshot.cluster.manifest.settings, build_overview(snapshot)
+        settings, overview = snapshot.settings, build_overview(snapshot)
         status, figures = overview.status, build_figures(snapshot, overview.status)
         slice_states = [
             find_worst_state(row.routers, count_missed_cycles(row, settings.cycle_s))

@@ -12,7 +12,7 @@ from geltrun.model.node import Role
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.ops.inspection.recording import NO_RECORDS
 from geltrun.ops.inspection.snapshot import Snapshot
-from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow, describe_arc
+from geltrun.ops.inspection.status import ROUNDING_LOSS, ClusterStatus, SliceRow
 
 OVERLOAD_UTILIZATION = 1.000001  # routers measure in single precision
 MAX_LOST_FRACTION = 0.05
@@ -44,7 +44,7 @@ def list_problems(snapshot: Snapshot, status: ClusterStatus) -> list[Problem]:
         return [Problem(Severity.CRITICAL, "all_routers_unreachable", error)]
     problems = [*_list_node_problems(snapshot, status)]
     for row in status.slices:
-        problems += _list_slice_problems(row, snapshot.cluster.manifest.settings.cycle_s)
+        problems += _list_slice_problems(row, snapshot.settings.cycle_s)
     problems += _list_link_problems(snapshot, status)
     problems += [
         Problem(Severity.INTENDED, "site_drained", "closed to transit traffic", sites=(name,))
@@ -65,7 +65,7 @@ def count_missed_cycles(row: SliceRow, cycle_s: float) -> int:
 
 
 def _list_node_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
-    names = snapshot.cluster.network.topology.site_names
+    names = snapshot.topology.site_names
     for node, error in sorted(snapshot.node_errors.items()):
         kind, detail = f"{node.role}_unreachable", f"{node}: {error}"
         sites = names[node.index : node.index + 1] or None  # a migration may add a site later
@@ -85,7 +85,7 @@ def _describe_lost_traffic(snapshot: Snapshot, site: int) -> str:
     if site not in snapshot.unreachable_gbps:
         return "its traffic is unknown, and not in the totals"
     text = f"its last known {format_number(snapshot.unreachable_gbps[site])} Gbps count as lost"
-    arcs = snapshot.cluster.network.topology.find_outgoing_arcs(site)
+    arcs = snapshot.topology.find_outgoing_arcs(site)
     return f"{text}, though it has live links" if snapshot.capacity_gbps[arcs].any() else text
 
 
@@ -126,12 +126,11 @@ def _list_slice_problems(row: SliceRow, cycle_s: float) -> Iterator[Problem]:
 
 
 def _list_link_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[Problem]:
+    topology = snapshot.topology
     arcs = np.flatnonzero(snapshot.utilization > OVERLOAD_UTILIZATION)
     for arc in arcs[np.argsort(-snapshot.utilization[arcs])]:
-        row = describe_arc(snapshot, arc)
-        detail = f"{row.utilization:.1%} of its capacity"
-        yield Problem(Severity.CRITICAL, "overload", detail, sites=(row.source, row.target))
-    topology = snapshot.cluster.network.topology
+        detail = f"{snapshot.utilization[arc]:.1%} of its capacity"
+        yield Problem(Severity.CRITICAL, "overload", detail, sites=topology.get_arc_sites(arc))
     link_bundle = topology.link_bundle
     member_count = Counter(np.delete(link_bundle, list(topology.retired_links)))
     up_count = member_count - Counter(link_bundle[row.link] for row in status.unusable_links or ())

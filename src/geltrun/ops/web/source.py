@@ -15,7 +15,6 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.ops.inspection.link_history import LinkSample, read_link_history, sample_link
 from geltrun.ops.inspection.recording import Recording
-from geltrun.ops.inspection.search import find_arc
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.ops.inspection.timeline import TimelineEntry, list_timeline
 from geltrun.ops.web import content, reports
@@ -154,10 +153,9 @@ class RunSource:
             raise InputError(f"the query has {len(query.site)} sites; expected the 2 of a link")
         samples = self.samples
         snapshot, _ = self.select_view(query, samples)
-        arc = find_arc(snapshot.cluster.network.topology, *query.site)
+        arc = snapshot.topology.find_arc(*query.site)
         if samples and snapshot.is_live:
-            snapshots = samples.link_snapshots
-            return [sample_link(each, arc) for each in snapshots if arc < len(each.capacity_gbps)]
+            return sample_link(samples.link_snapshots, arc)
         recording = self.get_recording()
         end_cycle = (snapshot.cycle // LINK_HISTORY_BLOCK_CYCLES + 2) * LINK_HISTORY_BLOCK_CYCLES
         last_cycle = min(end_cycle, recording.history.started_cycle_count) - 1
