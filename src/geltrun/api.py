@@ -30,14 +30,7 @@ from geltrun.te.offline.traffic_plan import (
     TrafficPlan,
     build_traffic_plan,
 )
-from geltrun.te.offline.what_if import (
-    FailureImpact,
-    FailureKind,
-    Upgrade,
-    list_failures,
-    rank_bundle_upgrades,
-    rank_failures,
-)
+from geltrun.te.offline.what_if import FailureImpact, FailureKind, Upgrade, WhatIfAnalysis
 
 __all__ = [
     "ClassSummary",
@@ -85,25 +78,20 @@ def build_demands(
 
 def find_links(topology: Topology, site: str, neighbour: str | None = None) -> list[int]:
     """Return the IDs of the links at ``site``, or only of those that join it to ``neighbour``."""
-    index = topology.get_site_index(site)
-    source, target = topology.link_source, topology.link_target
-    is_match = (source == index) | (target == index)
-    if neighbour is not None:
-        is_match &= np.where(source == index, target, source) == topology.get_site_index(neighbour)
-        if not is_match.any():
-            raise InputError(f"no link joins {site!r} and {neighbour!r}")
-    return [int(link) for link in np.flatnonzero(is_match)]
+    if neighbour is None:
+        return topology.find_site_links(topology.get_site_index(site))
+    return topology.find_bundle_links(topology.find_arc(site, neighbour) // 2)
 
 
-class Conditions(TypedDict, total=False):
-    """The what-if options that every planning function takes."""
+class WhatIfOptions(TypedDict, total=False):
+    """The options that every planning function takes."""
 
     down_links: Collection[int | str]  # link indexes or circuit IDs
     down_groups: Collection[str]  # shared-risk groups
     load: float  # multiplies the traffic; default 1
 
 
-class PlanOptions(Conditions, total=False):
+class PlanOptions(WhatIfOptions, total=False):
     max_utilization: float  # of every link; default 1
     deployment: Deployment | None  # route inside its slices' shares; default: one central solve
     share_mode: ShareMode  # of the deployment; default DYNAMIC
@@ -136,8 +124,8 @@ def sweep_failures(
     if unknown_kinds := set(kinds) - set(FailureKind):
         raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
     predictor, damaged = _build_predictor(topology, demands, options)
-    failures = list_failures(damaged, set(map(FailureKind, kinds)))
-    return rank_failures(predictor, damaged, failures, worker_count, show_progress)
+    analysis = WhatIfAnalysis(predictor, damaged, worker_count, show_progress)
+    return analysis.rank_failures(set(map(FailureKind, kinds)))
 
 
 def rank_upgrades(
@@ -156,28 +144,28 @@ def rank_upgrades(
     if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
         raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
     predictor, damaged = _build_predictor(topology, demands, options)
-    return rank_bundle_upgrades(predictor, damaged, added_gbps, worker_count, show_progress)
+    return WhatIfAnalysis(predictor, damaged, worker_count, show_progress).rank_upgrades(added_gbps)
 
 
 def find_lowest_peak_utilization(
-    topology: Topology, demands: Demands, **conditions: Unpack[Conditions]
+    topology: Topology, demands: Demands, **options: Unpack[WhatIfOptions]
 ) -> float:
     """Return the least peak utilization that carries all reachable traffic. It may exceed 1."""
-    return compute_least_peak_utilization(*_apply_conditions(topology, demands, conditions))
+    return compute_least_peak_utilization(*_apply_what_if(topology, demands, options))
 
 
-def _apply_conditions(
+def _apply_what_if(
     topology: Topology,
     demands: Demands,
-    conditions: Conditions,
-    known_names: Collection[str] = Conditions.__optional_keys__,
+    options: WhatIfOptions,
+    known_names: Collection[str] = WhatIfOptions.__optional_keys__,
 ) -> tuple[Topology, Demands]:
-    if unknown_names := set(conditions).difference(known_names):
+    if unknown_names := set(options).difference(known_names):
         raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
-    load = conditions.get("load", 1.0)
+    load = options.get("load", 1.0)
     check_load(load)
-    links = set(map(topology.get_link_index, conditions.get("down_links", ())))
-    links.update(*map(topology.get_group_links, conditions.get("down_groups", ())))
+    links = set(map(topology.get_link_index, options.get("down_links", ())))
+    links.update(*map(topology.get_group_links, options.get("down_groups", ())))
     demands = demands.select_pairs(find_routed_demands(demands))
     return topology.fail_links(links), demands.build_demands(load * demands.rate_gbps)
 
@@ -194,7 +182,7 @@ def _build_predictor(
             f"deployment {deployment.deployment_id} is for another topology; "
             "expected the same sites and bundles, in the same order"
         )
-    damaged, demands = _apply_conditions(topology, demands, options, PlanOptions.__optional_keys__)
+    damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
     share_mode = ShareMode(options.get("share_mode", ShareMode.DYNAMIC))
     return Predictor(
         demands, deployment, max_utilization, share_mode, options.get("latency_bound")

@@ -75,7 +75,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             int(alignment.link_index[topology.get_link_index(each)]) for each in down_links
         ]
         topology, demands = alignment.topology, alignment.renumber_traffic(demands)
-    conditions = api.Conditions(
+    what_if = api.WhatIfOptions(
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
     bound = (deployment and deployment.network.latency_bound) or bound
@@ -88,13 +88,13 @@ def run_command(arguments: argparse.Namespace) -> None:
         ),
         share_mode=arguments.shares,
     )
-    options: api.PlanOptions = {**baseline_options, **conditions}
+    options: api.PlanOptions = {**baseline_options, **what_if}
     plan = api.plan_traffic(topology, demands, **options)
     results: dict[str, Any] = {"baseline": None, "summary": plan.summary}
     if down_links or arguments.fail_group or arguments.load != 1:
         results["baseline"] = api.plan_traffic(topology, demands, **baseline_options).summary
     if arguments.lowest_peak:
-        peak_utilization = api.find_lowest_peak_utilization(topology, demands, **conditions)
+        peak_utilization = api.find_lowest_peak_utilization(topology, demands, **what_if)
         results["lowest_peak_utilization"] = peak_utilization
     execution = {"worker_count": arguments.workers, "show_progress": True}
     if arguments.sweep is not None:

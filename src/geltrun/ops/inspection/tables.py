@@ -16,9 +16,9 @@ def format_view(view: object) -> str:
     scalars, sections = [], []
     for name, value in (view if isinstance(view, dict) else vars(view)).items():
         if isinstance(value, list) and value and dataclasses.is_dataclass(value[0]):
-            sections.append(f"{_format_name(name).capitalize()}\n{_format_rows(value)}")
+            sections.append(f"{format_name(name).capitalize()}\n{_format_rows(value)}")
         elif value is not None:
-            scalars.append((_format_name(name), _format_value(name, value)))
+            scalars.append((format_name(name), _format_value(name, value)))
     if scalars:
         sections.insert(0, tabulate(scalars, tablefmt="plain", disable_numparse=True))
     return "\n\n".join(sections)
@@ -28,7 +28,7 @@ def _format_rows(rows: list[Any]) -> str:
     names = [name for name, value in vars(rows[0]).items() if value or name != "traffic_class"]
     return tabulate(
         [[_format_value(name, getattr(row, name)) for name in names] for row in rows],
-        [_format_name(name) for name in names],
+        [format_name(name) for name in names],
         disable_numparse=True,
         colalign=[
             "right" if any(isinstance(getattr(row, name), int | float) for row in rows) else "left"
@@ -37,7 +37,7 @@ def _format_rows(rows: list[Any]) -> str:
     )
 
 
-def _format_name(name: str) -> str:
+def format_name(name: str) -> str:
     return name.replace("_gbps", " Gbps").replace("_", " ")
 
 

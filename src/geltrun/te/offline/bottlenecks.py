@@ -9,7 +9,6 @@ from scipy.sparse.csgraph import connected_components, dijkstra
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.topology import Topology, compute_utilization
-from geltrun.model.traffic import Demands
 from geltrun.solver.paths import search_paths
 from geltrun.te.offline.prediction import NetworkRouting
 
@@ -17,17 +16,15 @@ FULL_UTILIZATION = 0.99  # of a slice's limit
 MIN_SHORTFALL_GBPS = 1e-6  # a smaller one is a rounding error
 
 
-def find_demands_over_cuts(
-    routing: NetworkRouting, demands: Demands, rate_gbps: FloatArray
-) -> BoolArray:
+def find_demands_over_cuts(routing: NetworkRouting, rate_gbps: FloatArray) -> BoolArray:
     """Return the demands that cross a cut with less capacity than their ``rate_gbps`` in total.
 
     No routing avoids a loss at such a cut, so the loss is not an error of the solver.
     """
-    topology, source, target = routing.topology, demands.source, demands.target
+    topology, source, target = routing.topology, routing.demands.source, routing.demands.target
     is_limited = rate_gbps - routing.carried_gbps > MIN_SHORTFALL_GBPS
     is_over_cut = np.zeros(len(source), bool)
-    for is_own, budget_gbps, is_full in _list_slice_loads(routing, demands):
+    for is_own, budget_gbps, is_full in _list_slice_loads(routing):
         ends = source[is_own & is_limited], target[is_own & is_limited]
         for is_inside in _list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
             is_crossing = is_own & is_inside[source] & ~is_inside[target]
@@ -37,14 +34,15 @@ def find_demands_over_cuts(
     return is_over_cut
 
 
-def list_series_bottlenecks(routing: NetworkRouting, demands: Demands) -> list[tuple[int, ...]]:
+def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:
     """Return the full bundles on each limited demand's path with the fewest, if it has several.
 
     The sets are ordered by the descending shortfall of their demands.
     """
-    topology, shortfall_gbps = routing.topology, demands.rate_gbps - routing.carried_gbps
+    topology, demands = routing.topology, routing.demands
+    shortfall_gbps = demands.rate_gbps - routing.carried_gbps
     total_gbps: dict[tuple[int, ...], float] = defaultdict(float)
-    for is_own, budget_gbps, is_full in _list_slice_loads(routing, demands):
+    for is_own, budget_gbps, is_full in _list_slice_loads(routing):
         limited = np.flatnonzero(is_own & (shortfall_gbps > MIN_SHORTFALL_GBPS))
         weight = np.where(budget_gbps > 0, is_full + 1 / topology.site_count, np.inf)
         ends = demands.source[limited], demands.target[limited]
@@ -56,12 +54,10 @@ def list_series_bottlenecks(routing: NetworkRouting, demands: Demands) -> list[t
     return sorted(total_gbps, key=lambda bundles: -total_gbps[bundles])
 
 
-def _list_slice_loads(
-    routing: NetworkRouting, demands: Demands
-) -> Iterator[tuple[BoolArray, FloatArray, BoolArray]]:
+def _list_slice_loads(routing: NetworkRouting) -> Iterator[tuple[BoolArray, FloatArray, BoolArray]]:
     """Yield each slice's mask of demands, its budget by arc, and its mask of full arcs."""
     for index, allocation in enumerate(routing.allocations):
-        is_own = allocation.finder.network.site_slice[demands.source] == index
+        is_own = allocation.finder.network.site_slice[routing.demands.source] == index
         flow_gbps = routing.flow_gbps * is_own[routing.paths.path_demand]
         load_gbps = routing.paths.compute_arc_load(flow_gbps, routing.topology.arc_count)
         utilization = compute_utilization(load_gbps, allocation.budget_gbps)

@@ -33,9 +33,10 @@ WARM_ROUND_COUNT = 24
 @dataclass(frozen=True, eq=False)
 class NetworkRouting:
     topology: Topology  # with the live capacity
+    demands: Demands
     paths: PathSet
     flow_gbps: FloatArray  # [path], positive and within capacity
-    allocations: tuple[Allocation, ...]  # [slice]
+    allocations: list[Allocation]  # [slice]
     share: FloatArray  # [slice, arc]
     prices: Prices | None  # of the dynamic shares
 
@@ -94,7 +95,7 @@ class Predictor:
         flow_gbps = np.empty(paths.path_count)
         order = np.argsort(demand_slice[paths.path_demand], kind="stable")
         flow_gbps[order] = np.concatenate(slice_flow_gbps)
-        return NetworkRouting(topology, paths, flow_gbps, tuple(allocations), share, prices)
+        return NetworkRouting(topology, self.demands, paths, flow_gbps, allocations, share, prices)
 
     def _build_network(self, topology: Topology) -> Network:
         if self.deployment is not None:

@@ -1,12 +1,12 @@
 """The result of planning one matrix, with sites by name."""
 
-from dataclasses import dataclass, field, replace
+from dataclasses import dataclass, field
 from functools import cached_property
 from itertools import pairwise
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.model.traffic import Demands
@@ -69,25 +69,18 @@ class TrafficPlan:
     summary: PlanSummary
     links: tuple[LinkLoad, ...]
     classes: dict[str, ClassSummary]  # by name, for each class that has traffic
-    _matrix: Demands = field(repr=False)
     _routing: NetworkRouting = field(repr=False)
 
     @cached_property
     def demands(self) -> tuple[DemandPlan, ...]:
         """Built on first use, which takes seconds for 250,000 demands."""
-        return _build_demand_plans(self._matrix, self._routing)
+        return _build_demand_plans(self._routing, np.arange(self._routing.paths.demand_count))
 
     def find_limited_demands(self, count: int) -> tuple[DemandPlan, ...]:
         """Return ``count`` demands: those that lose the most traffic, and then the largest."""
-        matrix, routing = self._matrix, self._routing
-        lost_gbps = matrix.rate_gbps - routing.paths.sum_by_demand(routing.flow_gbps)
-        rows = np.lexsort((-matrix.rate_gbps, -lost_gbps.round(6)))[:count]
-        _, path_indexes = select_rows(routing.paths.demand_offset, rows)
-        paths, flow_gbps = routing.paths.select_demands(rows), routing.flow_gbps[path_indexes]
-        return _build_demand_plans(
-            matrix.select_pairs(rows),
-            replace(routing, paths=paths, flow_gbps=flow_gbps),
-        )
+        rate_gbps = self._routing.demands.rate_gbps
+        order = np.lexsort((-rate_gbps, -(rate_gbps - self._routing.carried_gbps).round(6)))
+        return _build_demand_plans(self._routing, order[:count])
 
 
 def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topology) -> TrafficPlan:
@@ -127,7 +120,7 @@ def build_traffic_plan(predictor: Predictor, intact: Topology, topology: Topolog
         max_utilization=max((link.utilization for link in links), default=0.0),
         latency_stretch=total.latency_stretch,
     )
-    return TrafficPlan(summary, links, classes, demands, routing)
+    return TrafficPlan(summary, links, classes, routing)
 
 
 def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
@@ -135,15 +128,8 @@ def _build_link_loads(routing: NetworkRouting) -> tuple[LinkLoad, ...]:
     capacity_gbps = topology.compute_arc_capacity()
     load_gbps = routing.paths.compute_arc_load(routing.flow_gbps, topology.arc_count)
     utilization = compute_utilization(load_gbps, capacity_gbps)
-    names = np.array(topology.site_names, object)
-    columns = (
-        names[topology.arc_tail],
-        names[topology.arc_head],
-        capacity_gbps,
-        load_gbps,
-        utilization,
-    )
-    return tuple(map(LinkLoad, *(column.tolist() for column in columns)))
+    rows = np.column_stack([capacity_gbps, load_gbps, utilization]).tolist()
+    return tuple(LinkLoad(*topology.get_arc_sites(arc), *row) for arc, row in enumerate(rows))
 
 
 def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
@@ -152,17 +138,18 @@ def compute_lowest_latency(topology: Topology, demands: Demands) -> FloatArray:
     return compute_distances(topology, latency_ms, demands.source, demands.target)
 
 
-def _build_demand_plans(demands: Demands, routing: NetworkRouting) -> tuple[DemandPlan, ...]:
-    topology = routing.topology
-    paths, names = routing.paths, np.array(topology.site_names, object)
-    carried_gbps = paths.sum_by_demand(routing.flow_gbps)
+def _build_demand_plans(routing: NetworkRouting, rows: IntArray) -> tuple[DemandPlan, ...]:
+    topology, demands = routing.topology, routing.demands.select_pairs(rows)
+    paths, names = routing.paths.select_demands(rows), np.array(topology.site_names, object)
+    flow_gbps = routing.flow_gbps[select_rows(routing.paths.demand_offset, rows)[1]]
+    carried_gbps = routing.carried_gbps[rows]
     hop_names = names[topology.arc_head[paths.arc]].tolist()
     splits = tuple(
         PathSplit((source, *hop_names[start:end]), fraction, latency_ms)
         for source, (start, end), fraction, latency_ms in zip(
             names[demands.source[paths.path_demand]],
             pairwise(paths.path_offset.tolist()),
-            (routing.flow_gbps / carried_gbps[paths.path_demand]).tolist(),
+            (flow_gbps / carried_gbps[paths.path_demand]).tolist(),
             paths.sum_along_paths(topology.arc_latency_ms).tolist(),
             strict=True,
         )

@@ -1,6 +1,6 @@
 """Rank failures by their damage, and upgrades by their gain. Each case starts from one baseline."""
 
-from collections.abc import Callable, Collection, Sequence
+from collections.abc import Callable, Collection
 from dataclasses import dataclass
 from enum import StrEnum
 from functools import partial
@@ -66,114 +66,121 @@ class Upgrade:
 
 def list_failures(topology: Topology, kinds: Collection[FailureKind]) -> list[Failure]:
     """Return the failures of ``kinds`` that remove any capacity."""
-    names, source, target = topology.site_names, topology.link_source, topology.link_target
-    failures = [
-        Failure(
-            FailureKind.BUNDLE,
-            f"{names[tail]} - {names[head]}",
-            tuple(np.flatnonzero(topology.link_bundle == bundle).tolist()),
-        )
-        for bundle, (tail, head) in enumerate(topology.arc_tail.reshape(-1, 2))
-    ]
-    for site, name in enumerate(names):
-        links = np.flatnonzero((source == site) | (target == site))
-        failures.append(Failure(FailureKind.SITE, name, tuple(links.tolist())))
+    failures = []
+    for bundle in range(topology.arc_count // 2):
+        sites, links = topology.get_arc_sites(2 * bundle), topology.find_bundle_links(bundle)
+        failures.append(Failure(FailureKind.BUNDLE, " - ".join(sites), tuple(links)))
+    for site, name in enumerate(topology.site_names):
+        failures.append(Failure(FailureKind.SITE, name, tuple(topology.find_site_links(site))))
     failures += [Failure(FailureKind.GROUP, *group) for group in topology.group_links.items()]
-    is_live = topology.compute_link_capacity().any(axis=1) & (source != target)
+    is_loop = topology.link_source == topology.link_target
+    is_live = topology.compute_link_capacity().any(axis=1) & ~is_loop
     return [each for each in failures if each.kind in kinds and is_live[list(each.links)].any()]
 
 
-def rank_failures(
-    predictor: Predictor,
-    topology: Topology,
-    failures: Sequence[Failure],
-    worker_count: int,
-    show_progress: bool,
-) -> list[FailureImpact]:
-    """Return the impacts by descending loss, and then by descending total added delay."""
-    evaluate = partial(_evaluate_failure, predictor, predictor.predict_baseline(topology))
-    impacts = _evaluate_cases(predictor, evaluate, failures, worker_count, show_progress)
-    return sorted(
-        impacts, key=lambda each: (-each.lost_gbps, -each.displaced_gbps * each.added_latency_ms)
-    )
+class WhatIfAnalysis:
+    def __init__(
+        self, predictor: Predictor, topology: Topology, worker_count: int, show_progress: bool
+    ) -> None:
+        self._predictor = predictor
+        self._baseline = predictor.predict_baseline(topology)
+        self._worker_count = worker_count
+        self._show_progress = show_progress
 
-
-def rank_bundle_upgrades(
-    predictor: Predictor,
-    topology: Topology,
-    added_gbps: float | None,
-    worker_count: int,
-    show_progress: bool,
-) -> list[Upgrade]:
-    """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
-
-    The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
-    Bundles in series are also tried together, and returned if they gain more than separately.
-    """
-    baseline = predictor.predict_baseline(topology)
-    is_full = np.zeros(topology.arc_count, bool)
-    for each in baseline.allocations:
-        is_full |= compute_utilization(each.load_gbps, each.budget_gbps) > FULL_UTILIZATION
-    bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
-    evaluate = partial(_evaluate_upgrade, predictor, baseline, added_gbps)
-    series = list_series_bottlenecks(baseline, predictor.demands)[: len(bundles)]
-    cases = [*((bundle,) for bundle in bundles), *series]
-    results = _evaluate_cases(predictor, evaluate, cases, worker_count, show_progress)
-    upgrades = dict(zip(cases, results, strict=True))
-    for case in series:
-        separate_gbps = sum(
-            upgrades[bundle,].gained_gbps for bundle in case if (bundle,) in upgrades
+    def rank_failures(self, kinds: Collection[FailureKind]) -> list[FailureImpact]:
+        """Return the impacts by descending loss, and then by descending total added delay."""
+        failures = list_failures(self._baseline.topology, kinds)
+        impacts = self._evaluate_cases(self._evaluate_failure, failures)
+        return sorted(
+            impacts,
+            key=lambda each: (-each.lost_gbps, -each.displaced_gbps * each.added_latency_ms),
         )
-        if not _drop_solver_noise(upgrades[case].gained_gbps - separate_gbps, baseline):
-            del upgrades[case]
-    return sorted(
-        (each for each in upgrades.values() if each.gained_gbps > 0),
-        key=lambda each: -each.gained_gbps / each.added_gbps,
-    )
 
+    def rank_upgrades(self, added_gbps: float | None) -> list[Upgrade]:
+        """Try one more circuit on each full bundle. Return those that gain, by gain per added Gbps.
 
-def _evaluate_cases(
-    predictor: Predictor,
-    evaluate: Callable[[Case], Result],
-    cases: Sequence[Case],
-    worker_count: int,
-    show_progress: bool,
-) -> list[Result]:
-    useful_count = 1 + len(cases) * len(predictor.demands.source) // MIN_WORK_PER_WORKER
-    with start_workers(min(worker_count, useful_count), show_progress, CASES_PER_TASK) as workers:
-        results = workers.map_tasks(evaluate, cases)
-        return list(workers.track_progress(results, "Solving cases", len(cases)))
+        The circuit has ``added_gbps``, or for None the capacity of the bundle's largest member.
+        Bundles in series are also tried together, and returned if they gain more than separately.
+        """
+        baseline = self._baseline
+        is_full = np.zeros(baseline.topology.arc_count, bool)
+        for each in baseline.allocations:
+            is_full |= compute_utilization(each.load_gbps, each.budget_gbps) > FULL_UTILIZATION
+        bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
+        series = list_series_bottlenecks(baseline)[: len(bundles)]
+        cases = [*((bundle,) for bundle in bundles), *series]
+        results = self._evaluate_cases(partial(self._evaluate_upgrade, added_gbps), cases)
+        upgrades = dict(zip(cases, results, strict=True))
+        for case in series:
+            separate_gbps = sum(
+                upgrades[bundle,].gained_gbps for bundle in case if (bundle,) in upgrades
+            )
+            if not _drop_solver_noise(upgrades[case].gained_gbps - separate_gbps, baseline):
+                del upgrades[case]
+        return sorted(
+            (each for each in upgrades.values() if each.gained_gbps > 0),
+            key=lambda each: -each.gained_gbps / each.added_gbps,
+        )
 
+    def _evaluate_cases(
+        self, evaluate: Callable[[Case], Result], cases: list[Case]
+    ) -> list[Result]:
+        work = len(cases) * len(self._baseline.demands.source)
+        worker_count = min(self._worker_count, 1 + work // MIN_WORK_PER_WORKER)
+        with start_workers(worker_count, self._show_progress, CASES_PER_TASK) as workers:
+            results = workers.map_tasks(evaluate, cases)
+            return list(workers.track_progress(results, "Solving cases", len(cases)))
 
-def _evaluate_failure(
-    predictor: Predictor, baseline: NetworkRouting, failure: Failure
-) -> FailureImpact:
-    topology, damaged = baseline.topology, baseline.topology.fail_links(failure.links)
-    routing = predictor.predict_routing(damaged, baseline)
-    old_ms, new_ms = (
-        compute_lowest_latency(each, predictor.demands) for each in (topology, damaged)
-    )
-    is_reachable = np.isfinite(new_ms)
-    unreachable_gbps = float(baseline.carried_gbps[~is_reachable].sum())
+    def _evaluate_failure(self, failure: Failure) -> FailureImpact:
+        baseline = self._baseline
+        topology, damaged = baseline.topology, baseline.topology.fail_links(failure.links)
+        routing = self._predictor.predict_routing(damaged, baseline)
+        old_ms, new_ms = (
+            compute_lowest_latency(each, baseline.demands) for each in (topology, damaged)
+        )
+        is_reachable = np.isfinite(new_ms)
+        unreachable_gbps = float(baseline.carried_gbps[~is_reachable].sum())
 
-    remaining = compute_utilization(damaged.compute_arc_capacity(), topology.compute_arc_capacity())
-    path_gbps = baseline.flow_gbps * (1 - baseline.paths.compute_path_minimum(remaining))
-    displaced_gbps = baseline.paths.sum_by_demand(path_gbps) * is_reachable
-    weight = displaced_gbps * (routing.carried_gbps > 0)
-    return FailureImpact(
-        failure.kind,
-        failure.name,
-        failure.links,
-        unreachable_gbps + _compute_congestion_loss(predictor, baseline, routing, is_reachable),
-        unreachable_gbps,
-        float(displaced_gbps.sum()),
-        float(weight @ (routing.latency_ms - baseline.latency_ms) / (weight.sum() + EPSILON_GBPS)),
-        float((new_ms[is_reachable] - old_ms[is_reachable]).max(initial=0)),
-    )
+        remaining = compute_utilization(
+            damaged.compute_arc_capacity(), topology.compute_arc_capacity()
+        )
+        path_gbps = baseline.flow_gbps * (1 - baseline.paths.compute_path_minimum(remaining))
+        displaced_gbps = baseline.paths.sum_by_demand(path_gbps) * is_reachable
+        weight = displaced_gbps * (routing.carried_gbps > 0)
+        return FailureImpact(
+            failure.kind,
+            failure.name,
+            failure.links,
+            unreachable_gbps + _compute_congestion_loss(baseline, routing, is_reachable),
+            unreachable_gbps,
+            float(displaced_gbps.sum()),
+            float(
+                weight @ (routing.latency_ms - baseline.latency_ms) / (weight.sum() + EPSILON_GBPS)
+            ),
+            float((new_ms[is_reachable] - old_ms[is_reachable]).max(initial=0)),
+        )
+
+    def _evaluate_upgrade(self, added_gbps: float | None, bundles: tuple[int, ...]) -> Upgrade:
+        baseline, topology = self._baseline, self._baseline.topology
+        capacity_gbps = topology.compute_link_capacity()
+        total_gbps = 0.0
+        for bundle in bundles:
+            link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
+            circuit_gbps = added_gbps or float(capacity_gbps[link].max())
+            capacity_gbps[link] += circuit_gbps
+            total_gbps += circuit_gbps
+        routing = self._predictor.predict_routing(
+            topology.replace_capacity(capacity_gbps), baseline
+        )
+        ends = tuple(topology.get_arc_sites(2 * bundle) for bundle in bundles)
+        gained_gbps = _drop_solver_noise(
+            routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline
+        )
+        return Upgrade(*ends[0], total_gbps, gained_gbps, ends[1:])
 
 
 def _compute_congestion_loss(
-    predictor: Predictor, baseline: NetworkRouting, routing: NetworkRouting, is_reachable: BoolArray
+    baseline: NetworkRouting, routing: NetworkRouting, is_reachable: BoolArray
 ) -> float:
     """A loss within the solver's tolerance counts only for demands over an overloaded cut."""
     previous_gbps = baseline.carried_gbps * is_reachable
@@ -183,29 +190,8 @@ def _compute_congestion_loss(
         return total_gbps
     if total_gbps <= MIN_SHORTFALL_GBPS:
         return 0.0
-    is_over_cut = find_demands_over_cuts(routing, predictor.demands, previous_gbps)
+    is_over_cut = find_demands_over_cuts(routing, previous_gbps)
     return float(np.clip(lost_gbps[is_over_cut].sum(), 0.0, total_gbps))
-
-
-def _evaluate_upgrade(
-    predictor: Predictor,
-    baseline: NetworkRouting,
-    added_gbps: float | None,
-    bundles: tuple[int, ...],
-) -> Upgrade:
-    topology = baseline.topology
-    capacity_gbps = topology.compute_link_capacity()
-    total_gbps = 0.0
-    for bundle in bundles:
-        link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
-        circuit_gbps = added_gbps or float(capacity_gbps[link].max())
-        capacity_gbps[link] += circuit_gbps
-        total_gbps += circuit_gbps
-    routing = predictor.predict_routing(topology.replace_capacity(capacity_gbps), baseline)
-    names, bundle_sites = topology.site_names, topology.arc_tail.reshape(-1, 2)
-    ends = tuple((names[tail], names[head]) for tail, head in bundle_sites[list(bundles)])
-    gained_gbps = _drop_solver_noise(routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline)
-    return Upgrade(*ends[0], total_gbps, gained_gbps, ends[1:])
 
 
 def _drop_solver_noise(difference_gbps: float, baseline: NetworkRouting) -> float:
