@@ -106,7 +106,7 @@ def test_commands_accept_mapped_columns_statuses_and_circuit_ids(write_file, cap
         ("from,to,capacity_gbps\nA,B,10 GB/s", {}, "'10 GB/s'"),
     ],
 )
-def test_doubtful_inventories_are_refused(import_links, text, options, expected):
+def test_ambiguous_inventories_are_refused(import_links, text, options, expected):
     with pytest.raises(api.InputError, match=re.escape(expected)):
         import_links(text, **options)
 

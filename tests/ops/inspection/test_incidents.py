@@ -15,7 +15,7 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.inspection.link_history import read_link_history
 from geltrun.ops.inspection.recording import Recording
-from geltrun.ops.inspection.search import find_arc, find_matches
+from geltrun.ops.inspection.search import find_matches
 from geltrun.ops.inspection.snapshot import Cluster
 from tests.bottleneck_network import write_bottleneck_scenario
 from tests.commands import read_view, run_command
@@ -203,7 +203,7 @@ def test_the_report_of_a_period_leaves_the_files_alone(incident, capsys):
 
 def test_a_link_has_its_shares_and_loads_over_time(incident):
     recording = Recording(Cluster.from_directory(incident))
-    samples = read_link_history(recording, find_arc(TOPOLOGY, "s2", "s3"), 290)
+    samples = read_link_history(recording, TOPOLOGY.find_arc("s2", "s3"), 290)
     assert [each.cycle for each in samples] == [0, 1, 2]
     assert [(each.share, each.load_gbps, each.capacity_gbps) for each in samples] == [
         ([0.5, 0.5], [20, 20], 100),
