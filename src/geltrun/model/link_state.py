@@ -7,7 +7,7 @@ duplication of messages. An origin that has never had anything to report has no 
 
 import math
 from collections.abc import Hashable, Iterable
-from dataclasses import astuple, dataclass
+from dataclasses import dataclass
 
 from geltrun.model.intent import Intent, IntentRecord
 from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement, LoanRevocation
@@ -31,16 +31,17 @@ class LinkStateDatabase:
         self.intent_records: tuple[IntentRecord, ...] = ()  # those of the advertisements, by key
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
+        self._down_links: dict[int, list[int]] = {}  # by origin
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
-        self.link_state = self._compute_link_state()
+        self._update_link_state(self.advertisements.values())
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> list[Advertisement]:
         """Return the advertisements that were new. Invalid ones are ignored."""
         merged = []
         for advertisement in advertisements:
-            if self._is_newer(advertisement):
+            if self.is_newer(advertisement):
                 self.advertisements[advertisement.key] = advertisement
                 merged.append(advertisement)
                 if isinstance(advertisement, Generation):
@@ -50,7 +51,7 @@ class LinkStateDatabase:
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
             self.intent = Intent.from_records(self.intent_records)
         if merged:
-            self.link_state = self._compute_link_state()
+            self._update_link_state(merged)
         return merged
 
     @property
@@ -62,9 +63,9 @@ class LinkStateDatabase:
         entry = self.advertisements.get(origin)
         return entry if isinstance(entry, LinkAdvertisement) else LinkAdvertisement(origin, 0, ())
 
-    def _is_newer(self, advertisement: Advertisement) -> bool:
+    def is_newer(self, advertisement: Advertisement) -> bool:
         current = self.advertisements.get(advertisement.key)
-        if advertisement == current:
+        if advertisement is current or advertisement == current:
             return False
         if isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
@@ -81,17 +82,21 @@ class LinkStateDatabase:
                 0 <= advertisement.origin < self.topology.site_count
                 and 0 <= advertisement.sequence <= MAX_SEQUENCE
             )
-        return is_valid and (current is None or astuple(advertisement) > astuple(current))
+        return is_valid and (
+            current is None or [*vars(advertisement).values()] > [*vars(current).values()]
+        )
 
-    def _compute_link_state(self) -> LinkState:
-        topology = self.topology
-        down_links: set[int] = set()
-        drained_links = {link for link in self.intent.drained_links if link < topology.link_count}
-        drained_sites = {site for site in self.intent.drained_sites if site < topology.site_count}
-        for entry in self.advertisements.values():
+    def _update_link_state(self, changed_entries: Iterable[Advertisement]) -> None:
+        topology, intent = self.topology, self.intent
+        for entry in changed_entries:
             if isinstance(entry, LinkAdvertisement):
-                down_links.update(select_own_links(topology, entry.origin, entry.down_links))
-        return LinkState(frozenset(down_links), frozenset(drained_links), frozenset(drained_sites))
+                origin = entry.origin
+                self._down_links[origin] = select_own_links(topology, origin, entry.down_links)
+        self.link_state = LinkState(
+            frozenset[int]().union(*self._down_links.values()),
+            frozenset(link for link in intent.drained_links if link < topology.link_count),
+            frozenset(site for site in intent.drained_sites if site < topology.site_count),
+        )
 
 
 def select_own_links(topology: Topology, site: int, links: Iterable[int]) -> list[int]:

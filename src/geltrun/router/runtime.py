@@ -93,7 +93,7 @@ class RouterRuntime:
         self._signalless_links: frozenset[int] = frozenset()
         self._status = self._core.get_status()
         self._status_changed = asyncio.Event()
-        self._throttle = AdvertisementThrottle(self.topology)
+        self._throttle = AdvertisementThrottle(self._synchronizer.database)
         self._epoch_s = settings.epoch_s
         self._polled_at_s = time.monotonic()
         self._timer = DeadlineTimer()
@@ -158,8 +158,7 @@ class RouterRuntime:
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
         if update.advertisements:
-            known = self._synchronizer.database.advertisements.values()
-            self._throttle.add_advertisements(update.advertisements, known)
+            self._throttle.add_advertisements(update.advertisements)
             self._merge_due_advertisements(now_s)
         self._publish_changes(now_s)
 
@@ -228,7 +227,6 @@ class RouterRuntime:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
         self.data_plane.set_config(self._core.forwarding_config, now_s)
         self._policer_share: FloatArray | None = None
-        self._throttle.topology = self.topology
         self.adjacencies = {
             neighbour: self.adjacencies.get(neighbour)
             or Adjacency(neighbour, self._synchronizer, self._receive_response)

@@ -5,10 +5,11 @@ a partition originates hundreds of advertisements. See journal/failure-detection
 """
 
 import math
-from collections.abc import Collection, Iterable
+from collections.abc import Iterable
 
 import numpy as np
 
+from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Advertisement, LinkAdvertisement
 from geltrun.model.topology import Topology
 
@@ -18,36 +19,37 @@ MERGE_INTERVAL_S = 0.2
 
 
 class AdvertisementThrottle:
-    def __init__(self, topology: Topology) -> None:
-        self.topology = topology
-        self._pending: set[Advertisement] = set()
+    def __init__(self, database: LinkStateDatabase) -> None:
+        self._database = database
+        self._pending: dict[Advertisement, None] = {}  # in order of arrival
         self._next_token_at_s = -math.inf
         self._is_urgent = False
 
-    def add_advertisements(
-        self, received: Iterable[Advertisement], database: Collection[Advertisement]
-    ) -> None:
-        if unknown := set(received).difference(self._pending, database):
-            self._pending |= unknown
-            down_links = collect_down_links(database)
-            self._is_urgent |= any(
-                find_partial_failures(self.topology, each.down_links) - down_links
-                for each in unknown
-                if isinstance(each, LinkAdvertisement)
-            )
+    def add_advertisements(self, received: Iterable[Advertisement]) -> None:
+        database = self._database
+        for each in filter(database.is_newer, received):
+            if isinstance(each, LinkAdvertisement) and each not in self._pending:
+                down_links = database.link_state.down_links
+                self._is_urgent |= not (
+                    down_links.issuperset(each.down_links)
+                    or down_links >= find_partial_failures(database.topology, each.down_links)
+                )
+            self._pending[each] = None
 
     def get_next_deadline(self) -> float:
+        if self._is_urgent:
+            return -math.inf
         return self._next_token_at_s if self._pending else math.inf
 
-    def take_batch(self, now_s: float) -> set[Advertisement]:
+    def take_batch(self, now_s: float) -> list[Advertisement]:
         """Return the advertisements to merge now, if any."""
         # The minimum bounds the token deficit from urgent merges or from a backward clock step.
         self._next_token_at_s = min(self._next_token_at_s, now_s + MERGE_INTERVAL_S)
-        if now_s < self.get_next_deadline() and not self._is_urgent:
-            return set()
+        if now_s < self.get_next_deadline():
+            return []
         full_bucket_s = now_s - (MERGE_BURST_COUNT - 1) * MERGE_INTERVAL_S
         self._next_token_at_s = max(self._next_token_at_s, full_bucket_s) + MERGE_INTERVAL_S
-        batch, self._pending, self._is_urgent = self._pending, set(), False
+        batch, self._pending, self._is_urgent = list(self._pending), {}, False
         return batch
 
 

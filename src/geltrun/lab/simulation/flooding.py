@@ -14,6 +14,7 @@ from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S as PAUSE_DETECTION_DELAY_S
 from geltrun.router.synchronization import Synchronizer
+from geltrun.router.throttle import AdvertisementThrottle
 
 DETECTION_DELAY_S = 0.03  # three missed BFD packets at 10 ms
 HOP_PROCESSING_S = 0.001
@@ -36,7 +37,8 @@ class LinkStateSpeaker(Protocol):
 
     def set_down_links(self, own_down_links: list[int]) -> None: ...
 
-    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None: ...
+    def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
+        """The request of an LSDB synchronization is not throttled."""
 
     def receive_response(
         self, neighbour: int, response: LinkStateUpdate, sent_at_s: float
@@ -158,14 +160,19 @@ class LinkLayer:
             self.speakers[site].set_down_links(down_links)
 
     def _send_update(
-        self, sender: int, receiver: int, advertisements: list[Advertisement] | None = None
+        self,
+        sender: int,
+        receiver: int,
+        advertisements: list[Advertisement] | None = None,
+        is_throttled: bool = True,
     ) -> None:
-        def deliver_update() -> None:
-            self.speakers[receiver].receive_update(sender, update)
-
-        speaker = self.speakers[sender]
-        update = speaker.synchronizer.build_update(receiver, speaker.read_clock(), advertisements)
-        self._transmit_message(sender, receiver, deliver_update)
+        if (sender, receiver) in self._adjacencies:
+            speaker, receive_update = self.speakers[sender], self.speakers[receiver].receive_update
+            update = speaker.synchronizer.build_update(
+                receiver, speaker.read_clock(), advertisements
+            )
+            deliver_update = partial(receive_update, sender, update, is_throttled)
+            self._transmit_message(sender, receiver, deliver_update)
 
     def _start_synchronization(self, site: int, neighbour: int) -> None:
         def deliver_request() -> None:
@@ -183,7 +190,7 @@ class LinkLayer:
         adjacency, sent_at_s = self._adjacencies.get((site, neighbour)), self._scheduler.now_s
         if adjacency and self._open_synchronizations.get((site, neighbour)) is not adjacency:
             self._open_synchronizations[site, neighbour] = adjacency
-            self._send_update(site, neighbour)
+            self._send_update(site, neighbour, is_throttled=False)
             self._transmit_message(site, neighbour, deliver_request)
 
     def _transmit_message(self, sender: int, receiver: int, deliver_message: Action) -> None:
@@ -203,6 +210,7 @@ class TransitSpeaker:
     ) -> None:
         self.synchronizer = synchronizer
         self._site = site
+        self._throttle = AdvertisementThrottle(synchronizer.database)
         self._timer_s = math.inf
         self._paused_steps: list[Step] | None = None
         self._link_layer = link_layer
@@ -226,28 +234,47 @@ class TransitSpeaker:
         self.run_step(lambda _: self.synchronizer.set_failed_links(own_down_links))
         self._request_updates()
 
-    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
-        self.run_step(partial(self.synchronizer.record_update, neighbour, update))
-        known = self.synchronizer.database.advertisements
-        has_news = any(known.get(each.key) is not each for each in update.advertisements)
-        if has_news or update.needs_confirmation:  # Most flooded updates are duplicates.
-            self._merge_update(update)
+    def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
+        def apply_update(now_s: float) -> None:
+            may_send = update.needs_confirmation or not is_throttled
+            may_send |= update.is_clock_provisional or self.synchronizer.clocks.is_provisional
+            self.synchronizer.record_update(neighbour, update, now_s)
+            if not is_throttled:
+                self.synchronizer.merge_advertisements(update.advertisements)
+            self._throttle.add_advertisements(update.advertisements)
+            merge_at_s = self._throttle.get_next_deadline()
+            if merge_at_s <= now_s or may_send:
+                self._send_updates()
+            else:  # Most flooded updates are duplicates.
+                self._set_timer(merge_at_s)
+
+        self.run_step(apply_update)
 
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
-        record_response = partial(self.synchronizer.record_response, neighbour, response)
-        self.run_step(lambda now_s: record_response(now_s - sent_at_s, now_s))
-        self._merge_update(response)
+        def apply_response(now_s: float) -> None:
+            self.synchronizer.record_response(neighbour, response, now_s - sent_at_s, now_s)
+            self.synchronizer.merge_advertisements(response.advertisements)
+            self._send_updates()
 
-    def _merge_update(self, update: LinkStateUpdate) -> None:
-        self.run_step(lambda _: self.synchronizer.merge_advertisements(update.advertisements))
-        self._request_updates()
+        self.run_step(apply_response)
 
     def _request_updates(self) -> None:
         self.run_step(lambda _: self._send_updates())
 
     def _send_updates(self) -> None:
+        self.synchronizer.merge_advertisements(self._throttle.take_batch(self._scheduler.now_s))
         self.synchronizer.advance(self._scheduler.now_s)
         self._link_layer.send_updates(self._site, self)
-        if (deadline_s := self.synchronizer.get_next_deadline()) not in (self._timer_s, math.inf):
+        self._set_timer(
+            min(self.synchronizer.get_next_deadline(), self._throttle.get_next_deadline())
+        )
+
+    def _set_timer(self, deadline_s: float) -> None:
+        def fire_timer(now_s: float) -> None:
+            if self._timer_s == deadline_s:
+                self._timer_s = math.inf
+                self._send_updates()
+
+        if deadline_s < self._timer_s:
             self._timer_s = deadline_s
-            self._scheduler.call_at(deadline_s, self._request_updates)
+            self._scheduler.call_at(deadline_s, partial(self.run_step, fire_timer))

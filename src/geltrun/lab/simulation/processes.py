@@ -36,6 +36,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
+from geltrun.router.throttle import AdvertisementThrottle
 
 # A deadline that is still due after a step is retried this much later, so that time advances.
 _TIMER_RESOLUTION_S = 1e-6
@@ -172,6 +173,7 @@ class RouterProcess(Process):
             machine.marker,
         )
         self.synchronizer = self.core.synchronizer
+        self._throttle = AdvertisementThrottle(self.synchronizer.database)
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         has_share_agent = cluster.share_network is not None
@@ -197,10 +199,12 @@ class RouterProcess(Process):
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.run_step(partial(self.core.set_down_links, own_down_links))
 
-    def receive_update(self, neighbour: int, update: LinkStateUpdate) -> None:
+    def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         def apply_update(now_s: float) -> None:
             self.synchronizer.record_update(neighbour, update, now_s)
-            if update.advertisements:
+            if is_throttled:
+                self._throttle.add_advertisements(update.advertisements)
+            else:
                 self.core.receive_advertisements(update.advertisements, now_s)
 
         self.run_step(apply_update)
@@ -230,6 +234,8 @@ class RouterProcess(Process):
         # A simulated router does not poll its clock, so it counts as running unless paused.
         now_s = self.sequencer.observe_clock(self.cluster.scheduler.now_s - self._total_pause_s)
         step(now_s)
+        if batch := self._throttle.take_batch(now_s):
+            self.core.receive_advertisements(batch, now_s)
         output = self.sequencer.advance(now_s)
         self.expires_at_s = self.core.forwarding.expires_at_s - self._clock_offset_s
         if output.record is not None:
@@ -240,7 +246,7 @@ class RouterProcess(Process):
         if self.cluster.share_network:
             self.cluster.share_network.send_messages(output.envelopes)
         self.cluster.link_layer.send_updates(self.node.index, self)
-        return self.sequencer.get_next_deadline()
+        return min(self.sequencer.get_next_deadline(), self._throttle.get_next_deadline())
 
     def _start_write(self, record: bytes) -> None:
         def finish_write(now_s: float) -> None:
