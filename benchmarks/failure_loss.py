@@ -7,56 +7,54 @@ long as the fault, with or without a standby.
 
 import argparse
 import itertools
+import math
 import sys
-import tempfile
 from collections import defaultdict
 from collections.abc import Sequence
 from dataclasses import dataclass, replace
-from pathlib import Path
 
 import numpy as np
-from joblib import Parallel, delayed
 from tabulate import tabulate
 
-from benchmarks.designs import Design
 from benchmarks.fault_events import (
     FAULT_KINDS,
-    describe_events,
+    describe_losses,
     find_boundary_links,
     find_nearest_sites,
 )
-from benchmarks.faults import summarize_safety
-from benchmarks.workloads import CUT_OFFSET_S, build_workload, get_provisioning_workload
+from benchmarks.fault_runs import add_run_arguments, measure_runs
+from benchmarks.workloads import CUT_OFFSET_S, build_workload
 from geltrun.lab.evaluation.network_events import NetworkEvent
-from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
+from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, PAUSE_DETECTION_DELAY_S
+from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.solver.throughput import maximize_throughput
 
-KINDS = "bundle", "group", "power-loss", "pause", "partition", "region-outage"
-REGION_KINDS = KINDS[-2:]
-FAILURES_PER_RUN = 5  # a region's failure takes minutes to simulate, and has a run of its own
+REGION_KINDS = "partition", "region-outage"
+FAILURES_PER_RUN = 5  # a region's failure takes longer to simulate, and has a run of its own
+CLOCK_STEPS_S = 20.0, -20.0, 1.5, -3600.0, 1e7  # one for each failure of a run
+TARGET_RECOVERY_S = 5.0
 
 
 @dataclass(frozen=True)
 class Run:
-    workload: str
-    seed: int
     kind: str
     controllers: str
-    targets: dict[str, tuple[int, ...]]  # the links or sites of each failure, by name
+    targets: dict[str, tuple[int, ...]]  # the links, sites or slices of each failure, by name
 
-    def build_scenario(self) -> Scenario:
-        scenario = build_workload(self.workload, self.seed, 1)
-        instance_count = 2 if self.controllers == "standby" else 1
+    def build_scenario(self, scenario: Scenario) -> Scenario:
+        kind = FAULT_KINDS[self.kind]
+        instance_count = 2 if self.controllers == "standby" or kind.role is Role.CONTROLLER else 1
         paused_slices = range(0 if self.controllers == "up" else scenario.slice_count)
         faults = []
         for number, targets in enumerate(self.targets.values()):
-            fault = Fault(
-                FAULT_KINDS[self.kind], 0, 2 * number + 1, 2 * number + 2, offset_s=CUT_OFFSET_S
-            )
+            cycle = 2 * number + 1
+            fault = Fault(kind, 0, cycle, cycle + (self.kind != "reboot"), offset_s=CUT_OFFSET_S)
             pause = replace(
                 fault, kind=FaultKind.CONTROLLER_PAUSE, instance=number % instance_count
             )
+            if kind is FaultKind.CLOCK_STEP:
+                fault = replace(fault, step_s=CLOCK_STEPS_S[number])
             faults += [replace(pause, target=index) for index in paused_slices]
             faults += [replace(fault, target=index) for index in targets]
         rate_gbps = scenario.traffic.rate_gbps[:1].repeat(2 * len(self.targets) + 1, axis=0)
@@ -65,18 +63,10 @@ class Run:
             scenario, traffic=traffic, faults=tuple(faults), controllers_per_slice=instance_count
         )
 
-    def measure_events(self, design: Design, deployment: Path) -> list[NetworkEvent]:
-        """Return the start and the end of each failure in turn."""
-        options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
-        with design.simulate_scenario(self.build_scenario(), deployment) as directory:
-            report = compute_report(directory, write_trace=False, options=options)
-        case = f"{self.workload}, controllers {self.controllers}, {self.kind}"
-        print(case, summarize_safety(report), file=sys.stderr)
-        labels = itertools.product(self.targets, ("start", "end"))
-        for label, event in zip(labels, report.network_events, strict=True):
-            figures = f"{event.avoidable_gigabits:,.0f} Gb, within 1% after {event.near_optimum_s}"
-            print(case, *label, figures, file=sys.stderr)
-        return report.network_events
+    def list_event_labels(self) -> list[tuple[str, str]]:
+        """Return the target's name and the phase of each event."""
+        phases = ["start"] if self.kind == "reboot" else ["start", "end"]
+        return list(itertools.product(self.targets, phases))
 
 
 def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ...]]]:
@@ -84,6 +74,8 @@ def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ..
 
     A region is the quarter of the sites that is nearest to a busy one.
     """
+    if FAULT_KINDS[kind].role is Role.CONTROLLER:
+        return [(f"slice {index}", (index,)) for index in range(scenario.slice_count)]
     topology, demands = scenario.topology, scenario.traffic.get_demands(0)
     solution = maximize_throughput(topology, topology.compute_arc_capacity(), demands)
     load_gbps = solution.paths.compute_arc_load(solution.flow_gbps, topology.arc_count)
@@ -107,51 +99,55 @@ def rank_targets(scenario: Scenario, kind: str) -> list[tuple[str, tuple[int, ..
     ]
 
 
-def list_runs(arguments: argparse.Namespace) -> list[Run]:
-    runs = []
-    for workload, kind in itertools.product(arguments.workloads, arguments.kinds):
-        targets = rank_targets(build_workload(workload, arguments.seed, 1), kind)[: arguments.count]
+def build_runs(scenario: Scenario, arguments: argparse.Namespace) -> dict[str, Run]:
+    runs = {}
+    for kind in arguments.kinds:
+        targets = rank_targets(scenario, kind)[: arguments.count]
         step = 1 if kind in REGION_KINDS else FAILURES_PER_RUN
-        runs += [
-            Run(workload, arguments.seed, kind, state, dict(targets[i : i + step]))
-            for state in arguments.controllers
-            for i in range(0, len(targets), step)
-        ]
+        for state, start in itertools.product(arguments.controllers, range(0, len(targets), step)):
+            run = Run(kind, state, dict(targets[start : start + step]))
+            runs[f"{kind}-{state}-{start}-{start + len(run.targets)}"] = run
     return runs
 
 
-def measure_runs(
-    runs: list[Run], arguments: argparse.Namespace, root: Path
-) -> list[list[NetworkEvent]]:
-    design, deployments = Design.from_arguments(arguments), {}
-    for workload in dict.fromkeys(run.workload for run in runs):
-        name = get_provisioning_workload(workload)
-        deployments[workload] = root / f"{name}-{arguments.seed}"
-        design.provision_scenario(build_workload(name, arguments.seed), deployments[workload])
-    return Parallel(arguments.jobs, batch_size=1)(
-        delayed(run.measure_events)(design, deployments[run.workload]) for run in runs
-    )
+def describe_times(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
+    """Times count from the neighbours' detection, if any."""
+    detection_s = DETECTION_DELAY_S
+    if (kind, phase) == ("pause", "start"):
+        detection_s = PAUSE_DETECTION_DELAY_S
+    times_s = [math.inf if e.near_optimum_s is None else e.near_optimum_s for e in events]
+    quantiles_s = np.quantile(times_s, [0.5, 0.99], method="inverted_cdf") - detection_s
+    return {
+        "s to 99%: p50, p99": ", ".join(
+            f"{max(each, 0.0):.2f}" if each < math.inf else "never" for each in quantiles_s
+        ),
+        f"over {TARGET_RECOVERY_S:g} s": sum(t - detection_s > TARGET_RECOVERY_S for t in times_s),
+    }
 
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     add = parser.add_argument
-    add("workloads", nargs="*", default=["peak", "longhaul"])
-    add("--seed", type=int, default=101)
-    add("--kinds", nargs="+", choices=KINDS, default=KINDS)
+    add("--kinds", nargs="+", choices=FAULT_KINDS, default=list(FAULT_KINDS))
     add("--controllers", nargs="+", choices=["up", "standby", "down"], default=["up"])
     add("--count", type=int, default=20, help="failures of each kind")
-    Design.add_arguments(parser)
+    add_run_arguments(parser)
     arguments = parser.parse_args(argv)
-    runs, cases = list_runs(arguments), defaultdict(list)
-    with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
-        results = measure_runs(runs, arguments, arguments.deployments or Path(root))
-    for run, events in zip(runs, results, strict=True):
-        cases[run.workload, run.controllers, run.kind, "start"] += events[::2]
-        cases[run.workload, run.controllers, run.kind, "end"] += events[1::2]
+    scenario = build_workload(arguments.workload, arguments.seed, 1)
+    runs, cases = build_runs(scenario, arguments), defaultdict(list)
+    scenarios = {name: run.build_scenario(scenario) for name, run in runs.items()}
+    for name, result in measure_runs(scenarios, arguments).items():
+        print(name, result.safety, file=sys.stderr)
+        run = runs[name]
+        for (target, phase), event in zip(run.list_event_labels(), result.events, strict=True):
+            figures = f"{event.avoidable_gigabits:,.0f} Gb, within 1% after {event.near_optimum_s}"
+            print(name, target, phase, figures, file=sys.stderr)
+            cases[run.controllers, run.kind, phase].append(event)
     rows = [
-        {"workload": workload, "controllers": controllers} | describe_events(kind, phase, events)
-        for (workload, controllers, kind, phase), events in cases.items()
+        {"controllers": controllers}
+        | describe_losses(kind, phase, events)
+        | describe_times(kind, phase, events)
+        for (controllers, kind, phase), events in cases.items()
     ]
     print(tabulate(rows, "keys", "github", disable_numparse=True))
 

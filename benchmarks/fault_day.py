@@ -6,30 +6,22 @@ The day is simulated in independent parts, because one simulation of the shares 
 """
 
 import argparse
-import json
 import random
 import statistics
-import tempfile
 from collections import defaultdict
 from collections.abc import Sequence
-from dataclasses import asdict, dataclass, replace
-from pathlib import Path
+from dataclasses import replace
 
-import msgspec
-from joblib import Parallel, delayed
 from tabulate import tabulate
 
-from benchmarks.designs import Design
 from benchmarks.fault_events import (
     FAULT_KINDS,
-    describe_events,
+    describe_losses,
     find_boundary_links,
     find_nearest_sites,
 )
-from benchmarks.faults import summarize_safety
-from benchmarks.workloads import WORKLOADS, build_workload, select_cycles
-from geltrun.lab.evaluation.network_events import NetworkEvent
-from geltrun.lab.evaluation.report import EvaluationOptions, compute_report
+from benchmarks.fault_runs import RunResult, add_run_arguments, measure_runs
+from benchmarks.workloads import build_workload, select_cycles
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, Scenario
 
@@ -40,16 +32,21 @@ MAX_DURATION_CYCLES = 6  # longer than a lease
 MIN_EVENT_SPACING_S = 20.0
 
 
-class RandomFaults:
-    """One fault starts in each cycle after the first."""
+class DayPart:
+    """One fault starts in each cycle but the first and the last, and every fault ends."""
 
-    def __init__(self, scenario: Scenario) -> None:
-        self._scenario = scenario
-        self._generator = random.Random(scenario.seed)
+    def __init__(self, day: Scenario, first_cycle: int, cycle_count: int) -> None:
+        self.first_cycle = first_cycle
+        self._scenario = select_cycles(day, first_cycle, first_cycle + cycle_count)
+        self._generator = random.Random(self._scenario.seed)
         self.faults: list[Fault] = []
         self._events: dict[float, tuple[str, str]] = {}  # the kind and phase, by time
-        for cycle in range(1, scenario.cycle_count):
+        for cycle in range(1, self._scenario.cycle_count - 1):
             self._add_fault(self._generator.choice(KINDS), cycle)
+
+    def build_scenario(self) -> Scenario:
+        faults = tuple(self.faults)
+        return replace(self._scenario, faults=faults, controllers_per_slice=INSTANCE_COUNT)
 
     def find_event(self, cycle: int, offset_s: float) -> tuple[str, str]:
         time_s = cycle * self._scenario.cycle_s + offset_s
@@ -57,7 +54,8 @@ class RandomFaults:
 
     def _add_fault(self, kind: str, cycle: int) -> None:
         generator, cycle_s = self._generator, self._scenario.cycle_s
-        end_cycle = cycle + (kind != "reboot") * generator.randint(1, MAX_DURATION_CYCLES)
+        max_duration = min(MAX_DURATION_CYCLES, self._scenario.cycle_count - 1 - cycle)
+        end_cycle = cycle + (kind != "reboot") * generator.randint(1, max_duration)
         while True:
             offset_s = round(generator.uniform(0, cycle_s - MIN_EVENT_SPACING_S), 2)
             start_s, end_s = cycle * cycle_s + offset_s, end_cycle * cycle_s + offset_s
@@ -89,55 +87,27 @@ class RandomFaults:
         return [replace(fault, target=target) for target in targets]
 
 
-@dataclass(frozen=True)
-class PartResult:
-    cycle_ratios: dict[int, float]  # of the optimum, by cycle of the day
-    events: list[tuple[str, str, NetworkEvent]]  # each with its kind and phase
-    safety: dict[str, str]
-
-
-def measure_part(
-    arguments: argparse.Namespace, first_cycle: int, deployment: Path, result_path: Path
-) -> None:
-    design = Design.from_arguments(arguments)
-    scenario = build_workload(arguments.workload, arguments.seed, arguments.cycles)
-    scenario = select_cycles(scenario, first_cycle, first_cycle + arguments.part_cycles)
-    if arguments.constant_traffic:
-        scenario.traffic.rate_gbps[:] = scenario.traffic.rate_gbps[0]
-    faults = RandomFaults(scenario)
-    scenario = replace(scenario, faults=tuple(faults.faults), controllers_per_slice=INSTANCE_COUNT)
-    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
-    with design.simulate_scenario(scenario, deployment) as directory:
-        report = compute_report(directory, write_trace=False, options=options)
-    result = PartResult(
-        {first_cycle + c.cycle: c.delivered_gbps / c.optimum_gbps for c in report.cycles},
-        [
-            (*faults.find_event(e.cycle, e.offset_s), replace(e, cycle=first_cycle + e.cycle))
-            for e in report.network_events
-        ],
-        summarize_safety(report),
-    )
-    result_path.write_text(json.dumps(asdict(result)))
-
-
-def print_results(parts: list[PartResult]) -> None:
-    cases, cycle_events = defaultdict(list), defaultdict(list)
-    for kind, phase, event in (each for part in parts for each in part.events):
-        cases[kind, phase].append(event)
-        cycle_events[event.cycle].append(f"{kind} {phase} at {event.offset_s:.0f} s")
-    ratios = {cycle: ratio for part in parts for cycle, ratio in part.cycle_ratios.items()}
+def print_results(results: dict[DayPart, RunResult]) -> None:
+    cases, cycle_events, ratios = defaultdict(list), defaultdict(list), {}
+    for part, result in results.items():
+        ratios.update(enumerate(result.cycle_ratios, part.first_cycle))
+        for event in result.events:
+            kind, phase = part.find_event(event.cycle, event.offset_s)
+            cases[kind, phase].append(event)
+            description = f"{kind} {phase} at {event.offset_s:.0f} s"
+            cycle_events[part.first_cycle + event.cycle].append(description)
     summary = {
         "cycles": len(ratios),
         "mean, of the optimum": f"{statistics.mean(ratios.values()):.2%}",
         "cycles below 98.5%": sum(ratio < 0.985 for ratio in ratios.values()),
     }
-    safety = [{"first cycle": min(part.cycle_ratios)} | part.safety for part in parts]
+    safety = [{"first cycle": part.first_cycle} | each.safety for part, each in results.items()]
     worst_cycles = [
         {"cycle": c, "of the optimum": f"{ratios[c]:.2%}", "events": ", ".join(cycle_events[c])}
         for c in sorted(ratios, key=ratios.get)[:5]
     ]
     kinds = [
-        describe_events(kind, phase, cases[kind, phase])
+        describe_losses(kind, phase, cases[kind, phase])
         for kind in KINDS
         for phase in ("start", "end")
         if cases[kind, phase]
@@ -148,34 +118,18 @@ def print_results(parts: list[PartResult]) -> None:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    add = parser.add_argument
-    add("--workload", choices=WORKLOADS, default="peak", metavar="NAME")
-    add("--seed", type=int, default=101)
-    add("--cycles", type=int, default=288)
-    add("--part-cycles", type=int, default=8, help="per simulation")
-    add("--parts", type=int, nargs="+", metavar="INDEX", help="simulate only these")
-    add("--results", type=Path, help="keep each part's result in this directory, and reuse it")
-    add("--constant-traffic", action="store_true", help="so that only faults cause a loss")
-    Design.add_arguments(parser)
+    parser.add_argument("--cycles", type=int, default=288)
+    parser.add_argument("--part-cycles", type=int, default=24, help="per simulation")
+    add_run_arguments(parser)
     arguments = parser.parse_args(argv)
-    first_cycles = range(0, arguments.cycles, arguments.part_cycles)
-    name = f"{arguments.workload}-{arguments.seed}"
-    with tempfile.TemporaryDirectory(prefix="geltrun-benchmark-") as root:
-        deployment = Path(arguments.deployments or root, name)
-        result_directory = Path(arguments.results or root)
-        result_directory.mkdir(parents=True, exist_ok=True)
-        paths = {
-            cycle: result_directory / f"{name}-{cycle}.json"
-            for index, cycle in enumerate(first_cycles)
-            if not arguments.parts or index in arguments.parts
-        }
-        if missing_cycles := [cycle for cycle, path in paths.items() if not path.exists()]:
-            scenario = build_workload(arguments.workload, arguments.seed)
-            Design.from_arguments(arguments).provision_scenario(scenario, deployment)
-            Parallel(arguments.jobs, batch_size=1)(
-                delayed(measure_part)(arguments, c, deployment, paths[c]) for c in missing_cycles
-            )
-        print_results([msgspec.json.decode(p.read_text(), type=PartResult) for p in paths.values()])
+    day = build_workload(arguments.workload, arguments.seed, arguments.cycles)
+    length = arguments.part_cycles
+    parts = {
+        f"day-{arguments.cycles}-cycles-{cycle}-{cycle + length}": DayPart(day, cycle, length)
+        for cycle in range(0, arguments.cycles, length)
+    }
+    results = measure_runs({name: part.build_scenario() for name, part in parts.items()}, arguments)
+    print_results({parts[name]: result for name, result in results.items()})
 
 
 if __name__ == "__main__":

@@ -1,12 +1,10 @@
 """The kinds of fault that the benchmarks inject, and the summary of what their events cost."""
 
-import math
 from collections.abc import Collection, Sequence
 
 import numpy as np
 
 from geltrun.lab.evaluation.network_events import NetworkEvent
-from geltrun.lab.simulation.flooding import DETECTION_DELAY_S, PAUSE_DETECTION_DELAY_S
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
 
@@ -38,13 +36,8 @@ def find_boundary_links(topology: Topology, sites: Collection[int]) -> tuple[int
     return tuple(np.flatnonzero(is_crossing).tolist())
 
 
-def describe_events(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
-    """``phase`` is "start" or "end". Times count from the neighbours' detection, if any."""
-    detection_s = DETECTION_DELAY_S
-    if (kind, phase) == ("pause", "start"):
-        detection_s = PAUSE_DETECTION_DELAY_S
-    times_s = [math.inf if e.near_optimum_s is None else e.near_optimum_s for e in events]
-    quantiles_s = np.quantile(times_s, [0.5, 0.99], method="inverted_cdf") - detection_s
+def describe_losses(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
+    """``phase`` is "start" or "end"."""
     avoidable_gigabits = [event.avoidable_gigabits for event in events]
     return {
         "fault": kind,
@@ -52,8 +45,4 @@ def describe_events(kind: str, phase: str, events: Sequence[NetworkEvent]) -> di
         "count": len(events),
         "mean Gb": f"{np.mean(avoidable_gigabits):,.0f}",
         "worst Gb": f"{max(avoidable_gigabits):,.0f}",
-        "s to 99%: p50, p99": ", ".join(
-            f"{max(each, 0.0):.2f}" if each < math.inf else "never" for each in quantiles_s
-        ),
-        "over 5 s": sum(time_s - detection_s > 5.0 for time_s in times_s),
     }
