@@ -1,7 +1,6 @@
 """The members and the peer relays of one relay process, for ``router_memory``."""
 
 import asyncio
-import math
 import time
 from collections.abc import Sequence
 
@@ -66,12 +65,12 @@ class RelayPeer:
         if own_slice != relay_slice:
             grants = self._draw_records(network.site_slice == own_slice, [relay_slice], now_s)
             records = self._draw_records(network.site_slice == relay_slice, [own_slice], now_s)
-            return RelayReport(self._site, now_s, grants, records, -math.inf, True)
+            return RelayReport(self._site, now_s, grants, records, True)
         is_owner = np.arange(site_count) == self._site
         grants = self._draw_records(is_owner, range(network.slice_count), now_s)
         rate_gbps = self._generator.uniform(0, 5, (self._class_count, site_count))
         acknowledged_s = grants.time_s[1:, 0].repeat(site_count, axis=1)
-        return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, -math.inf, True)
+        return MemberReport(self._site, now_s, rate_gbps, grants, acknowledged_s, True)
 
     def _draw_records(self, is_owner: BoolArray, slices: Sequence[int], now_s: float) -> Records:
         owners = OwnerSet.from_sites(self._network.topology, np.flatnonzero(is_owner))

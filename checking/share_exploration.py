@@ -8,7 +8,7 @@ tolerated error, and moves to the other end when the node restarts.
 import copy
 import math
 import pickle
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
 import numpy as np
@@ -22,6 +22,7 @@ from geltrun.model.topology import Topology
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay_tables import RelayTables
+from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view
 
@@ -47,6 +48,7 @@ class State:
     headends: tuple[HeldGrants, ...]  # by site
     acknowledged_s: tuple[np.ndarray, ...]  # by site, in its last report
     clock_offsets_s: tuple[float, ...]  # by site, and last the owner's
+    resets: tuple[ResetHistory, ...]  # likewise. All hear of a reset at once, but end no loan
     grants: tuple[Records, ...] = ()
     revoked_until_s: float = -math.inf  # heard by all headends, as after the flooding bound
 
@@ -87,7 +89,9 @@ def _build_initial_state(offsets: tuple[int, ...]) -> State:
     headends = tuple(HeldGrants(config, TIMING, 0.0) for config in CONFIGS)
     owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=True)
     acknowledged_s = tuple(headend.renew_leases(0.0) for headend in headends)
-    state = State(2.0, owner, headends, acknowledged_s, tuple(CLOCK_ERROR_S * s for s in offsets))
+    offsets_s = tuple(CLOCK_ERROR_S * sign for sign in offsets)
+    resets = _flood_resets([ResetHistory(index, CLOCK_ERROR_S) for index in range(len(offsets))])
+    state = State(2.0, owner, headends, acknowledged_s, offsets_s, resets)
     for slice_index in 0, 1, 1:
         state = _issue_grant(state, slice_index, list)
         for site in range(len(headends)):
@@ -109,7 +113,7 @@ def _list_successors(state: State) -> Iterator[tuple[str, State]]:
         yield name, _deliver_grant(state, state.grants[-1], 1, RELAY_BUGS[name])
     for index in 0, 1, OWNER:
         yield f"restart node {index}", _restart_node(state, index)
-    until_s = max(headend.required_at_s for headend in state.headends) + TIMING.lease_s
+    until_s = max(headend.floor_end_s for headend in state.headends)
     if until_s > state.revoked_until_s:
         yield "revoke", replace(state, revoked_until_s=until_s)
     for delay_s in 2 * TIMING.clock_margin_s, TIMING.lease_s - 5, TIMING.lease_s:
@@ -121,28 +125,27 @@ def _relay_records(state: State, grants: Records, site: int, bug: RelayBug) -> R
     relays = {site: RelayTables(CONFIGS[site]) for site in VIEW.relays.values()}
     no_grants = structs.replace(grants, time_s=np.full_like(grants.time_s, -math.inf))
     for sender, acknowledged_s in enumerate(state.acknowledged_s):
-        fields = no_grants if sender else grants, acknowledged_s, -math.inf, False
+        fields = no_grants if sender else grants, acknowledged_s, False
         report = MemberReport(sender, state.now_s, None, *fields)
         relays[VIEW.relays[SITE_SLICE[sender]]].merge_member_report(report, math.inf)
     for sender, relay in relays.items():
-        reports = relay.build_reports(VIEW, 0 * _SHARE[0], -math.inf, False, state.now_s)
+        reports = relay.build_reports(VIEW, 0 * _SHARE[0], False, state.now_s)
         for receiver, report in reports if sender else bug(reports):
             relays[receiver].merge_relay_report(SITE_SLICE[sender], report, math.inf)
     relay = relays[VIEW.relays[SITE_SLICE[site]]]
-    return dict(bug(relay.build_updates(VIEW, None, -math.inf, state.now_s)))[site]
+    return dict(bug(relay.build_updates(VIEW, None, state.now_s)))[site]
 
 
 def _issue_grant(state: State, slice_index: int, bug: RelayBug) -> State:
     now_s = state.now_s + ISSUE_DURATION_S
     clock_s = now_s + state.clock_offsets_s[OWNER]
-    if clock_s <= state.owner.reservations.grant.issued_at_s:
-        return state
     owner = copy.copy(state.owner)
     owner.reservations = copy.deepcopy(owner.reservations)
-    update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(), 0, bug)
+    update = _relay_records(replace(state, now_s=clock_s), owner.build_grants(0), 0, bug)
     owner.receive_update(structs.replace(update, claim=np.eye(2)[None, :, [slice_index]]), clock_s)
     owner.issue_grant(VIEW, frozenset(), -math.inf, clock_s)
-    return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, owner.build_grants()))
+    grants = owner.build_grants(state.resets[OWNER].digest)
+    return replace(state, now_s=now_s, owner=owner, grants=(*state.grants, grants))
 
 
 def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
@@ -155,7 +158,8 @@ def _change_headend(state: State, site: int) -> tuple[State, HeldGrants, float]:
 
 def _deliver_grant(state: State, grants: Records, site: int, bug: RelayBug) -> State:
     state, headend, clock_s = _change_headend(state, site)
-    headend.merge_grants(_relay_records(state, grants, site, bug).grants, clock_s)
+    grants = _relay_records(state, grants, site, bug).grants
+    headend.merge_grants(grants, state.resets[site].accepted_digests, VIEW.is_foreign, clock_s)
     return state
 
 
@@ -172,12 +176,23 @@ def _restart_node(state: State, index: int) -> State:
         replace(state, clock_offsets_s=tuple(offsets_s)),
         state.now_s + offsets_s[index],
     )
+    resets = copy.deepcopy(state.resets)
+    resets[index].start_reset(clock_s)
+    state = replace(state, resets=_flood_resets(resets))
     if index == OWNER:
-        return replace(state, owner=ShareOwner(CONFIGS[0], TIMING, clock_s, is_first_start=False))
+        time_s = resets[OWNER].own_reset.time_s
+        return replace(state, owner=ShareOwner(CONFIGS[0], TIMING, time_s, is_first_start=False))
     headend = HeldGrants(CONFIGS[index], TIMING, clock_s)
     headend.reset_grants(np.ones(len(CONFIGS), bool), clock_s)
     state = replace(state, headends=_replace_item(state.headends, index, headend))
     return _report_grant(state, index)
+
+
+def _flood_resets(resets: Sequence[ResetHistory]) -> tuple[ResetHistory, ...]:
+    reset_at_s = {each.own_reset.origin: each.own_reset.time_s for each in resets}
+    for each in resets:
+        each.set_records(reset_at_s, ())
+    return tuple(resets)
 
 
 def _replace_item(items: tuple, index: int, item: object) -> tuple:

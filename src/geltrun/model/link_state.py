@@ -10,7 +10,14 @@ from collections.abc import Hashable, Iterable
 from dataclasses import dataclass
 
 from geltrun.model.intent import Intent, IntentRecord
-from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement, LoanRevocation
+from geltrun.model.limits import MAX_SITE_COUNT, MAX_TIME_S
+from geltrun.model.messages import (
+    Advertisement,
+    Generation,
+    GrantReset,
+    LinkAdvertisement,
+    LoanRevocation,
+)
 from geltrun.model.topology import Topology
 
 MAX_SEQUENCE = 2**62
@@ -32,6 +39,7 @@ class LinkStateDatabase:
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
         self._down_links: dict[int, list[int]] = {}  # by origin
+        self.reset_at_s: dict[int, float] = {}  # by origin; replaced when it changes
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
@@ -46,6 +54,8 @@ class LinkStateDatabase:
                 merged.append(advertisement)
                 if isinstance(advertisement, Generation):
                     self.generations[advertisement.slice_index] = advertisement
+        if resets := {each.origin: each.time_s for each in merged if isinstance(each, GrantReset)}:
+            self.reset_at_s = self.reset_at_s | resets
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
@@ -71,6 +81,9 @@ class LinkStateDatabase:
             is_valid = advertisement.is_valid
         elif isinstance(advertisement, LoanRevocation):
             is_valid = math.isfinite(advertisement.until_s)
+        elif isinstance(advertisement, GrantReset):
+            origin, time_s = advertisement.origin, advertisement.time_s
+            is_valid = 0 <= origin < MAX_SITE_COUNT and abs(time_s) < MAX_TIME_S
         elif isinstance(advertisement, Generation):
             is_valid = (
                 0 <= advertisement.slice_index < self.topology.site_count

@@ -47,7 +47,19 @@ class LoanRevocation:
     key: ClassVar[str] = "loan_revocation"
 
 
-Advertisement = LinkAdvertisement | IntentRecord | Generation | LoanRevocation
+@dataclass(frozen=True)
+class GrantReset:
+    """The origin has discarded its grants, and may have forgotten those that it has issued."""
+
+    origin: int
+    time_s: float  # later than all of those, and than its previous reset
+
+    @property
+    def key(self) -> tuple[str, int]:
+        return "grant_reset", self.origin
+
+
+Advertisement = LinkAdvertisement | IntentRecord | Generation | LoanRevocation | GrantReset
 
 
 # The sequence of a router's first record.

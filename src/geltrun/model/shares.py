@@ -74,7 +74,6 @@ class MemberReport(Message, frozen=True):
     rate_gbps: FloatArray | None  # [class, site], smoothed readings; None without a recent one
     grants: Records  # the sender's, to all slices
     acknowledged_s: FloatArray  # [2, site], the sender's part of an acknowledgment's time_s[1:]
-    required_at_s: float  # the sender waits for grants that are issued later
     is_urgent: bool  # False for a renewal
 
 
@@ -83,7 +82,6 @@ class RelayReport(Message, frozen=True):
 
     grants: Records  # of the sender's members, to the receiver's slice
     acknowledgments: Records  # of the sender's slice, to the receiver's members
-    required_at_s: float  # the latest known
     is_urgent: bool
 
 
@@ -103,7 +101,6 @@ class RelayUpdate(Message, frozen=True):
 
     grants: Records  # of all owners, to the receiver's slice
     acknowledgments: Records  # of all slices, to the receiver
-    required_at_s: float
     claim: FloatArray | None  # [class, slice, outgoing arc], fractions of usable capacity
 
 

@@ -5,12 +5,12 @@ from dataclasses import replace
 
 import numpy as np
 
-from checking import share_exploration
 from geltrun.router.shares import agent, owner, revocation, view
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.reservations import ShareReservations
+from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationTimer
 from geltrun.router.shares.timing import ShareTiming
 
@@ -51,12 +51,13 @@ def omit_reset(monkeypatch):
 
 
 def accept_grants_from_before_reset(monkeypatch):
-    def reset_leases_only(held, is_reset, now_s):
-        reset_grants(held, is_reset, now_s)
-        held._time_s[0, is_reset] = -math.inf
+    def keep_digests(history, now_s):
+        digests = history.accepted_digests.copy()
+        start_reset(history, now_s)
+        history.accepted_digests = digests
 
-    reset_grants = HeldGrants.reset_grants
-    monkeypatch.setattr(HeldGrants, "reset_grants", reset_leases_only)
+    start_reset = ResetHistory.start_reset
+    monkeypatch.setattr(ResetHistory, "start_reset", keep_digests)
 
 
 def borrow_despite_revocation(monkeypatch):
@@ -68,7 +69,9 @@ def use_loans_beyond_the_margin(monkeypatch):
 
 
 def omit_checksums(monkeypatch):
-    monkeypatch.setattr(RecordChecksum, "find_intact", lambda _, each: each.time_s[0] > -math.inf)
+    monkeypatch.setattr(
+        RecordChecksum, "find_intact", lambda _, each, *digests: each.time_s[0] > -math.inf
+    )
 
 
 def acknowledge_for_any_member(monkeypatch):
@@ -81,7 +84,9 @@ def acknowledge_for_any_member(monkeypatch):
 
 
 def omit_reset_after_isolation(monkeypatch):
-    monkeypatch.setattr(agent, "_find_foreign_owners", lambda each: each.is_reachable & False)
+    monkeypatch.setattr(
+        view.NetworkView, "is_foreign", property(lambda each: each.is_reachable & False)
+    )
 
 
 def release_leases_at_once(monkeypatch):
@@ -110,9 +115,8 @@ def police_a_revocation_at_once(monkeypatch):
     monkeypatch.setattr(RevocationTimer, "get_policed_until", lambda timer, _: timer.until_s)
 
 
-def omit_clock_margin(monkeypatch):
-    timing = replace(share_exploration.TIMING, clock_margin_s=0.0)
-    monkeypatch.setattr(share_exploration, "TIMING", timing)
+def omit_clock_error_of_a_reset(monkeypatch):
+    change_arguments(monkeypatch, ResetHistory, "__init__", lambda site, _: (site, 0.0))
 
 
 def omit_revocations(monkeypatch):
@@ -157,7 +161,7 @@ COMMON_BUGS = [
     omit_checksums,
     acknowledge_for_any_member,
 ]
-EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, omit_clock_margin]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, omit_clock_error_of_a_reset]
 SHARE_BUGS = [
     *COMMON_BUGS,
     omit_reset_after_isolation,

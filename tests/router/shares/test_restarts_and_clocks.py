@@ -3,10 +3,12 @@
 import numpy as np
 import pytest
 
-from checking.share_exploration import CONFIGS, TIMING
+from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
+from geltrun.router.shares.agent import GRANT_TIMEOUT_S
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.reservations import ShareReservations
+from geltrun.router.shares.timing import FLOODING_BOUND_S
 from tests.router.shares.test_reactions import (
     LOAN_AT_S,
     TOPOLOGY,
@@ -19,17 +21,29 @@ from tests.router.shares.test_reactions import (
 
 
 @pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
-def test_a_router_regains_its_loans_within_five_seconds_of_a_restart(site):
+def test_a_router_uses_its_loans_within_two_seconds_of_a_restart(site):
     ring = start_loan()
     restart_router(ring, site)
-    ring.run_until(LOAN_AT_S + 5)
+    ring.run_until(LOAN_AT_S + FLOODING_BOUND_S)
+    assert not any(each.core.shares.ungranted_arc_count for each in ring.cluster.routers.values())
+    ring.run_until(LOAN_AT_S + 2)
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_a_restart_that_no_neighbour_notices_ends_the_owners_loans_without_share_messages():
+    ring, arcs = start_loan(lambda *_: True), TOPOLOGY.find_outgoing_arcs(1)
+    assert (ring.get_granted_share(2) > provision_ring().share[0] + 0.1)[arcs].any()
+    restart_router(ring, 1)
+    ring.run_until(LOAN_AT_S + 0.1)
+    assert not ring.cluster.routers[2].synchronizer.database.link_state.down_links
+    policer_share = ring.cluster.routers[1].core.shares.policer_share[0]
+    assert (ring.get_granted_share(2)[arcs] <= policer_share).all()
 
 
 def test_an_owner_that_forgot_its_grants_polices_at_the_provisioned_shares():
     ring = start_loan(lambda receiver, _: receiver == 5)
     restart_router(ring, 2)
-    ring.run_until(LOAN_AT_S + 4)
+    ring.run_until(LOAN_AT_S + GRANT_TIMEOUT_S)
     shares, arcs = ring.cluster.routers[2].core.shares, TOPOLOGY.find_outgoing_arcs(2)
     assert shares.has_unknown_grants
     assert shares.policer_share == pytest.approx(provision_ring().share[:, arcs])
@@ -76,5 +90,6 @@ def test_no_headend_acknowledges_a_grant_from_a_clock_that_is_far_ahead(issued_a
     """After the owner's correction, that would pass for an acknowledgment of its new grants."""
     held = HeldGrants(CONFIGS[1], TIMING, 0.0)
     time_s = np.full((3, 1, 3), issued_at_s)
-    held.merge_grants(held._checksum.build_records(time_s, held.provisioned_units[None]), 70.0)
+    grants = held._checksum.build_records(time_s, held.provisioned_units[None])
+    held.merge_grants(grants, [0], VIEW.is_foreign, 70.0)
     assert held.renew_leases(70.0)[0, 0] == expected_s

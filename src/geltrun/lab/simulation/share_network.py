@@ -132,8 +132,8 @@ class TransitShareSpeaker(TransitSpeaker):
         network, synchronizer = self._network, self.synchronizer
         if network.speakers.get(self._config.site) is not self or synchronizer.is_starting:
             return
-        if self.agent and (revocations := self.agent.take_revocations(now_s)):
-            synchronizer.merge_advertisements(revocations)
+        if self.agent and (advertisements := self.agent.take_advertisements(now_s)):
+            synchronizer.merge_advertisements(advertisements)
             super()._send_updates()
         inputs = ShareInputs.from_database(
             self._config, network.settings, synchronizer.database, synchronizer.is_synchronized

@@ -18,6 +18,7 @@ from geltrun.model.messages import (
     Advertisement,
     Fence,
     Generation,
+    GrantReset,
     LinkAdvertisement,
     LoanRevocation,
     Refusal,
@@ -183,6 +184,7 @@ def encode_advertisements(entries: Collection[Advertisement]) -> dict[str, Any]:
         "intent": encode_intent(entries),
         "generations": [vars(each) for each in entries if isinstance(each, Generation)],
         "loan_revocations": [vars(each) for each in entries if isinstance(each, LoanRevocation)],
+        "grant_resets": [vars(each) for each in entries if isinstance(each, GrantReset)],
     }
 
 
@@ -194,6 +196,7 @@ def decode_advertisements(
         *decode_intent(message.intent),
         *map(_decode_generation, message.generations),
         *(LoanRevocation(each.until_s) for each in message.loan_revocations),
+        *(GrantReset(each.origin, each.time_s) for each in message.grant_resets),
     )
 
 

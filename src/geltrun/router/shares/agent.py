@@ -1,18 +1,19 @@
 """One router's part of the share protocol: readings, messages and time in; shares and messages out.
 
-After each input, and at ``get_next_deadline()``, the caller floods ``take_revocations`` and calls
-``update_inputs``. It calls ``run_protocol`` then too, or later if it is short of time. It applies
-``shares`` before it sends the messages, which acknowledge them. The clock must not step.
+After each input, and at ``get_next_deadline()``, the caller floods ``take_advertisements`` and
+calls ``update_inputs``. It calls ``run_protocol`` then too, or later if it is short of time. It
+applies ``shares`` before it sends the messages, which acknowledge them. The clock must not step.
 """
 
 import math
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.intent import SHARE_MODE_KEY
+from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import Advertisement, LoanRevocation
 from geltrun.model.migration import LoadedDeployments
@@ -30,12 +31,13 @@ from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
+from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationTimer
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 from geltrun.router.shares.view import MIN_PROXY_REACH, NetworkView, ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
-GRANT_TIMEOUT_S = 1.5
+GRANT_TIMEOUT_S = 3.0
 # Lenders follow a revocation this late, so that a distant owner's policer has followed it first.
 RELEASE_DELAY_S = 1.2 * FLOODING_BOUND_S
 # An operator may select static shares because the routers are overloaded, and flooding is slow.
@@ -50,6 +52,8 @@ class ShareInputs(NamedTuple):
     mode_record: Advertisement | None  # None if no operator has selected a mode
     frozen_slices: frozenset[int]
     revoked_until_s: float
+    reset_at_s: Mapping[int, float]
+    intent_records: tuple[IntentRecord, ...]
     is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
 
     @classmethod
@@ -69,6 +73,8 @@ class ShareInputs(NamedTuple):
             database.advertisements.get(SHARE_MODE_KEY),
             database.intent.frozen_slices,
             math.inf if mode is ShareMode.STATIC else database.revoked_until_s,
+            database.reset_at_s,
+            database.intent_records,
             is_synchronized,
         )
 
@@ -83,7 +89,9 @@ class ShareAgent:
         self._timing = timing = ShareTiming.from_settings(settings)
         self._config = config = ShareConfig.from_config(inputs.config, inputs.selections)
         self._held = HeldGrants(config, timing, start_at_s)
-        self._owner = ShareOwner(config, timing, start_at_s, is_first_start)
+        self._owner = ShareOwner(config, timing, start_at_s, is_first_start=True)
+        self._resets = ResetHistory(config.site, settings.clock_error_s)
+        self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
         self._revocation = RevocationTimer()
@@ -94,7 +102,7 @@ class ShareAgent:
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
         if not is_first_start:
-            self._reset_grants(np.ones(config.network.topology.site_count, bool), now_s)
+            self._restart(now_s)
         self._update_shares(now_s)
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -106,8 +114,9 @@ class ShareAgent:
         if self._inputs.mode is ShareMode.STATIC:
             return
         if isinstance(message, RelayUpdate):
-            self._reports.is_urgent |= self._held.merge_grants(message.grants, now_s)
-            self._reports.require_grant(message.required_at_s, now_s)
+            self._reports.is_urgent |= self._held.merge_grants(
+                message.grants, self._resets.accepted_digests, self._view.is_foreign, now_s
+            )
             self._owner.receive_update(message, now_s)
             self._shares_change_at_s = now_s
         else:
@@ -134,17 +143,19 @@ class ShareAgent:
             and now_s > self._ran_at_s + MAX_HOLD_TIME_S
         ):
             self._reset_grants(np.ones_like(self._view.is_reachable), now_s)  # It was suspended.
+            self._resets.start_reset(now_s)
         self._ran_at_s = now_s
         if inputs != self._inputs:
             self._apply_inputs(inputs, now_s)
         self._update_shares(now_s)
 
-    def take_revocations(self, now_s: float) -> list[LoanRevocation]:
-        """Return what to flood, if the grants that would end this router's floor are overdue."""
+    def take_advertisements(self, now_s: float) -> list[Advertisement]:
+        """Return a new reset, or a revocation if the grants that end the floor are overdue."""
+        if self._resets.is_unflooded:
+            return [self._resets.own_reset]
         if now_s < self._revoke_at_s:
             return []
-        self._revoke_at_s = math.inf
-        floor_end_s = self._held.required_at_s + self._timing.floor_lease_s
+        self._revoke_at_s, floor_end_s = math.inf, self._held.floor_end_s
         is_needed = self.shares.ungranted_arc_count and floor_end_s > self._revocation.until_s
         return [LoanRevocation(floor_end_s)] if is_needed else []
 
@@ -152,6 +163,8 @@ class ShareAgent:
         return min(self.get_safety_deadline(), self.get_protocol_deadline())
 
     def get_safety_deadline(self) -> float:
+        if self._resets.is_unflooded:
+            return self._ran_at_s
         return min(self._shares_change_at_s, self._revoke_at_s)
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
@@ -163,29 +176,49 @@ class ShareAgent:
             previous.selections,
         ):
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
-            self._held.set_config(self._config, now_s)
+            if self._held.set_config(self._config):
+                # After a rollback, a grant from before the migration would be intact again.
+                self._resets.accepted_digests.clear()
             self._owner.set_config(self._config)
         if is_new_config or inputs.link_state != previous.link_state:
-            self._view = self._build_view(now_s)
-            is_reset = _find_foreign_owners(self._view)
-            # An owner that returns may have restarted, and then polices at the provisioned shares.
-            self._held.end_loans(resize_with_zeros(~previous_view.is_reachable, len(is_reset)))
-            is_reset |= resize_with_zeros(_find_foreign_owners(previous_view), len(is_reset))
-            if is_reset.any():
-                self._reset_grants(is_reset, now_s)
-            if self._relay:
-                self._relay.set_view(self._config, self._view, now_s)
+            self._update_view(now_s)
+        if inputs.reset_at_s is not previous.reset_at_s:
+            self._follow_resets(previous.reset_at_s, now_s)
+        if inputs._replace(link_state=previous.link_state) != previous:
+            self._reports.is_urgent = True
+            self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
+            if self._resets.is_superseded:
+                self._restart(now_s)
+        if self._relay:
+            self._relay.set_view(self._config, self._view, now_s)
         previous_relay = previous_view.relays[self._config.slice_index]
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
-        self._reports.is_urgent |= inputs._replace(link_state=previous.link_state) != previous
         delay_s = RELEASE_DELAY_S
         if inputs.mode_record != previous.mode_record:
             self._revocation.record_mode_change(self._timing, now_s)
             self._relay, delay_s = None, MODE_CHANGE_DELAY_S
-            self._revoke_at_s = self._held.required_at_s + GRANT_TIMEOUT_S  # A floor may remain.
+            self._revoke_at_s = min(self._revoke_at_s, now_s)  # A floor may remain.
         self._revocation.set_revocation(inputs.revoked_until_s, delay_s, now_s)
+
+    def _update_view(self, now_s: float) -> None:
+        previous, self._view = self._view, self._build_view(now_s)
+        is_foreign = self._view.is_foreign
+        was_foreign = resize_with_zeros(previous.is_foreign, len(is_foreign))
+        if (is_reset := was_foreign | is_foreign).any():
+            self._reset_grants(is_reset, now_s)
+        if (was_foreign > is_foreign).any():
+            self._resets.start_reset(now_s)
+
+    def _follow_resets(self, previous_at_s: Mapping[int, float], now_s: float) -> None:
+        """An origin may have restarted, and then polices at the provisioned shares."""
+        origins = [site for site, _ in self._inputs.reset_at_s.items() - previous_at_s.items()]
+        is_origin = np.isin(np.arange(len(self._view.is_reachable)), origins)
+        self._held.end_loans(is_origin)
+        if (is_origin > self._view.is_reachable).any():  # It has returned since its links failed.
+            self._down_at_s = {}
+            self._view = self._build_view(now_s)
 
     def _build_view(self, now_s: float) -> NetworkView:
         link_state = self._inputs.link_state
@@ -196,9 +229,16 @@ class ShareAgent:
         self._revocation.set_reachable(view.is_reachable, now_s)
         return view
 
+    def _restart(self, now_s: float) -> None:
+        self._reset_grants(np.ones_like(self._view.is_reachable), now_s)
+        self._resets.start_reset(now_s)
+        # A reset can date from a clock so far ahead that no headend has accepted its grants.
+        issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
+        self._owner = ShareOwner(self._config, self._timing, issued_at_s, is_first_start=False)
+
     def _reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
         self._held.reset_grants(is_reset, now_s)
-        self._revoke_at_s = self._held.required_at_s + GRANT_TIMEOUT_S
+        self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._reports.is_urgent = True
 
     def _update_shares(self, now_s: float) -> None:
@@ -245,8 +285,7 @@ class ShareAgent:
         return self._relay if self._relay_site == self._config.site else None
 
     def _get_issue_time(self) -> float:
-        earliest_at_s = math.nextafter(self._owner.reservations.grant.issued_at_s, math.inf)
-        return max(min(self._owner.issue_at_s, self._reports.get_renewal_time()), earliest_at_s)
+        return min(self._owner.issue_at_s, self._reports.renew_at_s)
 
     def get_protocol_deadline(self) -> float:
         if self._inputs.mode is ShareMode.STATIC or not self._inputs.is_synchronized:
@@ -259,7 +298,7 @@ class ShareAgent:
     def _run_protocol(self, now_s: float, is_overloaded: bool) -> list[Envelope]:
         inputs, reports, is_renewal = self._inputs, self._reports, False
         if now_s >= self._get_issue_time():
-            is_renewal, self._shares_change_at_s = now_s >= reports.get_renewal_time(), now_s
+            is_renewal, self._shares_change_at_s = now_s >= reports.renew_at_s, now_s
             reports.is_urgent |= self._owner.issue_grant(
                 self._view, inputs.frozen_slices, self._revocation.get_revoked_until(), now_s
             )
@@ -269,14 +308,9 @@ class ShareAgent:
                 relay.suspend_pricing(now_s)
             envelopes = relay.advance(self.shares.granted_units, now_s)
         if is_renewal or reports.is_urgent:
-            held, self._shares_change_at_s = self._held, now_s
+            self._shares_change_at_s = now_s
             rate_gbps, is_urgent = reports.start_report(self._owner.reservations.grant, now_s)
-            fields = self._owner.build_grants(), held.renew_leases(now_s), held.required_at_s
+            fields = self._owner.build_grants(self._resets.digest), self._held.renew_leases(now_s)
             report = MemberReport(self._config.site, now_s, rate_gbps, *fields, is_urgent)
             envelopes.append((self._relay_site, report))
         return envelopes
-
-
-def _find_foreign_owners(view: NetworkView) -> BoolArray:
-    """Return the owners to which a relay may be acknowledging for this router."""
-    return ~view.is_reachable & bool(view.is_reachable.mean() <= 0.5)

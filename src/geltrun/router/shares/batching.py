@@ -2,7 +2,7 @@
 
 import math
 
-from geltrun.router.shares.timing import FLOODING_BOUND_S, MIN_BATCH_DELAY_S, ShareTiming
+from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ShareTiming
 
 MAX_QUEUEING_DELAY_S = 0.4
 _HALF_LIFE_S = 2.0
@@ -16,7 +16,6 @@ class BatchTimer:
         self._timing = timing
         self._base_delays: dict[int, tuple[float, float]] = {}  # by sender: (delay, when measured)
         self._delay_s = self._measured_at_s = 0.0
-        self.required_at_s = -math.inf  # some headend waits for grants that are issued later
         self._report_at_s = self._update_at_s = math.inf
         self._is_report_urgent = False
         self._update_after_s = self.resume_at_s = -math.inf
@@ -51,14 +50,6 @@ class BatchTimer:
         self._report_at_s, self._is_report_urgent = now_s, True
         self._update_after_s = max(self._update_after_s, now_s + 4 * self._get_batch_delay(now_s))
         self._update_at_s = max(self._update_at_s, self._update_after_s)
-
-    def require_grants(self, required_at_s: float, now_s: float) -> bool:
-        """Return whether ``required_at_s`` is new."""
-        max_time_s = now_s + FLOODING_BOUND_S + 2 * self._timing.clock_margin_s
-        if is_new := self.required_at_s < required_at_s <= max_time_s:
-            self.required_at_s = required_at_s
-            self.schedule_reports(True, now_s)
-        return is_new
 
     def schedule_reports(self, is_urgent: bool, now_s: float) -> None:
         self._report_at_s = min(self._report_at_s, self._compute_send_time(is_urgent, now_s))

@@ -7,20 +7,21 @@
 Invariant: each acknowledgment stays true. The headend never again holds an older grant than it has
 acknowledged, and exceeds the one that it holds only after the acknowledged lease. After a start or
 a partition it does not know what was acknowledged for it. It then *resets*: it holds a grant of the
-floor, with later times than any such acknowledgment.
+floor with a longer lease than any such acknowledgment, until it gets a newer one (see ``resets``).
 
 A *revocation* until ``t`` ends all loans that any lease until ``t`` could cover. Once every headend
 has heard of it, those leases have no purpose and end too.
 """
 
 import math
+from collections.abc import Collection
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.shares import Records, quantize_shares
 from geltrun.router.shares.records import OwnerSet, RecordChecksum
-from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig
 
 _ISSUED, _REVISED, _LOAN_END, _LEASE_END = range(4)
@@ -34,10 +35,10 @@ class HeldGrants:
         self._share_units = self.provisioned_units
         times_s = start_at_s + timing.lease_s * np.array([[0.0], [0.0], [1.0], [1.0]])
         self._time_s = times_s.repeat(config.network.topology.site_count, axis=1)  # [4, owner]
-        self._min_issued_at_s = self.required_at_s = -math.inf  # it waits for later grants
+        self.floor_end_s = -math.inf  # of the last reset
 
-    def set_config(self, config: ShareConfig, now_s: float) -> None:
-        """End the loans whose owners assumed other provisioned shares."""
+    def set_config(self, config: ShareConfig) -> bool:
+        """End the loans whose owners assumed other provisioned shares. Return whether any did."""
         previous, site_count = self._config, config.network.topology.site_count
         self._load_config(config)
         missing_count = max(site_count - self._time_s.shape[1], 0)
@@ -47,36 +48,33 @@ class HeldGrants:
         is_changed = config.deployment_hash != resize_with_zeros(
             previous.deployment_hash, site_count
         )
-        if is_changed.any() and not (previous.keeps_shares or config.keeps_shares):
-            self.end_loans(is_changed)
-            # After a rollback, a grant from before the migration would be intact again.
-            self._min_issued_at_s = now_s + self._timing.clock_margin_s
-            self.required_at_s = max(self.required_at_s, self._min_issued_at_s)
+        is_changed &= not (previous.keeps_shares or config.keeps_shares)
+        self.end_loans(is_changed)
+        return bool(is_changed.any())
 
     def end_loans(self, is_ended: BoolArray) -> None:
         self._time_s[_LOAN_END, is_ended] = -math.inf
 
     def reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
         """The relay acknowledges for an isolated router until it hears of its return."""
-        self.required_at_s = now_s + FLOODING_BOUND_S + self._timing.clock_margin_s
+        self.floor_end_s = now_s + self._timing.floor_lease_s
         self._time_s[:, is_reset] = -math.inf
-        self._time_s[_ISSUED, is_reset] = self.required_at_s
-        self._time_s[_LEASE_END, is_reset] = self.required_at_s + self._timing.floor_lease_s
+        self._time_s[_LEASE_END, is_reset] = self.floor_end_s
         self._share_units = self._share_units * ~is_reset.take(self._arc_owner)
 
-    def merge_grants(self, grants: Records, now_s: float) -> bool:
+    def merge_grants(
+        self, grants: Records, digests: Collection[int], is_refused: BoolArray, now_s: float
+    ) -> bool:
         """Return whether an owner waits for the acknowledgment."""
-        is_accepted = self._checksum.find_intact(grants)[0]
+        is_accepted = self._checksum.find_intact(grants, digests)[0] & ~is_refused
         if not is_accepted.any():
             return False
         held_s, time_s = self._time_s, grants.time_s[:, 0]
-        is_recall = is_accepted & (time_s[_LOAN_END] == -math.inf)
-        is_awaited = is_recall & (held_s[_REVISED] == -math.inf)
-        is_accepted &= np.maximum(held_s[_ISSUED], self._min_issued_at_s) < time_s[_ISSUED]
+        is_accepted &= held_s[_ISSUED] < time_s[_ISSUED]
         is_accepted &= time_s[_ISSUED] <= now_s + self._timing.clock_margin_s
-        is_awaited |= is_accepted & (time_s[_REVISED] != held_s[_REVISED])
+        is_awaited = is_accepted & (time_s[_REVISED] != held_s[_REVISED])
         np.copyto(held_s[:_LEASE_END], time_s, where=is_accepted)
-        is_accepted &= ~is_recall  # A recall only ends the loan.
+        is_accepted &= time_s[_LOAN_END] > -math.inf  # A recall only ends the loan.
         lease_end_s = time_s[_ISSUED] + self._timing.lease_s
         np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_accepted)
         self._share_units = np.where(
@@ -90,11 +88,8 @@ class HeldGrants:
         is_recent = (held_s[_ISSUED] > now_s - timing.peer_timeout_s) & (held_s[_LOAN_END] > now_s)
         lease_end_s = now_s + timing.lease_s
         np.maximum(held_s[_LEASE_END], lease_end_s, out=held_s[_LEASE_END], where=is_recent)
-        acknowledged_s: FloatArray = held_s.take([_ISSUED, _LEASE_END], axis=0)
-        # A floor's own times are in the future, where the next reset might not cover them.
-        is_floor, max_time_s = held_s[_REVISED] == -math.inf, [[now_s], [lease_end_s]]
-        np.minimum(acknowledged_s, max_time_s, out=acknowledged_s, where=is_floor)
-        return acknowledged_s
+        # The next reset might not cover all of a floor's lease.
+        return np.array([held_s[_ISSUED], np.minimum(held_s[_LEASE_END], lease_end_s)])
 
     def compute_units(
         self, now_s: float, revoked_until_s: float, released_until_s: FloatArray

@@ -87,13 +87,11 @@ class ShareOwner:
             quantize_shares(grant.share), quantize_shares(previous.share)
         )
 
-    def build_grants(self) -> Records:
+    def build_grants(self, digest: int) -> Records:
         grant = self.reservations.grant
         times_s = [grant.issued_at_s, grant.revised_at_s, grant.loan_end_s]
-        if np.isinf(grant.share).any():
-            times_s[0] = -math.inf
         time_s = np.array(times_s).repeat(len(grant.share)).reshape(3, -1, 1)
-        return self._grant_checksum.build_records(time_s, quantize_shares(grant.share))
+        return self._grant_checksum.build_records(time_s, quantize_shares(grant.share), digest)
 
     def compute_policer_share(self, time_s: float) -> tuple[FloatArray, bool]:
         """Return the reservations at ``time_s``, and whether they are unknown."""

@@ -5,6 +5,7 @@ so the receiver discards a record that a faulty relay has altered or misdirected
 It detects bugs and is no signature: a malicious router could as well falsify link state.
 """
 
+from collections.abc import Collection
 from dataclasses import dataclass
 
 import numpy as np
@@ -53,18 +54,19 @@ class RecordChecksum:
         self._arc_record = (row_offset + owners.arc_owner).ravel()
         self._seed = _hash_indexes((slices[:, None] << 15) + owners.sites + (salt << 30))
 
-    def build_records(self, time_s: FloatArray, share_units: IntArray) -> Records:
-        checksum = self._seed + (time_s.view(np.uint64) * _TIME_MULTIPLIER).sum(axis=0)
+    def build_records(self, time_s: FloatArray, share_units: IntArray, digest: int = 0) -> Records:
+        checksum = self._seed + digest + (time_s.view(np.uint64) * _TIME_MULTIPLIER).sum(axis=0)
         terms = share_units * self._owners.arc_multiplier
         np.add.at(checksum.reshape(-1), self._arc_record, terms.ravel())
         return Records(time_s, share_units, checksum)
 
-    def find_intact(self, records: Records) -> BoolArray:
-        """Return ``is_intact[slice, owner]``."""
+    def find_intact(self, records: Records, digests: Collection[int] = (0,)) -> BoolArray:
+        """Return ``is_intact[slice, owner]``, for records built with any of ``digests``."""
         if not self._owners.has_shape(records):
             return np.zeros(self._seed.shape, bool)
         expected = self.build_records(records.time_s, records.share_units)
-        is_intact: BoolArray = records.checksum == expected.checksum
+        digest = records.checksum - expected.checksum
+        is_intact: BoolArray = np.equal.outer(np.array(digests, np.uint64), digest).any(axis=0)
         return is_intact
 
 

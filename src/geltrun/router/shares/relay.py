@@ -62,14 +62,13 @@ class Relay:
             if self._rounds:
                 self._rounds.receive_claims(slice_index, message, now_s)
             return
-        is_urgent = self._batches.require_grants(message.required_at_s, now_s) or message.is_urgent
         if isinstance(message, RelayReport):
             tables.merge_relay_report(slice_index, message, max_time_s)
             self._heard_at_s[slice_index] = now_s
-            self._batches.schedule_updates(is_urgent, now_s)
+            self._batches.schedule_updates(message.is_urgent, now_s)
             return
         tables.merge_member_report(message, max_time_s)
-        self._batches.schedule_reports(is_urgent, now_s)
+        self._batches.schedule_reports(message.is_urgent, now_s)
         if message.rate_gbps is not None:
             if not np.array_equal(message.rate_gbps, self._rates.get(message.sender, ())):
                 self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
@@ -96,15 +95,12 @@ class Relay:
             self._proxied_at_s = now_s
             batches.schedule_reports(True, now_s)
         if (is_urgent := batches.take_reports(now_s)) is not None:
-            tables.acknowledge_isolated_members(view, now_s + self._timing.lease_s, now_s)
             retained_share = self._get_retained_share(share, now_s)
-            envelopes += tables.build_reports(
-                view, retained_share, batches.required_at_s, is_urgent, now_s
-            )
+            envelopes += tables.build_reports(view, retained_share, is_urgent, now_s)
         if batches.take_updates(now_s):
             bid = self._rounds.lending.published_bid if self._rounds else None
             claim = None if bid is None else bid[:-1]
-            envelopes += tables.build_updates(view, claim, batches.required_at_s, now_s)
+            envelopes += tables.build_updates(view, claim, now_s)
         return envelopes
 
     def get_next_deadline(self) -> float:

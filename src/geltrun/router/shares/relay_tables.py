@@ -41,32 +41,19 @@ class RelayTables:
         acknowledgments = report.acknowledgments
         self._acknowledgments.merge_records(row, owners[own_index], acknowledgments, max_time_s)
 
-    def acknowledge_isolated_members(
-        self, view: NetworkView, lease_end_s: float, now_s: float
-    ) -> None:
-        """Acknowledge what their reset will make true."""
-        for row in np.flatnonzero(view.isolated_at_s[self.member_sites] <= now_s):
-            issued_at_s = self._grants.time_s[0, self.config.slice_index]
-            for known_s, time_s in zip(
-                self._acknowledged_s[row], (issued_at_s, lease_end_s), strict=True
-            ):
-                np.maximum(known_s, time_s, out=known_s, where=view.is_reachable)
-
     def find_lease_ends(self) -> FloatArray:
         """Return the latest lease that each slice has acknowledged to any member."""
         lease_end_s: FloatArray = self._acknowledgments.time_s[2].max(axis=1)
         return lease_end_s
 
     def build_reports(
-        self,
-        view: NetworkView,
-        retained_share: FloatArray,
-        required_at_s: float,
-        is_urgent: bool,
-        now_s: float,
+        self, view: NetworkView, retained_share: FloatArray, is_urgent: bool, now_s: float
     ) -> list[Envelope]:
+        """An isolated member is not awaited. Its reset will make the acknowledgment true."""
+        is_isolated = view.isolated_at_s[self.member_sites] <= now_s
+        is_awaited = ~(is_isolated[:, None, None] & view.is_reachable)
         time_s = np.full((3, 1, len(view.is_reachable)), now_s)
-        time_s[1:, 0] = self._acknowledged_s.min(axis=0)
+        time_s[1:, 0] = self._acknowledged_s.min(axis=0, where=is_awaited, initial=np.inf)
         units, members = (
             quantize_shares(retained_share),
             self._slice_owners[self.config.slice_index],
@@ -78,12 +65,12 @@ class RelayTables:
             acknowledgments = self._checksums[index].build_records(
                 time_s.take(owners.sites, axis=2), units.take(owners.arcs)[None]
             )
-            fields = grants, acknowledgments, required_at_s, is_urgent
+            fields = grants, acknowledgments, is_urgent
             envelopes.append((site, RelayReport(self.config.site, now_s, *fields)))
         return envelopes
 
     def build_updates(
-        self, view: NetworkView, claim: FloatArray | None, required_at_s: float, now_s: float
+        self, view: NetworkView, claim: FloatArray | None, now_s: float
     ) -> list[Envelope]:
         grants = self._grants.copy_slice_records(self.config.slice_index)
         envelopes: list[Envelope] = []
@@ -91,6 +78,6 @@ class RelayTables:
             if view.is_reachable[site]:
                 acknowledgments = self._acknowledgments.select_records(ALL_SLICES, owner)
                 own_claim = None if claim is None else claim.take(owner.arcs, axis=2)
-                fields = grants, acknowledgments, required_at_s, own_claim
+                fields = grants, acknowledgments, own_claim
                 envelopes.append((site, RelayUpdate(self.config.site, now_s, *fields)))
         return envelopes

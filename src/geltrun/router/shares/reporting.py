@@ -17,8 +17,7 @@ class ReportSchedule:
     def __init__(self, timing: ShareTiming, start_at_s: float) -> None:
         self._timing = timing
         self.is_urgent = False  # a report is due now, and the relays forward it without delay
-        self._renew_at_s = start_at_s
-        self._required_at_s = math.inf  # some headend accepts only a later grant
+        self.renew_at_s = start_at_s  # when the owner must issue and report a grant
         self._issued_at_s = self._read_at_s = -math.inf  # of the last reported grant and reading
         self._rate_gbps: FloatArray = np.zeros(0)
         self._reported_gbps: FloatArray | None = None
@@ -30,28 +29,18 @@ class ReportSchedule:
         if self._rate_gbps.shape != reading_gbps.shape:
             self._rate_gbps = np.zeros(reading_gbps.shape)
         self._rate_gbps, self._read_at_s = smooth_rates(self._rate_gbps, reading_gbps), now_s
-        is_due = self._renew_at_s - now_s < 4 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
+        is_due = self.renew_at_s - now_s < 4 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
         if is_due or has_traffic_changed(self._reported_gbps, self._rate_gbps):
             earliest_at_s = self._issued_at_s + timing.reading_interval_s / 10
-            self._renew_at_s = min(self._renew_at_s, max(now_s, earliest_at_s))
-
-    def require_grant(self, required_at_s: float, now_s: float) -> None:
-        if self._issued_at_s <= required_at_s < now_s + self._timing.renewal_interval_s:
-            self._required_at_s = math.nextafter(required_at_s, math.inf)
-
-    def get_renewal_time(self) -> float:
-        """Return when the owner must issue and report a grant."""
-        return min(self._renew_at_s, self._required_at_s)
+            self.renew_at_s = min(self.renew_at_s, max(now_s, earliest_at_s))
 
     def start_report(self, grant: Grant, now_s: float) -> tuple[FloatArray | None, bool]:
         """Return the report's rates, and whether it is urgent."""
         timing, is_urgent, self.is_urgent = self._timing, self.is_urgent, False
-        if self._renew_at_s <= grant.issued_at_s <= now_s:
-            self._renew_at_s = now_s + (1 + _RENEWAL_TOLERANCE) * timing.renewal_interval_s
-        if self._required_at_s <= grant.issued_at_s <= now_s:
-            self._required_at_s, is_urgent = math.inf, True
+        if self.renew_at_s <= now_s:
+            self.renew_at_s = now_s + (1 + _RENEWAL_TOLERANCE) * timing.renewal_interval_s
         if (last_at_s := grant.loan_end_s + timing.clock_margin_s - timing.min_lease_s) > now_s:
-            self._renew_at_s = min(self._renew_at_s, last_at_s)
-        self._issued_at_s = grant.issued_at_s
+            self.renew_at_s = min(self.renew_at_s, last_at_s)
+        self._issued_at_s = min(grant.issued_at_s, now_s)
         self._reported_gbps = self._rate_gbps if now_s < self._read_at_s + timing.lease_s else None
         return self._reported_gbps, is_urgent

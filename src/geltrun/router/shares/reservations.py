@@ -37,14 +37,13 @@ class ShareReservations(Reservation):
         now_s: float,
         is_first_start: bool,
     ) -> None:
-        """At a first start, ``now_s`` is the time of the implicit grant of ``min_share``."""
+        """Earlier grants precede ``now_s``. A first start implicitly grants ``min_share``."""
         self._timing = timing
         self._min_share, self._max_share = min_share, max_share
         if is_first_start:
             super().__init__(Grant(min_share, now_s, now_s, now_s), now_s + timing.lease_s)
         else:
             share, loan_end_s = np.full_like(min_share, math.inf), now_s + timing.lease_s
-            now_s += timing.clock_margin_s  # The clock before the restart may have been ahead.
             super().__init__(Grant(share, loan_end_s, now_s, now_s))
 
     def set_provisioned_shares(self, min_share: FloatArray, max_share: FloatArray) -> None:
@@ -60,10 +59,7 @@ class ShareReservations(Reservation):
         np.maximum(self.lease_end_s, time_s[1], out=self.lease_end_s, where=is_valid)
 
     def issue_grant(self, target: FloatArray, lease_end_s: float, now_s: float) -> None:
-        """Grant as much of ``target`` as is safe, with loans that end before ``lease_end_s``.
-
-        ``now_s`` must be later than the last grant.
-        """
+        """Grant as much of ``target`` as is safe, with loans that end before ``lease_end_s``."""
         timing, previous = self._timing, self.grant
         # No headend renews the lease of a grant that is older than a lease.
         oldest_s = max(self.acknowledged_s.min(), now_s - 2 * timing.lease_s)
@@ -79,8 +75,9 @@ class ShareReservations(Reservation):
             share, loan_end_s = self._max_share, -math.inf
         is_revised = loan_end_s < previous.loan_end_s or bool((share < previous.share).any())
         is_revised |= previous.loan_end_s == -math.inf < loan_end_s
-        revised_at_s = now_s if is_revised else self.grants.pop().revised_at_s
-        self.grants.append(Grant(share, loan_end_s, now_s, revised_at_s))
+        issued_at_s = max(now_s, math.nextafter(previous.issued_at_s, math.inf))
+        revised_at_s = issued_at_s if is_revised else self.grants.pop().revised_at_s
+        self.grants.append(Grant(share, loan_end_s, issued_at_s, revised_at_s))
 
     def compute_reservations(self, time_s: float, is_lower_bound: bool = False) -> FloatArray:
         """The reservation of a slice that may hold a loan from before a restart is infinite."""

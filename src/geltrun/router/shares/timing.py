@@ -31,7 +31,7 @@ class ShareTiming:
     @property
     def floor_lease_s(self) -> float:
         """A router's return reaches its relay late if it crosses a link that has just failed."""
-        return self.lease_s + MAX_HOLD_TIME_S
+        return self.lease_s + self.clock_margin_s + FLOODING_BOUND_S + MAX_HOLD_TIME_S
 
     @property
     def peer_timeout_s(self) -> float:

@@ -3,7 +3,7 @@
 import zlib
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
-from functools import lru_cache
+from functools import cached_property, lru_cache
 
 import numpy as np
 
@@ -78,6 +78,11 @@ class NetworkView:
     relays: dict[int, int]  # by slice, its most central reachable site
     # [site], from when a router is certain to discard its grants before its traffic returns.
     isolated_at_s: FloatArray
+
+    @cached_property
+    def is_foreign(self) -> BoolArray:
+        """[site], the owners to which a relay may be acknowledging for this router."""
+        return ~self.is_reachable & bool(self.is_reachable.mean() <= 0.5)
 
 
 def build_view(
