@@ -8,6 +8,7 @@ tolerated error, and moves to the other end when the node restarts.
 import copy
 import math
 import pickle
+import re
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
 
@@ -66,8 +67,11 @@ class State:
         return owner_slice_share + max(shares)
 
 
-def explore_transfers(max_depth: int) -> tuple[int, tuple[str, ...] | None]:
-    """Return the number of states, and the shortest actions that exceed the capacity, if any."""
+def explore_transfers(max_depth: int, pattern: str = "") -> tuple[int, tuple[str, ...] | None]:
+    """Return the number of states, and the shortest actions that exceed the capacity, if any.
+
+    Only the actions whose names match ``pattern`` are taken.
+    """
     frontier: list[tuple[State, tuple[str, ...]]] = [
         (_build_initial_state(offsets), ()) for offsets in [(1, -1, -1, 1), (1, -1, -1, -1)]
     ]
@@ -76,6 +80,8 @@ def explore_transfers(max_depth: int) -> tuple[int, tuple[str, ...] | None]:
         states, frontier = frontier, []
         for state, actions in states:
             for action, successor in _list_successors(state):
+                if not re.search(pattern, action):
+                    continue
                 if successor.compute_held_total() > 1:
                     return len(visited), (*actions, action)
                 if (key := hash(successor.build_key())) not in visited:

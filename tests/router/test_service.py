@@ -11,7 +11,7 @@ from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextIntercept
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.events import NeighbourLost
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
-from geltrun.model.messages import Fence, Refusal
+from geltrun.model.messages import Fence, LinkAdvertisement, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode, decode_granted_share
@@ -63,7 +63,8 @@ async def send_bytes(channel, method, sender, *messages):
 
 
 def list_down_links(state):
-    return sorted(link for each in state.status.advertisements for link in each.down_links)
+    entries = [each for each in state.status.advertisements if isinstance(each, LinkAdvertisement)]
+    return sorted(link for each in entries for link in each.down_links)
 
 
 def is_delivering(state):

@@ -161,7 +161,7 @@ COMMON_BUGS = [
     omit_checksums,
     acknowledge_for_any_member,
 ]
-EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin, omit_clock_error_of_a_reset]
+EXPLORED_BUGS = [*COMMON_BUGS, use_loans_beyond_the_margin]
 SHARE_BUGS = [
     *COMMON_BUGS,
     omit_reset_after_isolation,

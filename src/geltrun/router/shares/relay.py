@@ -32,7 +32,7 @@ class Relay:
     ) -> None:
         self._view, self._timing = view, timing
         self._tables = RelayTables(config)
-        self._batches = BatchTimer(timing, -math.inf if view.is_reachable.all() else now_s)
+        self._batches = BatchTimer(timing, now_s)
         self._rounds: PricingRounds | None = None  # None until it has rates, and after a failure
         self._rates: dict[int, FloatArray] = {}  # by member; kept for one that returns
         # [site], since when each member has been reachable without sending rates.
