@@ -30,7 +30,7 @@ def build_standard_form(problem: FlowProblem) -> StandardForm:
     demand_rows = _build_selector(paths.path_demand, paths.demand_count)
     value = np.broadcast_to(problem.tier_value, problem.tier_gbps.shape)
     quadratic = (problem.split_penalty / np.where(size > 0, size, np.inf))[paths.path_demand]
-    anchor = 0.0 if problem.anchor_gbps is None else problem.anchor_gbps
+    anchor = problem.anchor_gbps
     linear = problem.path_cost - quadratic * anchor
     # Every flow earns the last tier's value; a tier variable earns its own value's excess.
     linear = linear - value[paths.path_demand, -1]
@@ -58,7 +58,7 @@ def compute_objective(problem: FlowProblem, flow_gbps: FloatArray) -> float:
     paths, width = problem.paths, problem.tier_gbps
     filled = paths.sum_by_demand(flow_gbps)[:, None] - (np.cumsum(width, axis=1) - width)
     utility = np.sum(problem.tier_value * np.clip(filled, 0, width))
-    anchor = 0.0 if problem.anchor_gbps is None else problem.anchor_gbps
+    anchor = problem.anchor_gbps
     size = np.where(problem.demand_gbps > 0, problem.demand_gbps, np.inf)[paths.path_demand]
     split_cost = problem.split_penalty * np.sum(flow_gbps * (flow_gbps / 2 - anchor) / size)
     load = paths.compute_arc_load(flow_gbps, len(problem.limit_gbps))

@@ -40,7 +40,7 @@ def build_arrays(problem: FlowProblem) -> Arrays:
     paths, limit = problem.paths, problem.limit_gbps
     size = np.maximum(problem.demand_gbps, MIN_DIVISOR)
     tiers = problem.tier_gbps, np.full(problem.tier_gbps.shape, problem.tier_value)
-    anchor = 0.0 if problem.anchor_gbps is None else problem.anchor_gbps
+    anchor = problem.anchor_gbps
     cost = problem.path_cost - problem.split_penalty * anchor / size[paths.path_demand]
     max_flow = np.minimum(size[paths.path_demand], paths.compute_path_minimum(limit))
     offset = paths.demand_offset

@@ -39,7 +39,7 @@ def generate_problem(seed, split_penalty=0.0, link_penalty=0.0, max_hops=4, log_
         paths,
         rng.uniform(0, 0.05, paths.path_count),
         draw_sizes((demand_count, 3), 0.4),
-        -np.sort(-rng.uniform(0, 3, (demand_count, 3))),
+        -np.sort(-rng.uniform(0, 3, 3)),
         limit_gbps,
         link_penalty * rng.integers(2, size=arc_count) / (limit_gbps + 1),
         rng.random(arc_count),
@@ -94,7 +94,7 @@ HAND_SOLVED = {
     ),
     "tiers fill in order of value": (
         build_problem(
-            [[[0]], [[0]]], [], [7], tier_gbps=[[2, 9], [3, 9]], tier_value=[[9, 0.5], [1, 0.2]]
+            [[[0]], [[0]]], [], [7], tier_gbps=[[2, 9, 0], [3, 0, 9]], tier_value=[9, 0.5, 0.2]
         ),
         [4, 3],
     ),

@@ -10,8 +10,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
-from geltrun.solver.compilation import compile_in_place, compile_inline
+from geltrun.model.arrays import FloatArray, IntArray, build_offsets, compute_row_lengths
+from geltrun.solver.compilation import compile_in_place
+from geltrun.solver.compiled_paths import compile_paths
 from geltrun.solver.problem import FlowProblem
 from geltrun.solver.vectors import LANE_COUNT, allocate_vectors
 
@@ -26,7 +27,7 @@ class DemandArrays(NamedTuple):
     block_start: IntArray  # [demand]
     block_end: IntArray  # [demand]
     tier_gbps: FloatArray  # [demand, tier]
-    tier_value: FloatArray  # [demand, tier]
+    tier_value: FloatArray  # [tier]
     inverse_size: FloatArray  # [demand], 1 / demand_gbps
     split_curvature: FloatArray  # [demand], split_penalty / demand_gbps
 
@@ -39,71 +40,74 @@ class BlockArrays(NamedTuple):
     flow: FloatArray  # [block, lane], the iterate; it may overload an arc
 
 
-def build_blocks(problem: FlowProblem) -> tuple[DemandArrays, BlockArrays, BoolArray]:
-    """The last result is ``has_path[block, lane]``, which selects the paths in their order."""
-    paths, arc_count = problem.paths, len(problem.limit_gbps)
-    block_offset = build_offsets((np.diff(paths.demand_offset) + LANE_COUNT - 1) // LANE_COUNT)
+def build_blocks(problem: FlowProblem) -> tuple[DemandArrays, BlockArrays, IntArray]:
+    """The last result is each path's index in a flattened ``[block, lane]`` array."""
+    paths, arc_count = compile_paths(problem.paths), len(problem.limit_gbps)
+    block_offset = build_offsets(
+        (compute_row_lengths(paths.demand_offset) + LANE_COUNT - 1) // LANE_COUNT
+    )
+    block_count, block_offset = int(block_offset[-1]), block_offset.view(np.uint32)
     inverse_size = 1 / np.maximum(problem.demand_gbps, MIN_DIVISOR)
     demands = DemandArrays(
-        block_offset[:-1].view(np.uint32),
+        block_offset[:-1],
         # An empty demand gets no block, because a step would leave it a rounding error as flow.
-        np.where(problem.demand_gbps < MIN_DIVISOR, block_offset[:-1], block_offset[1:]).view(
-            np.uint32
-        ),
+        np.where(problem.demand_gbps < MIN_DIVISOR, block_offset[:-1], block_offset[1:]),
         np.require(problem.tier_gbps, float, ["C", "W"]),
-        np.full(problem.tier_gbps.shape, problem.tier_value, float),
+        problem.tier_value.astype(float),
         inverse_size,
         problem.split_penalty * inverse_size,
     )
-    block_count = int(block_offset[-1])
     hop_offset = np.zeros(block_count + 1, np.uint32)
-    arc_type = np.promote_types(np.min_scalar_type(arc_count + PADDING_ARC_COUNT), np.uint16)
-    arc = np.empty((len(paths.arc), LANE_COUNT), arc_type)
-    has_path = np.empty((block_count, LANE_COUNT), bool)
-    _interleave_paths(
-        paths.demand_offset, paths.path_offset, paths.arc, arc_count, hop_offset[1:], arc, has_path
+    arc_type = np.uint16 if arc_count + PADDING_ARC_COUNT <= 2**16 else np.uint32
+    blocks = BlockArrays(
+        hop_offset,
+        hop_offset[1:],
+        np.empty((len(paths.arc), LANE_COUNT), arc_type),
+        allocate_vectors(block_count, PROHIBITIVE_COST),
+        allocate_vectors(block_count),
     )
-    cost, flow = allocate_vectors(block_count, PROHIBITIVE_COST), allocate_vectors(block_count)
-    path_cost = problem.path_cost
-    if problem.anchor_gbps is not None:
-        curvature = demands.split_curvature.take(paths.path_demand)
-        path_cost = path_cost - curvature * problem.anchor_gbps
-    cost[has_path] = path_cost
-    return demands, BlockArrays(hop_offset, hop_offset[1:], arc, cost, flow), has_path
-
-
-@compile_inline
-def _get_hop_range(path_offset: IntArray, path: int, path_end: int) -> tuple[int, int]:
-    start, end = np.uint64(min(path, path_end)), np.uint64(min(path + 1, path_end))
-    return path_offset[start], path_offset[end]
+    path_slot = np.empty(paths.path_count, np.intp)
+    _interleave_paths(
+        paths.demand_offset, paths.path_demand, paths.path_offset, paths.hop_path, paths.arc,
+        problem.path_cost.astype(float), np.full(paths.path_count, problem.anchor_gbps, float),
+        arc_count, demands, blocks, path_slot,
+    )  # fmt: skip
+    return demands, blocks, path_slot
 
 
 @compile_in_place
 def _interleave_paths(
     demand_offset: IntArray,
+    path_demand: IntArray,
     path_offset: IntArray,
+    hop_path: IntArray,
     path_arc: IntArray,
+    path_cost: FloatArray,
+    anchor_gbps: FloatArray,
     arc_count: int,
-    hop_end: IntArray,
-    arc: IntArray,
-    has_path: BoolArray,
+    demands: DemandArrays,
+    blocks: BlockArrays,
+    path_slot: IntArray,
 ) -> None:
-    """Fill the last three arrays. A lane without a path has an empty range of hops."""
-    block = hop = 0
-    for demand in range(len(demand_offset) - 1):
-        path_end = demand_offset[demand + 1]
-        for first in range(demand_offset[demand], path_end, LANE_COUNT):
-            hop_count = 0
-            for lane in range(LANE_COUNT):
-                start, end = _get_hop_range(path_offset, first + lane, path_end)
-                hop_count, has_path[block, lane] = max(hop_count, end - start), end > start
-            for lane in range(LANE_COUNT):
-                start, end = _get_hop_range(path_offset, first + lane, path_end)
-                for depth in range(hop_count):
-                    # Arithmetic replaces a branch here, which would be mispredicted.
-                    real_arc = path_arc[np.uint64(min(start + depth, end - 1))]
-                    padding_arc = (start + depth >= end) * (arc_count + lane)
-                    arc[np.uint64(hop + depth), lane] = max(real_arc, padding_arc)
-            hop += hop_count
-            hop_end[block] = hop
-            block += 1
+    """Fill the last two arguments. Nested loops would mispredict their exits."""
+    lane_count = np.uint32(LANE_COUNT)
+    for path in range(len(path_slot)):
+        demand = np.uint32(path_demand[path])
+        path_slot[path] = LANE_COUNT * demands.block_start[demand] + path - demand_offset[demand]
+        block, lane = divmod(np.uint32(path_slot[path]), lane_count)
+        pull = demands.split_curvature[demand] * anchor_gbps[path]
+        blocks.cost[block, lane] = path_cost[path] - pull
+        blocks.hop_end[block] = max(
+            blocks.hop_end[block], path_offset[path + 1] - path_offset[path]
+        )
+    for row in range(len(blocks.hop_end)):
+        blocks.hop_end[row] += blocks.hop_start[row]
+    for row in range(blocks.hop_start[-1]):
+        for padding in range(LANE_COUNT):
+            blocks.arc[row, padding] = arc_count + padding
+    for hop in range(len(path_arc)):
+        owner = np.uint32(hop_path[hop])
+        block, lane = divmod(np.uint32(path_slot[owner]), lane_count)
+        blocks.arc[np.uint32(blocks.hop_start[block] + hop - path_offset[owner]), lane] = path_arc[
+            hop
+        ]

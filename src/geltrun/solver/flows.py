@@ -16,14 +16,17 @@ Scaling the flows to fit the limits gives a lower bound, and weak duality an upp
 ``docs/design/solver.md`` has the derivations, and ``journal/solver-*.md`` the constants' effects.
 """
 
+from collections.abc import Callable
+from dataclasses import replace
 from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, take_matches
+from geltrun.model.paths import PathSet
 from geltrun.solver import sweeps
 from geltrun.solver.blocks import MIN_DIVISOR, PADDING_ARC_COUNT, PROHIBITIVE_COST, build_blocks
-from geltrun.solver.paths import match_paths
+from geltrun.solver.compiled_paths import match_paths, merge_paths
 from geltrun.solver.problem import (
     FlowProblem,
     FlowSolution,
@@ -47,6 +50,7 @@ EPOCH_OVERLOAD_PRICE = 1.6
 MOMENTUM = 0.5
 # The warm-up ends when the estimated gap is within the tolerance or within WARM_UP_GAP.
 WARM_UP_GAP = 5e-4
+PATH_SEARCH_GAP = 0.05  # replaces it if a path search follows, which needs only rough prices
 MAX_WARM_UP_SWEEPS = 30
 
 # The bounds are computed after each epoch, which adds EPOCH_GROWTH to the sweeps so far. The first
@@ -77,37 +81,54 @@ class Bounds(NamedTuple):
     upper: float
 
 
+class NewPaths(NamedTuple):
+    paths: PathSet  # of the problem's demands
+    cost: FloatArray  # [path]
+    moves_anchor: bool = False  # whether the flows so far become the anchor
+
+
 def solve_flows(
     problem: FlowProblem,
     warm_start: FlowSolution | None = None,
     settings: SolverSettings = DEFAULT_SETTINGS,
+    find_paths: Callable[[FlowProblem, FloatArray], NewPaths | None] = lambda *_: None,
+    max_rounds: int = 0,
 ) -> FlowSolution:
-    """``warm_start`` is any solution on the same arcs; its demands and paths may differ."""
+    """``warm_start`` is any solution on the same arcs; its demands and paths may differ.
+
+    After each epoch, ``find_paths`` receives the problem and the arcs' prices, until it has added
+    paths in ``max_rounds`` rounds. ``settings.max_iterations`` applies to each round.
+    """
     problem.check_arrays()
-    iterate = Iterate(problem, warm_start)
-    min_gain = MIN_GAIN_FRACTION * settings.gap_tolerance
-    iterate.run_warm_up(settings, min_gain)
-    is_near = True
+    iterate, tolerance = Iterate(problem, warm_start), settings.gap_tolerance
+    min_gain = MIN_GAIN_FRACTION * tolerance
+    warm_up_gap = max(tolerance, PATH_SEARCH_GAP if max_rounds else WARM_UP_GAP)
+    iterate.run_warm_up(settings.max_iterations - SHORT_EPOCH_SWEEPS, warm_up_gap, min_gain)
+    round_count, round_sweep_count, is_near = 0, iterate.sweep_count, True
     while True:
         min_sweep_count = SHORT_EPOCH_SWEEPS if is_near else EPOCH_SWEEPS
-        sweep_count = max(min_sweep_count, int(EPOCH_GROWTH * iterate.sweep_count))
-        iterate.run_epoch(min(sweep_count, settings.max_iterations - iterate.sweep_count), min_gain)
+        sweep_count = max(min_sweep_count, int(EPOCH_GROWTH * round_sweep_count))
+        iterate.run_epoch(min(sweep_count, settings.max_iterations - round_sweep_count), min_gain)
+        round_sweep_count += sweep_count
+        if round_count < max_rounds and (new := find_paths(iterate.problem, iterate.price)):
+            iterate.add_paths(new)
+            round_count, round_sweep_count, is_near = round_count + 1, 0, True
+            continue
         bounds = iterate.compute_bounds()
         gap = compute_relative_gap(bounds.lower, bounds.upper)
-        is_solved = gap <= settings.gap_tolerance
-        if is_solved or iterate.sweep_count >= settings.max_iterations:
+        if gap <= tolerance or round_sweep_count >= settings.max_iterations:
             break
         iterate.adapt_penalty(bounds)
-        is_near = gap <= NEAR_GAP_FACTOR * settings.gap_tolerance
+        is_near = gap <= NEAR_GAP_FACTOR * tolerance
         min_gain = max(MIN_GAIN_DECAY * min_gain, ROUNDING_GAIN)
     return FlowSolution(
-        problem,
+        iterate.problem,
         bounds.flow_gbps,
         bounds.price,
         iterate.limit_price,
         bounds.lower,
         bounds.upper,
-        SolverStatus.SOLVED if is_solved else SolverStatus.ITERATION_LIMIT,
+        SolverStatus.SOLVED if gap <= tolerance else SolverStatus.ITERATION_LIMIT,
         iterate.sweep_count,
     )
 
@@ -116,7 +137,7 @@ class Iterate:
     """The flows and multipliers, which each sweep updates."""
 
     def __init__(self, problem: FlowProblem, warm_start: FlowSolution | None) -> None:
-        self._demands, self._blocks, self._has_path = build_blocks(problem)
+        self._set_problem(problem)
         self._limit, self._curvature = problem.limit_gbps.astype(float), problem.curvature
         self._idle_price = problem.curvature * problem.background_gbps
         self._closed_price = PROHIBITIVE_COST * (self._limit == 0)
@@ -133,8 +154,6 @@ class Iterate:
         self._load = state[:arc_count, sweeps.LOAD]
         self._activity = np.ones(arc_count)
         self._working_set = np.empty(0, np.uint64)
-        max_blocks = int((self._demands.block_end - self._demands.block_start).max(initial=0))
-        self._scratch = sweeps.Scratch(*(allocate_vectors(max_blocks) for _ in range(4)))
         self._overload_price = EPOCH_OVERLOAD_PRICE
         self.sweep_count = 0
         self.limit_price: FloatArray = INITIAL_LIMIT_PRICE * (self._limit > 0)
@@ -142,15 +161,28 @@ class Iterate:
             self.limit_price = warm_start.limit_price
             self.set_flows(_transfer_flows(warm_start, problem))
 
+    @property
+    def price(self) -> FloatArray:
+        return self._idle_price + self._curvature * np.maximum(self._load, 0.0) + self.limit_price
+
     def set_flows(self, flow_gbps: FloatArray) -> None:
-        self._blocks.flow[self._has_path] = flow_gbps
+        self._blocks.flow.ravel()[self._path_slot] = flow_gbps
         self._load[:] = self._load_flows(self._blocks.flow)
 
-    def run_warm_up(self, settings: SolverSettings, min_gain: float) -> None:
+    def add_paths(self, new: NewPaths) -> None:
+        """The new paths start without flow, so the loads and prices stay valid."""
+        problem, flow_gbps = self.problem, self._blocks.flow.take(self._path_slot)
+        paths, (old_index, new_index) = merge_paths(problem.paths, new.paths)
+        cost, anchor_gbps = np.zeros((2, paths.path_count))
+        cost[old_index], cost[new_index] = problem.path_cost, new.cost
+        anchor_gbps[old_index] = flow_gbps.clip(0) if new.moves_anchor else problem.anchor_gbps
+        self._set_problem(replace(problem, paths=paths, path_cost=cost, anchor_gbps=anchor_gbps))
+        self._blocks.flow.ravel()[self._path_slot.take(old_index)] = flow_gbps
+
+    def run_warm_up(self, max_sweeps: int, max_gap: float, min_gain: float) -> None:
         """Sweep with momentum, which speeds up a solve far from the optimum but stalls near it."""
-        max_gap = max(settings.gap_tolerance, WARM_UP_GAP)
         total_gbps, previous_price = self._demands.tier_gbps.sum(), self.limit_price
-        for index in range(min(MAX_WARM_UP_SWEEPS, settings.max_iterations - SHORT_EPOCH_SWEEPS)):
+        for index in range(min(MAX_WARM_UP_SWEEPS, max_sweeps)):
             if self._estimate_overload_gap() <= max_gap * total_gbps:
                 break
             price = self.limit_price
@@ -178,8 +210,7 @@ class Iterate:
             return float(np.sum(arc_load * (self._idle_price + curvature / 2 * arc_load)))
 
         load = np.maximum(self._load, 0.0)  # incremental updates leave rounding errors
-        price = self._idle_price + curvature * load + limit_price
-        table = self._arc_table[: len(limit)]
+        price, table = self.price, self._arc_table[: len(limit)]
         table[:, sweeps.PRICE] = price + self._closed_price
         table[:, sweeps.SCALE] = np.minimum(MAX_FILL * limit / np.maximum(load, MIN_DIVISOR), 1.0)
         flow = np.zeros_like(self._blocks.flow)
@@ -190,7 +221,7 @@ class Iterate:
             lower -= compute_arc_cost(self._load_flows(flow))
         best_load = np.minimum(load + limit_price / np.maximum(curvature, MIN_DIVISOR), limit)
         return Bounds(
-            flow[self._has_path],
+            flow.take(self._path_slot),
             price,
             lower,
             lagrangian - compute_arc_cost(load) - float(np.sum(limit_price * (load - limit))),
@@ -204,6 +235,12 @@ class Iterate:
         factor = (overload_gap / routing_gap / GAP_RATIO) ** 0.5
         factor = min(max(factor, 1 / MAX_ADAPTATION), MAX_ADAPTATION)
         self._overload_price = np.clip(factor * self._overload_price, *OVERLOAD_PRICE_RANGE)
+
+    def _set_problem(self, problem: FlowProblem) -> None:
+        self.problem = problem
+        self._demands, self._blocks, self._path_slot = build_blocks(problem)
+        max_blocks = int((self._demands.block_end - self._demands.block_start).max(initial=0))
+        self._scratch = sweeps.Scratch(*(allocate_vectors(max_blocks) for _ in range(4)))
 
     def _sweep_demands(self, index: int, overload_price: float, min_gain: float) -> None:
         """``index`` counts the sweeps of the warm-up or of the current epoch."""

@@ -29,12 +29,12 @@ class FlowProblem:
     paths: PathSet
     path_cost: FloatArray  # [path]
     tier_gbps: FloatArray  # [demand, tier], widths
-    tier_value: FloatArray  # [tier] or [demand, tier], non-increasing along the tiers
+    tier_value: FloatArray  # [tier], non-increasing
     limit_gbps: FloatArray  # [arc]; bounds y alone, without the background
     curvature: FloatArray  # [arc], per Gbps
     background_gbps: FloatArray  # [arc]
     split_penalty: FloatArray | float = 0.0  # [demand], or one value for all
-    anchor_gbps: FloatArray | None = None  # [path]; None is all zeros
+    anchor_gbps: FloatArray | float = 0.0  # [path], or one value for all
 
     @cached_property
     def demand_gbps(self) -> FloatArray:
@@ -42,28 +42,18 @@ class FlowProblem:
         demand_gbps: FloatArray = np.einsum("dt->d", self.tier_gbps, dtype=float)
         return demand_gbps
 
-    @property
-    def anchor_split(self) -> FloatArray:
-        """[path]."""
-        return self.compute_splits(0.0 if self.anchor_gbps is None else self.anchor_gbps)
-
-    def compute_splits(self, flow_gbps: FloatArray | float) -> FloatArray:
-        """Return each path's flow as a fraction of ``demand_gbps``."""
-        size_gbps = np.where(self.demand_gbps > 0, self.demand_gbps, np.inf)
-        return flow_gbps / size_gbps.take(self.paths.path_demand)
-
     def check_arrays(self) -> None:
         """Raise ValueError for a bad shape or value: the kernels check no index."""
         paths, arc_count = self.paths, len(self.limit_gbps)
         shapes = {
             "path_cost": (paths.path_count,),
             "tier_gbps": (paths.demand_count, max(self.tier_value.shape[-1], 1)),
-            "tier_value": self.tier_gbps.shape[-self.tier_value.ndim :],
+            "tier_value": self.tier_gbps.shape[-1:],
             "limit_gbps": (arc_count,),
             "curvature": (arc_count,),
             "background_gbps": (arc_count,),
         }
-        if self.anchor_gbps is not None:
+        if np.ndim(self.anchor_gbps):
             shapes["anchor_gbps"] = (paths.path_count,)
         for name, shape in shapes.items():
             array = getattr(self, name)
@@ -106,8 +96,9 @@ class FlowSolution:
 
     @cached_property
     def split(self) -> FloatArray:
-        """[path]."""
-        return self.problem.compute_splits(self.flow_gbps)
+        """[path], its flow as a fraction of ``demand_gbps``."""
+        size_gbps = np.where(self.problem.demand_gbps > 0, self.problem.demand_gbps, np.inf)
+        return self.flow_gbps / size_gbps.take(self.problem.paths.path_demand)
 
     @property
     def gap(self) -> float:

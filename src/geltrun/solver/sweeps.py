@@ -109,7 +109,7 @@ def _compute_utility(demands: DemandArrays, demand: int, flow_gbps: float) -> fl
     utility = 0.0
     for tier in range(demands.tier_gbps.shape[1]):
         filled_gbps = min(flow_gbps, demands.tier_gbps[demand, tier])
-        utility += filled_gbps * demands.tier_value[demand, tier]
+        utility += filled_gbps * demands.tier_value[tier]
         flow_gbps -= filled_gbps
     return utility
 
@@ -119,7 +119,7 @@ def _compute_max_profit(demands: DemandArrays, demand: int, unit_cost: float) ->
     """Return the maximum over the flow of its utility less ``unit_cost`` times the flow."""
     profit = 0.0
     for tier in range(demands.tier_gbps.shape[1]):
-        margin = max(demands.tier_value[demand, tier] - unit_cost, 0.0)
+        margin = max(demands.tier_value[tier] - unit_cost, 0.0)
         profit += margin * demands.tier_gbps[demand, tier]
     return profit
 
@@ -143,7 +143,7 @@ def _find_level(demands: DemandArrays, demand: int, block_count: int, scratch: S
                 denominator = denominator + active_slope
         for tier in range(demands.tier_gbps.shape[1]):
             numerator = numerator + demands.tier_gbps[demand, tier]
-            root = select_minimum(numerator / denominator, demands.tier_value[demand, tier])
+            root = select_minimum(numerator / denominator, demands.tier_value[tier])
             lane_level = select_maximum(lane_level, root)
         level = select_minimum(level, lane_level)
     return find_least_lane(level)
@@ -235,7 +235,6 @@ def sweep_demands(
         distant = order[min(index + 2 * PREFETCH_DISTANCE, len(order) - 1)]
         prefetch_row(demands.block_start, distant)
         prefetch_row(demands.tier_gbps, distant)
-        prefetch_row(demands.tier_value, distant)
         prefetch_row(demands.inverse_size, distant)
         prefetch_row(demands.split_curvature, distant)
         prefetch_row(blocks.hop_start, distant)  # exact if every demand has one block

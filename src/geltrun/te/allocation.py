@@ -21,8 +21,9 @@ from geltrun.model.packing import (
     serve_floors,
 )
 from geltrun.model.paths import PathSet
-from geltrun.solver.column_generation import finish_solve, generate_columns
-from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
+from geltrun.solver.column_generation import finish_solve
+from geltrun.solver.compiled_paths import compute_demand_minimum, match_paths, merge_paths
+from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility
@@ -154,9 +155,8 @@ class _Stage(ABC):
         paths = self._add_wide_paths(paths)
         round_count = settings.cold_path_rounds if previous is None else settings.path_rounds
         solver = self._get_solver_settings()
-        solution = generate_columns(
-            paths, self._build_problem, self._add_paths, previous, solver, round_count
-        )
+        problem = self._build_problem(paths)
+        solution = solve_flows(problem, previous, solver, self._find_new_paths, round_count)
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
         paths = solution.problem.paths
@@ -197,7 +197,7 @@ class _Stage(ABC):
         wide = self.finder.find_cheapest_paths(arc_weight, np.where(is_narrow, np.inf, 0.0))
         return merge_paths(paths, wide).paths
 
-    def _build_problem(self, paths: PathSet, latest: FlowSolution | None) -> FlowProblem:
+    def _build_problem(self, paths: PathSet) -> FlowProblem:
         problem = FlowProblem(
             paths,
             self._compute_path_cost(paths),
@@ -207,28 +207,25 @@ class _Stage(ABC):
             np.zeros(len(self.budget_gbps)),
             self.split_penalty,
         )
-        if latest is None:
+        if (previous := self.previous) is None:
             return problem
-        # Every round has the last plan as its anchor. A cold start uses the round before.
-        is_anchor = self.previous is None or latest is self.previous
-        split = latest.split if is_anchor else latest.problem.anchor_split
-        split = take_matches(split, match_paths(paths, latest.problem.paths), 0.0)
+        split = take_matches(previous.split, match_paths(paths, previous.problem.paths), 0.0)
         return replace(problem, anchor_gbps=split * problem.demand_gbps.take(paths.path_demand))
 
-    def _add_paths(self, solution: FlowSolution) -> PathSet | None:
-        problem, settings = solution.problem, self.settings
-        price = np.where(self.budget_gbps > 0, solution.price, np.inf)
-        cost = problem.path_cost + problem.paths.sum_along_paths(price)
-        least_cost = compute_demand_minimum(problem.paths, cost)
+    def _find_new_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
+        price, settings = np.where(self.budget_gbps > 0, price, np.inf), self.settings
+        total_cost = problem.path_cost + problem.paths.sum_along_paths(price)
+        least_cost = compute_demand_minimum(problem.paths, total_cost)
         max_cost = np.where(self.rate_gbps > 0, least_cost - settings.min_path_gain, 0.0)
         found = self._search_paths(price, max_cost)
-        found_cost = self._compute_path_cost(found) + found.sum_along_paths(price)
-        gain = np.maximum(max_cost.take(found.path_demand) - found_cost, 0.0)
+        cost = self._compute_path_cost(found)
+        gain = np.maximum(max_cost.take(found.path_demand) - cost - found.sum_along_paths(price), 0)
         # A gain above 1 exceeds the value of the pair's traffic, so even a small pair needs it.
         total_gain = np.minimum(gain, 1.0) @ self.rate_gbps.take(found.path_demand)
         if gain.max(initial=0) < 1 and total_gain <= settings.round_gain * self.rate_gbps.sum():
             return None
-        return merge_paths(problem.paths, found.select_paths(gain > 0)).paths
+        # Every round has the last plan as its anchor. A cold start uses the round before.
+        return NewPaths(found.select_paths(gain > 0), cost[gain > 0], self.previous is None)
 
 
 class _Classless(_Stage):
