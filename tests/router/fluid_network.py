@@ -95,7 +95,7 @@ class FluidNetwork:
             self.now_s = max(self.now_s, event_s)
             while self._in_flight and self._in_flight[0][0] <= self.now_s:
                 _, _, sender, receiver, message = heapq.heappop(self._in_flight)
-                update = decode_flow_update(message, self.topology, receiver)
+                update = decode_flow_update(message, self.topology)
                 self.forwarders[receiver].receive_update(sender, update, self.now_s)
             for sender, forwarder in enumerate(self.forwarders):
                 for receiver, update in forwarder.advance(self.now_s).items():

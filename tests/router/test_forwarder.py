@@ -7,7 +7,7 @@ from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.model.classes import TrafficClass
 from geltrun.model.policer import police_load
 from geltrun.model.settings import Mode
-from tests.router.fluid_network import FluidNetwork
+from tests.router.fluid_network import FluidNetwork, build_policy, find_arcs
 from tests.topologies import build_topology
 
 
@@ -29,6 +29,18 @@ def test_traffic_follows_its_segment_list_within_its_rate_limit():
     loads = [network.get_load(*arc) for arc in [(0, 2), (0, 3), (3, 4), (4, 5), (5, 6)]]
     assert loads == [0, 40, 40, 40, 0]
     assert network.get_delivered(5) == 40
+
+
+def test_a_flow_is_dropped_where_its_segments_stop_forming_a_path():
+    network = build_bottleneck()
+    policies = build_policy(network.topology, [0, 2, 4, 5])
+    policies.paths.arc[1:2] = find_arcs(network.topology, [3, 4])
+    network.forwarders[0].set_ingress(policies, np.full(7, 40.0), np.inf, network.now_s)
+    network.send_traffic([1, 2, 4, 5], 10)
+    network.run_for(5)
+    loads = [network.get_load(*arc) for arc in [(0, 2), (2, 4), (3, 4), (4, 5)]]
+    assert loads == [40, 10, 0, 10]
+    assert network.get_delivered(5) == 10
 
 
 def test_a_rerouted_flow_is_not_counted_twice():
@@ -115,6 +127,17 @@ def test_flows_count_as_delivered_until_their_headend_stops_renewing_them():
     assert network.get_delivered(5) == 60
     network.run_for(40)
     assert network.get_delivered(5) == 10
+
+
+def test_frequent_renewals_are_sent_together_and_before_the_flows_expire():
+    network = build_bottleneck()
+    policies, offered_gbps = build_policy(network.topology, [0, 2, 4, 5]), np.full(7, 50.0)
+    for _ in range(100):
+        network.forwarders[0].set_ingress(policies, offered_gbps, network.now_s + 60, network.now_s)
+        network.run_for(2)
+    assert network.message_count <= 3 * 7
+    assert [reading.delivered_gbps for reading in network.readings[5]] == [0, 50]
+    assert not any(reading.replaced_gbps.any() for reading in network.readings[4])
 
 
 @pytest.mark.parametrize("seed", range(101, 106))

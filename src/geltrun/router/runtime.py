@@ -140,8 +140,8 @@ class RouterRuntime:
         self._publish_changes(now_s)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
-        self._sequencer.receive_reading(reading_gbps, self._read_clock())
-        self._timer.limit_deadline(self._get_next_deadline())
+        self._sequencer.receive_reading(reading_gbps, node_clock.read_time())
+        self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
     def receive_share_message(self, message: ShareMessage) -> None:
         """The timer task acts on it, so that messages which arrive together cost one refit."""
@@ -150,16 +150,15 @@ class RouterRuntime:
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
-        is_hello = not (update.advertisements or update.needs_confirmation)
-        if is_hello and update.witnessed_sequence == confirmed_sequence:
+        self._throttle.add_advertisements(update.advertisements)
+        has_work = self._throttle.get_next_deadline() < math.inf or update.needs_confirmation
+        if not has_work and update.witnessed_sequence == confirmed_sequence:
             # Nothing waits for it, so the next poll publishes any consequence.
             self._synchronizer.record_update(neighbour, update, node_clock.read_time())
             return
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
-        if update.advertisements:
-            self._throttle.add_advertisements(update.advertisements)
-            self._merge_due_advertisements(now_s)
+        self._merge_due_advertisements(now_s)
         self._publish_changes(now_s)
 
     def respond_to_synchronization(

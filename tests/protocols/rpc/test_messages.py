@@ -53,7 +53,7 @@ CASES = {
     "flows": (
         FlowUpdate(FLOWS, np.int64([6, 0, 0])),
         forwarding_messages.encode_flow_update,
-        partial(forwarding_messages.decode_flow_update, topology=TOPOLOGY, site=0),
+        partial(forwarding_messages.decode_flow_update, topology=TOPOLOGY),
     ),
     "conditions": (
         SiteConditions(3.0, np.ones(3), (0,)),
@@ -111,8 +111,6 @@ def test_an_array_of_the_wrong_length_is_refused(case):
         ("view", "rate_gbps", np.array([0, np.inf]), "rate_gbps holds inf"),
         ("flows", "rate_gbps", np.array([1, np.nan]), "rate_gbps holds nan"),
         ("flows", "segment", np.int32([0, -1]), "segment holds -1"),
-        ("flows", "segment", np.int32([2, 3]), "segment 2 does not continue"),
-        ("flows", "segment", np.int32([0, 3]), "segment 3 does not continue"),
         ("flows", "header", np.array([(0, 0, 3, 1, 0)] * 2, FLOW_HEADER), "headend holds 3"),
         ("flows", "min_generation", np.int64([2**63 - 1, 0, 0]), "min_generation holds"),
         ("conditions", "offered_gbps", np.array([0, -1.0, 0]), "offered_gbps holds -1"),

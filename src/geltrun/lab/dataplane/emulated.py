@@ -157,7 +157,7 @@ class EmulatedDataPlane(DataPlane):
         self, neighbour: int
     ) -> Iterator[Callable[[forwarding_pb2.FlowUpdate], None]]:
         def handle_update(message: forwarding_pb2.FlowUpdate) -> None:
-            update = decode_flow_update(message, self._topology, self.config.site)
+            update = decode_flow_update(message, self._topology)
             self._latest_flow_handlers[neighbour] = handle_update
             self.forwarder.receive_update(neighbour, update, node_clock.read_time())
             self._reschedule_timer()

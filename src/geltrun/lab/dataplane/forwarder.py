@@ -42,6 +42,7 @@ from geltrun.model.arrays import (
     FloatArray,
     IntArray,
     build_offsets,
+    compute_row_lengths,
     resize_with_zeros,
     sum_by_index,
 )
@@ -81,7 +82,8 @@ class Forwarder:
         # Starting from the clock keeps generations increasing across restarts and lost disks.
         self.generation = max(int(now_s * 1e6), 0)
         self._min_generation = np.zeros(topology.site_count, np.int64)
-        self._policies = NO_POLICIES
+        self._policies, self._path_flow_gbps = NO_POLICIES, NO_FLOWS.rate_gbps
+        self._ingress_at_s = math.inf  # from then on, a step rebuilds this headend's flows
         self._expires_at_s = self._sent_expires_at_s = math.inf
         self._received = {config.site: NO_FLOWS}  # by sending site
         self._sent = [NO_FLOWS] * port_count
@@ -102,25 +104,32 @@ class Forwarder:
     def set_ingress(
         self, policies: PolicyTable, offered_gbps: FloatArray, expires_at_s: float, now_s: float
     ) -> None:
-        """Start a new generation of this headend's flows, unless no argument has changed."""
-        site = self._config.site
+        """Start a new generation of this headend's flows, unless they only expire later."""
         # min_generation is ahead after a restart with a clock that stepped back.
-        min_generation = int(self._min_generation[site])
+        min_generation = int(self._min_generation[self._config.site])
         if (
-            policies is self._policies
-            and offered_gbps is self.offered.rate_gbps
-            and expires_at_s == self._expires_at_s
-            and self.generation >= min_generation
+            policies is not self._policies
+            or offered_gbps is not self.offered.rate_gbps
+            or expires_at_s < self._expires_at_s
+            or self.generation < min_generation
         ):
+            self._policies, self.generation = policies, max(self.generation, min_generation) + 1
+            self._path_flow_gbps = policies.compute_path_flow(offered_gbps)
+            admitted_gbps = policies.paths.sum_by_demand(self._path_flow_gbps)
+            self.offered.set_rates(offered_gbps, now_s)
+            self.admitted.set_rates(
+                policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s
+            )
+            self._ingress_at_s = -math.inf
+            self._request_step(self._config.site, now_s)
+        elif expires_at_s > self._expires_at_s:
+            # A renewal costs an update on every arc of its flows, so it waits for another change.
+            renew_at_s = self._sent_expires_at_s - self._pacer.renewal_margin_s
+            self._ingress_at_s = min(self._ingress_at_s, renew_at_s)
+        else:
             return
-        self._policies, self._expires_at_s = policies, expires_at_s
-        self.generation = max(self.generation, min_generation) + 1
-        path_flow_gbps = policies.compute_path_flow(offered_gbps)
-        admitted_gbps = policies.paths.sum_by_demand(path_flow_gbps)
-        self.offered.set_rates(offered_gbps, now_s)
-        self.admitted.set_rates(policies.scatter_rates(admitted_gbps, offered_gbps.shape), now_s)
-        self._replace_flows(site, self._build_ingress(path_flow_gbps), now_s)
-        self._pacer.limit_backoff(self._sent_expires_at_s, now_s)
+        self._expires_at_s = expires_at_s
+        self._schedule_ingress(now_s)
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Keep the flows and the counters. A migration adds or removes only the last ports."""
@@ -184,10 +193,11 @@ class Forwarder:
 
     def receive_update(self, neighbour: int, update: FlowUpdate, now_s: float) -> None:
         self._min_generation = np.maximum(self._min_generation, update.min_generation)
-        self._replace_flows(neighbour, update.flows, now_s)
+        self._request_step(neighbour, now_s)
+        self._received[neighbour] = update.flows
 
     def withdraw_flows(self, neighbour: int, now_s: float) -> None:
-        self._replace_flows(neighbour, NO_FLOWS, now_s)
+        self.receive_update(neighbour, FlowUpdate(NO_FLOWS, self._min_generation), now_s)
 
     def get_next_deadline(self) -> float:
         return self._pacer.get_next_deadline()
@@ -196,8 +206,11 @@ class Forwarder:
         """Run a step if one is due, and return the updates to send, by neighbour."""
         if now_s < self.get_next_deadline():
             return {}
-        if is_full_step := self._pacer.start_step(now_s):
-            self._sent_expires_at_s = self._expires_at_s
+        is_full_step = self._pacer.start_step(now_s)
+        if now_s >= self._ingress_at_s:
+            self._received[self._config.site] = self._build_ingress()
+            self._ingress_at_s, self._sent_expires_at_s = math.inf, self._expires_at_s
+        self._schedule_ingress(now_s)
         updates = {}
         for port, flows in enumerate(self._forward_flows(now_s)):
             sent = self._sent[port]
@@ -224,19 +237,25 @@ class Forwarder:
         cut_sites = self._topology.arc_head[arcs[capacity_gbps[arcs ^ 1] == 0]]
         return capacity_gbps[arcs], cut_sites.tolist()
 
-    def _build_ingress(self, path_flow_gbps: FloatArray) -> Flows:
+    def _schedule_ingress(self, now_s: float) -> None:
+        if self._ingress_at_s < MAX_TIME_S:
+            self._pacer.limit_backoff(self._sent_expires_at_s, max(self._ingress_at_s, now_s))
+
+    def _build_ingress(self) -> Flows:
+        path_flow_gbps = self._path_flow_gbps
         paths = self._policies.paths.select_paths(path_flow_gbps > 0)
         header = np.zeros(paths.path_count, FLOW_HEADER)
         header[:] = self.generation, self._expires_at_s, self._config.site, 0, 0
-        header["segment_count"] = np.diff(paths.path_offset)
+        header["segment_count"] = compute_row_lengths(paths.path_offset)
         path_class = self._policies.policy_class[paths.path_demand]
         header["class_offset"] = path_class - TrafficClass.DEFAULT
         return Flows(header, path_flow_gbps[path_flow_gbps > 0], paths.arc)
 
-    def _replace_flows(self, sender: int, flows: Flows, now_s: float) -> None:
-        is_urgent = self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
-        self._pacer.request_step(now_s, is_urgent)
-        self._received[sender] = flows
+    def _request_step(self, sender: int, now_s: float) -> None:
+        """Call this before the flows from ``sender`` are replaced."""
+        self._pacer.request_step(
+            now_s, self._is_urgent(self._received.get(sender, NO_FLOWS), now_s)
+        )
 
     def _is_urgent(self, flows: Flows, now_s: float) -> bool:
         if now_s >= self._max_urgent_until_s:

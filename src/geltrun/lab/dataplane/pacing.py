@@ -25,6 +25,8 @@ class StepPacer:
         self._epoch_s = settings.epoch_s
         hop_s = PROPAGATION_CYCLES * settings.cycle_s / max_segment_depth
         self._interval_s = min(hop_s, MAX_STEP_INTERVAL_S)
+        # Flows are renewed this long before they expire, so that none expires in transit.
+        self.renewal_margin_s = (max_segment_depth + MAX_BACKOFF_STEPS) * self._interval_s
         self.backoff_s = 0.0
         self._full_step_at_s = self._urgent_step_at_s = math.inf
 

@@ -46,21 +46,13 @@ def encode_flow_update(update: FlowUpdate) -> forwarding_pb2.FlowUpdate:
     )
 
 
-def decode_flow_update(
-    message: forwarding_pb2.FlowUpdate, topology: Topology, site: int
-) -> FlowUpdate:
+def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -> FlowUpdate:
+    """The segments need not form a path. A router drops a flow whose next one is not its own."""
     header = unpack_array(message, "header", FLOW_HEADER)
     check_range(header["headend"], "headend", topology.site_count)
     segment = unpack_array(message, "segment", INT32, int(header["segment_count"].sum()))
     check_range(segment, "segment", topology.arc_count)
     flows = Flows(header, unpack_rates(message, "rate_gbps", len(header)), segment)
-    # Whole segment lists are checked, or the next router would discard this router's update.
-    expected_tail = np.empty(len(segment) + 1, np.int32)
-    expected_tail[1:] = topology.arc_head[segment]
-    expected_tail[flows.segment_offset] = site
-    is_detached = topology.arc_tail[segment] != expected_tail[:-1]
-    if is_detached.any():
-        raise InputError(f"segment {segment[is_detached][0]} does not continue its flow's path")
     min_generation = resize_with_zeros(
         unpack_array(message, "min_generation", INT64, message.site_count or topology.site_count),
         topology.site_count,
