@@ -33,8 +33,8 @@ class ScriptedEnvironment(Environment):
         return self.clock_offsets_s.get(node, 0.0)
 
 
-def build_cluster(router_count, instance_count=1):
-    scenario, deployment = contended_network.build_contended_network(router_count, True)
+def build_cluster(router_count, instance_count=1, has_chain=False):
+    scenario, deployment = contended_network.build_contended_network(router_count, True, has_chain)
     return CheckedCluster(
         replace(scenario, controllers_per_slice=instance_count),
         deployment,
@@ -45,9 +45,9 @@ def build_cluster(router_count, instance_count=1):
     )
 
 
-def start_cluster(router_count=3, instance_count=1):
+def start_cluster(router_count=3, instance_count=1, has_chain=False):
     """Return the cluster in the middle of cycle 0. Its routers are at the sites from 2 on."""
-    cluster = build_cluster(router_count, instance_count)
+    cluster = build_cluster(router_count, instance_count, has_chain)
     cluster.start_nodes()
     run_cycles(cluster, 0.5)
     return cluster
@@ -82,6 +82,11 @@ def restart_router_without_store(cluster, site):
 def write_intent(cluster, kind, target):
     router = cluster.routers[2]
     router.run_step(partial(router.core.receive_intent, build_write(kind, target)))
+
+
+def start_second_controller(cluster):
+    """Start it on another machine, under the name of the first."""
+    return cluster.start_controller(replace(cluster.machines[CONTROLLER]))
 
 
 def restart_controller(cluster):

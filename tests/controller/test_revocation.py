@@ -2,7 +2,8 @@
 
 import pytest
 
-from geltrun.model.events import RoutersRevoked
+from checking.invariants import InvariantError
+from geltrun.model.events import FenceAccepted, RoutersRevoked
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
@@ -15,7 +16,9 @@ from tests.controller.scripted_cluster import (
     run_cycles,
     run_seconds,
     start_cluster,
+    start_second_controller,
 )
+from tests.lab.simulation import planted_bugs
 
 SITES = (2, 3, 4, 5, 6)
 HUB_ARC = 1  # the adversarial planner divides all that is available on it
@@ -35,6 +38,24 @@ def set_links_failed(cluster, links, is_failed):
     for link in links:
         cluster.log_external_fault(FaultKind.LINK_DOWN, link, is_failed)
         cluster.link_layer.set_link_failure(link, is_failed)
+
+
+def require_admission(cluster, sites):
+    """From now on, fail at the first event after which one of ``sites`` admits nothing."""
+
+    def check_admission():
+        assert all(cluster.routers[site].core.admits_traffic for site in sites)
+
+    cluster.extra_checks.append(check_admission)
+
+
+def run_until_fenced(cluster, router_count):
+    fence_count = len(list_events(cluster, FenceAccepted)) + router_count
+    for _ in range(2000):
+        run_seconds(cluster, 0.001)
+        if len(list_events(cluster, FenceAccepted)) >= fence_count:
+            return
+    pytest.fail(f"fewer than {router_count} routers were fenced")
 
 
 def get_link(site, hub):
@@ -109,3 +130,101 @@ def test_each_side_of_a_cut_has_a_leader_and_the_heal_leaves_one():
     assert list_kinds(cluster, SITES) == ["plan"] * len(SITES)
     assert compute_used_share(cluster, SITES) == pytest.approx(1)
     assert sum(not each.core.is_standby for each in cluster.controllers[0]) == 1
+
+
+@pytest.mark.parametrize("delay_s", [0.01, 0.05, 0.1, 0.15, 0.2, 0.25, 0.3])
+def test_two_instances_that_revoke_together_stop_no_connected_router(delay_s):
+    cluster = start_cluster()
+    cluster.environment.delays_s[NodeId(Role.ROUTER, 3)] = 0.1
+    cluster.stop_router(4)
+    run_until_fenced(cluster, 1)
+    run_seconds(cluster, delay_s)
+    require_admission(cluster, [2, 3])
+    start_second_controller(cluster)
+    run_seconds(cluster, 5)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+
+
+def set_controller_absent(cluster, fault, is_absent):
+    if fault == "pause":
+        cluster.find_controller(CONTROLLER).set_paused(is_absent)
+    else:
+        cluster.environment.delays_s[CONTROLLER] = None if is_absent else 0.0
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_returning_controller_does_not_repeat_a_revocation_that_no_router_remembers(fault):
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    set_controller_absent(cluster, fault, True)
+    for site in 0, 1, 2, 3:
+        cluster.stop_router(site)
+    for site in 0, 1, 4:
+        cluster.start_router(site)
+    run_seconds(cluster, 20)
+    require_admission(cluster, [4])
+    set_controller_absent(cluster, fault, False)
+    run_cycles(cluster, 0.5)
+    assert compute_used_share(cluster, [4]) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("fault", ["pause", "partition"])
+def test_returning_controller_does_not_finish_the_revocation_of_a_router_that_is_back(fault):
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_until_fenced(cluster, 2)
+    if fault == "pause":
+        set_controller_absent(cluster, fault, True)
+    else:  # The replies to the fences still arrive.
+        routers = (NodeId(Role.ROUTER, site) for site in (2, 3, 4))
+        cluster.environment.blocked_channels += [(CONTROLLER, router) for router in routers]
+        run_seconds(cluster, 1)
+        set_controller_absent(cluster, fault, True)
+        cluster.environment.blocked_channels.clear()
+    run_seconds(cluster, 1)
+    cluster.start_router(4)
+    run_seconds(cluster, 20)
+    require_admission(cluster, [4])
+    set_controller_absent(cluster, fault, False)
+    run_cycles(cluster, 0.5)
+    assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)
+
+
+def test_revoked_router_that_returns_behind_a_cut_gets_a_plan_within_5_s():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    set_links_failed(cluster, [0, 1, get_link(2, 1), get_link(3, 1), get_link(4, 0)], True)
+    cluster.stop_router(1)
+    run_seconds(cluster, 10)
+    for site in 1, 4:
+        cluster.start_router(site)
+    version = cluster.routers[4].status.version
+    run_seconds(cluster, 5)
+    status = cluster.routers[4].status
+    assert (status.kind, status.version > version) == ("plan", True)
+    assert status.find_generation(0) == cluster.routers[2].status.find_generation(0)
+    assert status.find_generation(0).generation_id
+
+
+def reconnect_router_ahead_of_its_revocation():
+    """Router 4's link to hub 1 returns while the generation is still on its way to that hub."""
+    cluster = start_cluster(has_chain=True)
+    own_links = sorted(set().union(*cluster.routers[4].synchronizer.bundles.values()))
+    cluster.environment.delays_s |= {CONTROLLER: 0.1, LAST_ROUTER: None}
+    set_links_failed(cluster, own_links, True)
+    run_until_fenced(cluster, 1)
+    for site in 0, 2, 3:
+        cluster.link_layer._delay_s |= {(site, 1): 1.5, (1, site): 1.5}
+    set_links_failed(cluster, [get_link(4, 1)], False)
+    run_seconds(cluster, 5)
+    cluster.environment.delays_s.clear()
+    run_seconds(cluster, 30)
+    assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)
+
+
+def test_revocation_waits_until_the_neighbours_of_the_router_have_echoed_it(monkeypatch):
+    reconnect_router_ahead_of_its_revocation()
+    planted_bugs.revoke_without_echo(monkeypatch)
+    with pytest.raises(InvariantError, match="share"):
+        reconnect_router_ahead_of_its_revocation()

@@ -4,6 +4,7 @@ import random
 
 import pytest
 
+from checking.invariants import InvariantError
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.events import LeadershipChanged, PlanSent, RolloutFinished
 from geltrun.model.node import NodeId, Role
@@ -12,10 +13,13 @@ from tests.controller.scripted_cluster import (
     LAST_ROUTER,
     list_bridge_cycles,
     list_events,
+    restart_router_without_store,
     run_cycles,
     run_seconds,
     start_cluster,
+    start_second_controller,
 )
+from tests.lab.simulation import planted_bugs
 
 SITES = (2, 3, 4, 5, 6)
 
@@ -135,3 +139,69 @@ def test_leader_without_telemetry_yields_before_the_leases_end():
     cluster.find_controller(CONTROLLER).core.receive_telemetry = lambda *_: None
     run_cycles(cluster, 2)
     assert (list_leaders(cluster), list_bridge_cycles(cluster)) == ([1], [6, 6, 6])
+
+
+def test_heartbeats_that_a_paused_router_reads_late_do_not_delay_the_takeover():
+    cluster = start_cluster(router_count=1, instance_count=2)
+    cluster.set_process_paused(cluster.routers[2], True)
+    run_seconds(cluster, 30)
+    FAULTS["kill"](cluster)
+    run_seconds(cluster, 30)
+    cluster.set_process_paused(cluster.routers[2], False)
+    run_seconds(cluster, 5)
+    assert find_last_sender(cluster, 2) == "controller-0-1"
+
+
+def test_two_controllers_under_one_name_do_not_alternate():
+    cluster = start_cluster()
+    start_second_controller(cluster)
+    run_seconds(cluster, 10)
+    for site in 2, 3, 4:
+        cluster.crash_process(cluster.routers[site])
+        run_cycles(cluster, 1)
+    assert (count_takeovers(cluster), len(list_leaders(cluster))) == (0, 1)
+
+
+def set_reachable_sites(cluster, *site_sets):
+    cluster.environment.blocked_pairs = [
+        {controller.machine, cluster.machines[NodeId(Role.ROUTER, site)]}
+        for controller, sites in zip(cluster.controllers[0], site_sets, strict=True)
+        for site in {2, 3, 4} - sites
+    ]
+
+
+def erase_fence_of_second_instance():
+    """The second instance leads routers 2 and 3. Then 3 loses its store and joins the first."""
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    start_second_controller(cluster)
+    cluster.environment.delays_s.clear()
+    set_reachable_sites(cluster, {4}, {2, 3})
+    run_seconds(cluster, 10)
+    set_reachable_sites(cluster, {3, 4}, {2})
+    restart_router_without_store(cluster, 3)
+    return cluster
+
+
+def test_deposed_instance_does_not_give_away_the_allowance_of_a_router_that_lost_its_store():
+    cluster = erase_fence_of_second_instance()
+    version = cluster.routers[4].status.version
+    run_cycles(cluster, 2)
+    assert cluster.routers[4].status.version == version
+
+
+def return_quorum_to_deposed_instance():
+    """Router 3 gets its vote back after one lease."""
+    cluster = erase_fence_of_second_instance()
+    run_cycles(cluster, 7)
+    assert list_bridge_cycles(cluster)[1:] == [11, 11]
+    set_reachable_sites(cluster, set(), {2, 4})
+    run_cycles(cluster, 2)
+    assert list_bridge_cycles(cluster) == [13, 11, 13]
+
+
+def test_deposed_instance_that_regains_a_quorum_is_noticed(monkeypatch):
+    return_quorum_to_deposed_instance()
+    planted_bugs.ignore_lower_election_ids(monkeypatch)
+    with pytest.raises(InvariantError, match="share"):
+        return_quorum_to_deposed_instance()

@@ -163,6 +163,27 @@ def test_generation_keeps_the_plan_of_a_router_to_which_it_was_proposed():
     assert router.policies.rate_limit_gbps.any()
 
 
+@pytest.mark.parametrize("has_later_plan", [False, True])
+def test_proposal_covers_the_reported_plan_despite_a_later_fence(has_later_plan):
+    router, election_id = start_planned_router(), FENCE.election_id + 8
+    send_request(router, replace(FENCE, next_generation_id=7))
+    fence = replace(FENCE, election_id=election_id, previous_election_id=FENCE.election_id)
+    assert not send_request(router, replace(fence, next_generation_id=election_id)).refusal
+    if has_later_plan:
+        assert not send_request(router, replace(PLAN, election_id=election_id, version=11)).refusal
+    router.receive_advertisements([Generation(0, 7, until_s=1500.0)], 1.0)
+    assert router.get_status().kind == ("empty" if has_later_plan else "plan")
+
+
+@pytest.mark.parametrize("generation", [None, Generation(0, 9, until_s=1500.0)])
+def test_fence_of_another_generation_is_refused_and_revokes_nothing(generation):
+    router = start_planned_router()
+    send_request(router, replace(FENCE, next_generation_id=7))
+    router.receive_advertisements([Generation(0, 7, until_s=1500.0)], 1.0)
+    reply = send_request(router, replace(FENCE, generation=generation), 2.0)
+    assert (reply.refusal, reply.status.kind) == (Refusal.FENCED, "plan")
+
+
 def test_generation_revokes_a_plan_that_is_being_written():
     router = start_planned_router()
     pending = router.begin_request(replace(PLAN, version=11), 1.0)

@@ -146,6 +146,7 @@ class Controller:
             return
         self._merge_status(status, session.sent.time_s, now_s)
         self._awaited_sites.discard(status.site)
+        session.answered = session.sent
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
         else:
@@ -254,6 +255,7 @@ class Controller:
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
         self._deployment_ids[status.site] = status.deployment_id
+        self._election.record_generation(status)
         if self._link_state.merge_status(status, requested_at_s, now_s):
             self._apply_link_state(now_s)
 

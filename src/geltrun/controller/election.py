@@ -2,8 +2,8 @@
 
 Invariants, among the instances of one generation (docs/design/elections.md has the argument):
 
-1. An instance sends a router plans only after a quorum has acknowledged requests that were sent
-   after that router was fenced. Any two quorums intersect in a router that has kept its store.
+1. An instance sends plans only after a quorum has acknowledged requests that were sent after it
+   last fenced a router anew. Any two quorums intersect in a router that has kept its store.
 2. A fence replaces only an election ID that this instance has seen. With invariant 1, if another
    instance has sent plans since the table was built, this one sees its ID and starts over.
 3. A bridge time is at most one lease after the cycle of a quorum's last acknowledgment (see
@@ -38,6 +38,8 @@ from geltrun.model.settings import ClusterSettings
 NONCE_BITS = 24
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
+# A generation can revoke healthy routers, so it is announced only on reports this recent.
+MAX_REPORT_AGE_S = 3.0
 
 _get_progress = operator.attrgetter("election_id", "version")
 logger = logging.getLogger(__name__)
@@ -72,8 +74,10 @@ class Election:
         self.campaign_timeout_at_s = -math.inf
         self.term = 0  # the ID of the last campaign that rebuilt the table
         self._is_table_built = False
+        self._barrier = 0  # the sequence at which a router was last fenced anew
         self._fenced_sites: set[int] = set()  # in this term
-        self._generation: Generation | None = None  # the highest known
+        self._generation = self._reported_generation = Generation(config.slice_index)
+        self._forgotten_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
         self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
         self._revoking_sites: set[int] = set()
@@ -88,7 +92,12 @@ class Election:
     def record_fenced(self, site: int, now_s: float) -> None:
         self._fenced_sites.add(site)
         if self.sessions[site].fenced_sequence is None:
-            self.sessions[site].fenced_sequence = self.take_stamp(now_s).sequence
+            self._barrier = self.sessions[site].fenced_sequence = self.take_stamp(now_s).sequence
+
+    def record_generation(self, status: RouterStatus) -> None:
+        generation = status.find_generation(self._config.slice_index)
+        self._reported_generation = max(self._reported_generation, generation)
+        self._highest_id = max(self._highest_id, generation.generation_id)
 
     def find_revocable_sites(self) -> set[int]:
         """Return the disconnected sites, if all the others can join a generation."""
@@ -124,12 +133,15 @@ class Election:
         """Return the latest stamp at or after which a quorum has acknowledged a request.
 
         A quorum is all routers, or a majority that have their stores. The first site breaks a tie.
+        One from before the barrier does not count: that router may have lost another instance's
+        fence, and its report would release an allowance which that instance has given away.
         """
         sessions = list(self.sessions.values())
         votes = [session.confirmed if session.is_voter else Stamp() for session in sessions]
         if len(votes) % 2 == 0:
             votes.append(votes[0])
-        return max(sorted(votes)[len(votes) // 2], min(each.confirmed for each in sessions))
+        stamp = max(sorted(votes)[len(votes) // 2], min(each.confirmed for each in sessions))
+        return stamp if stamp.sequence > self._barrier else Stamp()
 
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
@@ -137,7 +149,7 @@ class Election:
         self._revoked_sites &= self.disconnected_sites
         if not self._revoking_sites <= self.disconnected_sites:
             self._revoking_sites = set()  # One of them may now be sent a plan of this election.
-        if self._adopt_generation():
+        if self._adopt_generation(now_s):
             self.start_term(now_s)
         elif self._is_revocation_due(now_s):
             self._start_campaign(now_s)
@@ -148,19 +160,18 @@ class Election:
 
     def open_fences(self, confirm_since_s: float, now_s: float) -> None:
         """Fence the routers that are unfenced, and others while a quorum is needed."""
-        barrier = self._find_barrier()
 
         def is_outdated(stamp: Stamp) -> bool:
-            return stamp.sequence <= barrier or stamp.time_s < confirm_since_s
+            return stamp.sequence <= self._barrier or stamp.time_s < confirm_since_s
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
         for site, session in self.sessions.items():
-            is_fenced = session.fenced_sequence and session.generation == self._generation
+            is_fenced = session.fenced_sequence and self._has_stored_generation(site)
             needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
             if needs_fence and session.is_idle(now_s) and site not in self._revoked_sites:
                 stamp = self.take_stamp(now_s)
-                session.open_request(self._build_fence(site, stamp.sequence), stamp)
+                session.open_request(self._build_fence(site, stamp), stamp)
 
     def _start_campaign(self, now_s: float) -> None:
         # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
@@ -173,7 +184,7 @@ class Election:
         for session in self.sessions.values():
             session.reset_election()
 
-    def _build_fence(self, site: int, request_id: int) -> Fence:
+    def _build_fence(self, site: int, stamp: Stamp) -> Fence:
         status = self.sessions[site].status
         is_member = self._revoking_sites and site not in self._revoking_sites
         return Fence(
@@ -182,19 +193,35 @@ class Election:
             headend=site,
             election_id=self.election_id,
             previous_election_id=status.election_id if status else 0,
-            request_id=request_id,
-            generation=self._generation,
+            request_id=stamp.sequence,
+            generation=self._generation if self._generation.generation_id else None,
             next_generation_id=self.election_id if is_member else 0,
+            is_announcement=self._lacks_generation(site, stamp.time_s),
         )
 
-    def _adopt_generation(self) -> bool:
-        """Return whether another instance's generation has revoked this one's plans."""
-        generation = self._link_state.database.generations.get(self._config.slice_index)
-        if generation is None or (self._generation and generation <= self._generation):
+    def _has_stored_generation(self, site: int) -> bool:
+        return self.sessions[site].generation_id == self._generation.generation_id
+
+    def _lacks_generation(self, site: int, now_s: float) -> bool:
+        status, answered = self.sessions[site].status, self.sessions[site].answered
+        if self._has_stored_generation(site) or now_s > answered.time_s + MAX_REPORT_AGE_S:
             return False
-        self._generation = generation
-        self._highest_id = max(self._highest_id, generation.generation_id)
-        return True
+        return bool(status and status.find_generation(self._config.slice_index) < self._generation)
+
+    def _adopt_generation(self, now_s: float) -> bool:
+        """Return whether the routers are in another generation than the table.
+
+        If a connected router lacks this one, every router that knew it may be down or have lost its
+        store. It is then forgotten, as at a restart, and announced only if it is reported again.
+        """
+        is_revoking = self._revoking_sites and self._generation.generation_id == self.election_id
+        if not is_revoking and now_s > self._forgotten_at_s + MAX_REPORT_AGE_S:
+            sites = self.sessions.keys() - self.disconnected_sites
+            if any(self._lacks_generation(site, now_s) for site in sites):
+                self._reported_generation = Generation(self._config.slice_index)
+                self._forgotten_at_s = now_s
+        previous, self._generation = self._generation, self._reported_generation
+        return self._generation != previous
 
     def _is_revocation_due(self, now_s: float) -> bool:
         """Like an acknowledgment, a revocation is outdated by a new cycle or a later fence."""
@@ -209,13 +236,14 @@ class Election:
         """Announce the generation once the members have joined; revoke once it surrounds them."""
         sites, generation = self._revoking_sites, self._generation
         members = {site: each for site, each in self.sessions.items() if site not in sites}
-        if generation is None or generation.generation_id != self.election_id:
+        if generation.generation_id != self.election_id:
             if all(each.fenced_sequence for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
-                self._generation = Generation(self._config.slice_index, self.election_id, until_s)
+                generation = Generation(self._config.slice_index, self.election_id, until_s)
+                self._generation = self._reported_generation = generation
                 self._announced = self.take_stamp(now_s)
             return
-        is_stored = all(each.generation == generation for each in members.values())
+        is_stored = all(map(self._has_stored_generation, members))
         if is_stored and not self._link_state.may_reach(members, sites, self.election_id):
             for site in sites:
                 self.sessions[site].reset_election(confirmed=self._announced)
@@ -235,15 +263,10 @@ class Election:
                 self._reservation_table.finish_rebuild(missing_sites, now_s)
 
     def _has_quorum(self) -> bool:
-        return self.find_quorum_stamp().sequence > self._find_barrier()
+        return self.find_quorum_stamp().sequence > 0
 
     def _find_missing_sites(self) -> set[int]:
-        barrier = self._find_barrier()
-        return {site for site, each in self.sessions.items() if each.confirmed.sequence <= barrier}
-
-    def _find_barrier(self) -> int:
-        """Return the sequence at which the latest router was fenced."""
-        return max(session.fenced_sequence or 0 for session in self.sessions.values())
+        return {s for s, each in self.sessions.items() if each.confirmed.sequence <= self._barrier}
 
     def _contradicts_reservations(
         self, status: RouterStatus, previous: RouterStatus | None

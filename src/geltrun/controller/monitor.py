@@ -36,6 +36,7 @@ class _Contact:
     active_id: int = 0  # of the last poll; 0 unless it was a heartbeat
     timeout_at_s: float = math.inf  # of the oldest unanswered poll
     has_heartbeats: bool = True  # by the last reply
+    clock_offset_s: float = math.inf  # the most by which the router's clock is ahead
 
 
 class RouterMonitor:
@@ -77,7 +78,7 @@ class RouterMonitor:
         contact = self._contacts[status.site]
         if not self._has_standbys:
             contact.timeout_at_s = math.inf
-        elif status.heartbeat_age_s == contact.timeout_at_s == math.inf:
+        if status.heartbeat_age_s == contact.timeout_at_s == math.inf:
             contact.poll_delay_s = MIN_POLL_INTERVAL_S
 
     def record_reply(self, reply: RouterReply, now_s: float) -> float:
@@ -89,6 +90,7 @@ class RouterMonitor:
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
         self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
+        contact.clock_offset_s = offset_s + round_trip_s
         if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
@@ -112,17 +114,15 @@ class RouterMonitor:
         polls = []
         for site, contact in contacts:
             active_id = election_id if can_lead and site in answering_sites else 0
-            is_answered = contact.timeout_at_s == math.inf
-            if self._has_standbys and is_answered and active_id > contact.active_id:
+            if contact.timeout_at_s == math.inf and active_id > contact.active_id:
                 contact.poll_delay_s = MIN_POLL_INTERVAL_S
             if is_new_role or now_s >= contact.polled_at_s + contact.poll_delay_s:
                 contact.polled_at_s, contact.poll_delay_s = now_s, self._interval_s
                 contact.timeout_at_s = min(contact.timeout_at_s, now_s + POLL_TIMEOUT_S)
                 contact.request_id, contact.active_id = contact.request_id + 1, active_id
                 poll = Fence(config.deployment_id, config.slice_index, site, election_id=0)
-                polls.append(
-                    replace(poll, request_id=contact.request_id, active_election_id=active_id)
-                )
+                poll = replace(poll, request_id=contact.request_id, active_election_id=active_id)
+                polls.append(replace(poll, heartbeat_at_s=now_s + contact.clock_offset_s))
         return polls
 
     def compute_clock_correction(self) -> float:

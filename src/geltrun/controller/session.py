@@ -1,13 +1,14 @@
 """A controller's session with one router.
 
-At most one request is open, and a retry repeats it unchanged. Only a reply to the open request is
-accepted, so a session's state never moves backwards, however replies are delayed or duplicated.
+At most one request is open, and a retry repeats it. Only a reply to the open request is accepted,
+so a session's state never moves backwards, however replies are delayed or duplicated.
 """
 
 import math
+from dataclasses import replace
 from typing import NamedTuple
 
-from geltrun.model.messages import Fence, Generation, RouterReply, RouterRequest, RouterStatus
+from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings
 
@@ -39,10 +40,10 @@ class RouterSession:
         self.request: RouterRequest | None = None
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
         self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
-        self.generation: Generation | None = None  # of the last acknowledged fence
+        self.generation_id = 0  # of the last acknowledged fence
         self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
         self.is_voter = False  # the router trusted its store at that acknowledgment
-        self.sent = Stamp()  # of the last opened request
+        self.sent = self.answered = Stamp()  # of the last opened and the last answered request
         self._send_at_s = -math.inf
 
     def is_idle(self, now_s: float) -> bool:
@@ -65,7 +66,9 @@ class RouterSession:
             return None
         self._send_at_s = now_s + self._compute_backoff(self._retry_count, MAX_RETRY_DELAY_S)
         self._retry_count += 1
-        return self.request
+        if isinstance(request := self.request, Fence):
+            self.request = replace(request, is_announcement=False)  # A retry could be outdated.
+        return request
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Take a status that may be out of date. Return whether it prompts a request."""
@@ -96,7 +99,8 @@ class RouterSession:
         if isinstance(self.request, Plan):
             self.installed, self.has_plan_in_flight, self._refusal_count = self.request, False, 0
         elif self.request:
-            self.generation = self.request.generation
+            generation = self.request.generation
+            self.generation_id = generation.generation_id if generation else 0
             if self.installed and (self.installed.version != status.version or not self.is_voter):
                 self.installed = None
         if self.is_unresponsive:

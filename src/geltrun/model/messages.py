@@ -28,11 +28,11 @@ class LinkAdvertisement:
 
 @dataclass(frozen=True, order=True)
 class Generation:
-    """Revokes the plans of every router of the slice whose last fence did not name this ID."""
+    """Revokes the plans of every router of the slice that has not joined it."""
 
     slice_index: int
-    generation_id: int
-    until_s: float  # a revoked router without a new plan admits nothing before this time
+    generation_id: int = 0  # 0 before the first revocation
+    until_s: float = 0.0  # a revoked router without a new plan admits nothing before this time
 
     @property
     def key(self) -> tuple[str, int]:
@@ -96,9 +96,11 @@ class Fence:
     # The router raises its ID only from this one, so a controller sees every ID that it replaces.
     previous_election_id: int = 0
     request_id: int = 0  # echoed by the reply
-    generation: Generation | None = None  # the highest that the sender knows
+    generation: Generation | None = None  # the router refuses the fence if it knows another one
     next_generation_id: int = 0  # of the generation that the sender proposes, if any
     active_election_id: int = 0  # with election ID 0: a heartbeat of the instance that has this ID
+    heartbeat_at_s: float = math.inf  # the heartbeat was sent by this time, on the router's clock
+    is_announcement: bool = False  # the router first merges ``generation`` into its link state
 
 
 RouterRequest = Plan | Fence
@@ -120,6 +122,11 @@ class RouterStatus:
     granted_units: bytes = b""  # see RouterShares
     abstains: bool = False  # only from version 0.3.0: it has no vote, like an empty router
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
+
+    def find_generation(self, slice_index: int) -> Generation:
+        default = Generation(slice_index)
+        generations = (each for each in self.advertisements if isinstance(each, Generation))
+        return next((each for each in generations if each.key == default.key), default)
 
 
 @dataclass(frozen=True, eq=False)

@@ -394,14 +394,17 @@ class Router:
         self._check_recipient(request)
         if isinstance(request, Fence) and request.election_id == 0:
             if request.active_election_id >= max(record.election_id, 1):
-                self._heartbeat_at_s = self._now_s
+                self._heartbeat_at_s = min(self._now_s, request.heartbeat_at_s)
             return record
         self._check_election(request)
         if isinstance(request, Fence):
-            if request.generation and request.generation != self._generation:
+            if request.generation and request.is_announcement:
                 self._merge_link_state([request.generation])
+            if request.generation != self._generation:
+                detail = f"generation is {request.generation}; expected {self._generation}"
+                raise RefusalError(Refusal.FENCED, detail)
             return self._record.apply_fence(request)
-        if not record.is_member(self._generation):
+        if self._generation and self._generation.generation_id != record.generation_ids[0]:
             raise RefusalError(Refusal.FENCED, f"no fence has named {self._generation}")
         if request.boot_nonce != self._boot_nonce:
             raise RefusalError(

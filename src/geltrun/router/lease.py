@@ -24,6 +24,7 @@ from geltrun.router.validation import RefusalError
 
 # One faulty request must not exhaust the int64 range and lock out every later controller.
 MAX_INCREMENT = 2**48
+MAX_PROPOSAL_COUNT = 8  # of unannounced generations that a router remembers
 
 
 @dataclass(frozen=True, eq=False)
@@ -38,7 +39,7 @@ class RouterRecord:
     intent: tuple[IntentRecord, ...] = ()
     witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
     generation: Generation | None = None  # the highest of the router's slice
-    generation_ids: tuple[int, int] = (0, 0)  # those that the last fence named
+    generation_ids: tuple[int, ...] = (0,)  # joined: that of the last fence, then proposed ones
 
     @property
     def admits_at_s(self) -> float:
@@ -66,7 +67,9 @@ class RouterRecord:
         """Return this object if ``fence`` changes nothing."""
         _check_increment("election ID", fence.election_id, self.election_id)
         generation_id = fence.generation.generation_id if fence.generation else 0
-        generation_ids = generation_id, fence.next_generation_id or generation_id
+        joined_ids = {*self.generation_ids, fence.next_generation_id}
+        proposed_ids = sorted(each for each in joined_ids if each > generation_id)
+        generation_ids = generation_id, *proposed_ids[-MAX_PROPOSAL_COUNT:]
         if (fence.election_id, generation_ids) == (self.election_id, self.generation_ids):
             return self
         return replace(self, election_id=fence.election_id, generation_ids=generation_ids)
@@ -87,7 +90,16 @@ class RouterRecord:
                 Refusal.OVER_LIMIT,
                 f"safe_at_s is {plan.safe_at_s}; expected at most {lease_bound_s}",
             )
-        return replace(self, plan=plan, empty_until_s=None, quarantined_until_s=-math.inf)
+        # The other instances that proposed generations have no report of this plan.
+        kept_ids = self.generation_ids[0], plan.election_id
+        generation_ids = tuple(each for each in self.generation_ids if each in kept_ids)
+        return replace(
+            self,
+            plan=plan,
+            generation_ids=generation_ids,
+            empty_until_s=None,
+            quarantined_until_s=-math.inf,
+        )
 
 
 def _check_increment(name: str, value: int, current: int) -> None:

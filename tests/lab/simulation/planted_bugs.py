@@ -122,7 +122,19 @@ def revoke_unreachable_routers(monkeypatch):
 
     update_connectivity = RouterMonitor._update_connectivity
     monkeypatch.setattr(RouterMonitor, "_update_connectivity", update_without_link_state)
+    revoke_without_echo(monkeypatch)
+
+
+def revoke_without_echo(monkeypatch):
     monkeypatch.setattr(ReportedLinkState, "may_reach", lambda *_: False)
+
+
+def ignore_lower_election_ids(monkeypatch):
+    def is_contradiction(election, status, previous):
+        return contradicts_reservations(election, status, status)
+
+    contradicts_reservations = Election._contradicts_reservations
+    monkeypatch.setattr(Election, "_contradicts_reservations", is_contradiction)
 
 
 def ignore_generation(monkeypatch):

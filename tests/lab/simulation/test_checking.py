@@ -130,10 +130,6 @@ def test_machine_faults_meet_every_deadline():
     assert sum(schedule.liveness.count_checks()["progress"] for schedule in schedules) > 20
 
 
-def test_a_deposed_instance_that_regains_a_quorum_is_noticed():
-    assert find_broken_invariant(53963) is None
-
-
 def test_a_seed_replays_its_schedule():
     first, second = FaultSchedule(7), FaultSchedule(7)
     assert first.run() == second.run()

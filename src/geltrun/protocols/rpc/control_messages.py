@@ -87,6 +87,8 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
             _decode_generation(fence.generation) if fence.HasField("generation") else None,
             fence.next_generation_id,
             fence.active_election_id,
+            fence.heartbeat_at_s,
+            fence.is_announcement,
         )
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
