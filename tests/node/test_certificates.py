@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import InputError
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.monitoring.certificate_expiry import compute_expiry
 from geltrun.node.monitoring.endpoint import build_tls_context
@@ -40,10 +40,10 @@ def test_nodes_expire_on_different_days(directory):
     assert days == pytest.approx([96.67, 93.33], abs=0.01)
 
 
-def test_an_expired_certificate_is_reported(directory, tmp_path):
+def test_an_expired_certificate_is_reported(directory, tmp_path, caplog):
     issue_certificates(SLICE_BY_NAME, directory, tmp_path / "authority", -0.5)
-    with pytest.raises(RunError, match="has expired"):
-        compute_remaining_days(directory, "router-0")
+    assert compute_remaining_days(directory, "router-0") < 0
+    assert "has expired" in caplog.text
 
 
 def test_another_authority_does_not_replace_the_certificates(directory, tmp_path):

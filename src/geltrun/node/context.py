@@ -11,7 +11,7 @@ import grpc
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, strip_instance
 from geltrun.model.settings import ClusterSettings
-from geltrun.node.decoding import DecodingInterceptor
+from geltrun.node.call_errors import ErrorInterceptor
 from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.node.metrics import SampleSource
 from geltrun.node.transport import SERVER_OPTIONS, Connector
@@ -64,7 +64,7 @@ class NodeContext:
     async def serve(self, add_services: Callable[[grpc.aio.Server], None]) -> AsyncIterator[None]:
         """Listen for the duration of the ``async with`` block."""
         server = grpc.aio.server(
-            interceptors=[DecodingInterceptor()],
+            interceptors=[ErrorInterceptor()],
             options=list(SERVER_OPTIONS.items()),
             maximum_concurrent_rpcs=MAX_CONCURRENT_RPCS,
         )

@@ -4,10 +4,9 @@ import asyncio
 import ctypes
 import errno
 import gc
-import logging
 import signal
 import socket
-from collections.abc import Callable, Coroutine, Iterator
+from collections.abc import Callable, Coroutine, Iterator, Mapping
 from contextlib import closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
@@ -19,8 +18,8 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.node.authentication import Authenticator
 from geltrun.node.context import STORE_FILE_NAME, NodeContext
-from geltrun.node.inventory import Inventory
-from geltrun.node.metrics import Metric, Sample
+from geltrun.node.inventory import Inventory, InventoryEntry
+from geltrun.node.metrics import Metric, Sample, SampleSource
 from geltrun.node.monitoring.certificate_expiry import compute_expiry
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
@@ -35,8 +34,6 @@ from geltrun.storage.store import SqliteStore
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
 
 Serve = Callable[[NodeContext], Coroutine[None, None, None]]
-
-logger = logging.getLogger(__name__)
 
 
 @dataclass(frozen=True)
@@ -53,18 +50,21 @@ class NodeOptions:
     def data_directory(self) -> Path:
         return self.directory.root / self.inventory.get_entry(self.node).data_directory
 
+    @property
+    def listen_entry(self) -> InventoryEntry:
+        entry = self.inventory.get_entry(self.node)
+        return replace(entry, host=self.listen_host or entry.host)
+
     def get_listen_address(self) -> str:
         """Raise ``InputError`` if the node would use plain text beyond loopback unasked."""
-        entry = self.inventory.get_entry(self.node)
-        entry = replace(entry, host=self.listen_host or entry.host)
         if not self.is_insecure and not self.directory.certificate_directory.exists():
-            for peer in (entry, *self.inventory.entries.values()):
+            for peer in (self.listen_entry, *self.inventory.entries.values()):
                 if not peer.is_loopback:
                     raise InputError(
                         f"{peer.address} is beyond loopback and {self.directory.root} has no"
                         " certificates; run `geltrun certify`, or pass --insecure"
                     )
-        return entry.address
+        return self.listen_entry.address
 
     def build_connector(self) -> Connector:
         """Raise ``InputError`` if the node has neither a certificate nor the cluster key."""
@@ -77,14 +77,13 @@ class NodeOptions:
     @contextmanager
     def lock_node(self, lock_name: str) -> Iterator[None]:
         """Raise ``RunError`` if the node runs already, from this directory or from another."""
-        entry = self.inventory.get_entry(self.node)
-        host = self.listen_host or entry.host
-        family = socket.AF_INET6 if ":" in host else socket.AF_INET
+        entry = self.listen_entry
+        family = socket.AF_INET6 if ":" in entry.host else socket.AF_INET
         with hold_lock(self.data_directory / lock_name):
             try:
                 with socket.socket(family) as probe:
                     probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-                    probe.bind((host, entry.port))
+                    probe.bind((entry.host, entry.port))
             except OSError as error:  # The gRPC server reports any other error.
                 if error.errno == errno.EADDRINUSE:
                     raise RunError(
@@ -101,49 +100,21 @@ def run_node(
     log_path: Path | None = None,
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
-    listen_address = options.get_listen_address()
+    options.get_listen_address()  # It checks the addresses before any file is written.
     node_clock.reset_offset()  # A forked process has its parent's.
     with options.lock_node(NODE_LOCK_NAME):
-        _run_locked_node(options, load_role, listen_address, wait_for_start, log_path)
-
-
-def _run_locked_node(
-    options: NodeOptions,
-    load_role: Callable[[NodeOptions], Serve],
-    listen_address: str,
-    wait_for_start: Callable[[], None],
-    log_path: Path | None,
-) -> None:
-    if options.node.role is Role.ROUTER:
-        _limit_malloc_arenas()
-    message_counts = configure_logging(options.node, log_path)
-    directory, connector = options.directory, options.build_connector()
-    if options.node.role is not Role.REPLAYER:
-        with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
-            store.bind_owner(f"{options.node} of cluster {connector.authenticator.cluster_id}")
-    directory.log_directory.mkdir(exist_ok=True)
-    serve = load_role(options)
-    gc.freeze()
-    wait_for_start()
-
-    manifest = directory.read_manifest()
-    settings, event_log_path = manifest.settings, directory.get_event_log_path(options.node)
-    last_expiry_s = settings.get_cycle_start(manifest.cycle_count + LEASE_CYCLES)
-    retention = Retention(last_expiry_s, options.retained_log_mib << 20)
-    with closing(MonitoredEventLog(event_log_path, retention)) as event_log:
-        context = NodeContext(
-            options.node,
-            settings,
-            directory.deployment_directory,
-            options.data_directory,
-            event_log,
-            connector,
-            listen_address,
-            unix_peers=options.unix_peers,
-        )
-        context.sample_sources.append(partial(collect_node_samples, settings, message_counts))
-        context.sample_sources.append(event_log.collect_samples)
-        asyncio.run(run_until_terminated(_serve_with_metrics(serve, context, options)))
+        if options.node.role is Role.ROUTER:
+            _limit_malloc_arenas()
+        message_counts = configure_logging(options.node, log_path)
+        connector = options.build_connector()
+        if options.node.role is not Role.REPLAYER:
+            with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
+                store.bind_owner(f"{options.node} of cluster {connector.authenticator.cluster_id}")
+        options.directory.log_directory.mkdir(exist_ok=True)
+        serve = load_role(options)
+        gc.freeze()
+        wait_for_start()
+        asyncio.run(run_until_terminated(_serve_node(serve, options, connector, message_counts)))
 
 
 def _limit_malloc_arenas() -> None:
@@ -152,19 +123,32 @@ def _limit_malloc_arenas() -> None:
         ctypes.CDLL(None).mallopt(M_ARENA_MAX, 1)
 
 
-async def _serve_with_metrics(serve: Serve, context: NodeContext, options: NodeOptions) -> None:
-    entry, tls = options.inventory.get_entry(options.node), None
-    if context.connector.credentials:
-        tls = build_tls_context(options.directory.certificate_directory, options.node)
-        try:
-            expiry_s = compute_expiry(tls, context.connector.credentials.authority)
-        except RunError as error:  # The node still starts, because its clock may be the cause.
-            logger.error("%s", error)
-            expiry_s = 0
-        expiry = Sample(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiry_s)
-        context.sample_sources.append(lambda: [expiry])
-    host = options.listen_host or entry.host
-    with serve_metrics(host, entry.metrics_port, context.sample_sources, tls):
+async def _serve_node(
+    serve: Serve, options: NodeOptions, connector: Connector, message_counts: Mapping[str, int]
+) -> None:
+    directory, entry, tls = options.directory, options.listen_entry, None
+    manifest = directory.read_manifest()
+    sources: list[SampleSource] = [partial(collect_node_samples, manifest.settings, message_counts)]
+    if connector.credentials:
+        tls = build_tls_context(directory.certificate_directory, options.node)
+        expiry_s = compute_expiry(tls, connector.credentials.authority)
+        sources.append(lambda: [Sample(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiry_s)])
+    last_expiry_s = manifest.settings.get_cycle_start(manifest.cycle_count + LEASE_CYCLES)
+    retention = Retention(last_expiry_s, options.retained_log_mib << 20)
+    event_log = MonitoredEventLog(directory.get_event_log_path(options.node), retention)
+    sources.append(event_log.collect_samples)
+    context = NodeContext(
+        options.node,
+        manifest.settings,
+        directory.deployment_directory,
+        options.data_directory,
+        event_log,
+        connector,
+        entry.address,
+        sources,
+        options.unix_peers,
+    )
+    with closing(event_log), serve_metrics(entry.host, entry.metrics_port, sources, tls):
         await serve(context)
 
 

@@ -1,4 +1,4 @@
-"""The timer of a task that drives a core."""
+"""Waiting for a time on the node clock."""
 
 import asyncio
 import math
@@ -6,8 +6,14 @@ import math
 from geltrun.clock import node_clock
 
 
+async def sleep_until(time_s: float) -> None:
+    # The event loop's timers do not count a suspend of the machine.
+    while (remaining_s := time_s - node_clock.read_time()) > 0:
+        await asyncio.sleep(min(remaining_s, 1.0))
+
+
 class DeadlineTimer:
-    """Deadlines are on the node clock. Moving one does not wake the task that waits for it."""
+    """Moving the deadline does not wake the task that waits for it."""
 
     def __init__(self) -> None:
         self.deadline_s = -math.inf

@@ -20,8 +20,8 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.traffic import CounterReads
 from geltrun.node.context import NodeContext
 from geltrun.node.metrics import Metric, Sample, label_samples
-from geltrun.protocols.rpc.live_feed import LiveFeedService
 from geltrun.protocols.rpc.streams import ForwardingClient
+from geltrun.protocols.rpc.telemetry_service import TelemetryService
 from geltrun.shadow.live_traffic import LiveTraffic
 from geltrun.shadow.prometheus.matrix import Measurement, build_demands
 from geltrun.shadow.prometheus.source import TrafficSource
@@ -40,7 +40,7 @@ async def serve_live_replayer(context: NodeContext, source_path: Path) -> None:
     sites = read_network(context.deployment_directory).find_slice_sites(context.node.index)
     replayer = _LiveReplayer(context, source, sites)
     context.sample_sources.append(replayer.collect_samples)
-    service = LiveFeedService(context, replayer.read_counters, replayer.get_error)
+    service = TelemetryService(context, replayer.read_counters, replayer.get_error)
     async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
         tasks.create_task(replayer.poll_forever())
         for site in sites:

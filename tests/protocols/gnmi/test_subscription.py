@@ -8,7 +8,7 @@ from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
-from geltrun.protocols.gnmi.selection import RequestError
+from geltrun.node.call_errors import RequestError
 from geltrun.protocols.gnmi.subscription import MAX_STREAMED_LEAF_COUNT, Subscription
 from geltrun.protocols.gnmi.tree import build_columns
 from tests.router.loopback_cluster import TOPOLOGY, run_in_event_loop

@@ -3,13 +3,10 @@
 import asyncio
 import struct
 from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator
-from concurrent.futures import Executor, ThreadPoolExecutor
+from collections.abc import AsyncGenerator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
-from functools import partial
-from typing import Any, BinaryIO
-
-import grpc
+from typing import BinaryIO
 
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.conditions import ConditionSchedule
@@ -17,13 +14,13 @@ from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
+from geltrun.model.traffic import Telemetry
 from geltrun.node.context import NodeContext
-from geltrun.protocols.rpc.generated import telemetry_pb2, telemetry_pb2_grpc
-from geltrun.protocols.rpc.telemetry_messages import encode_telemetry
+from geltrun.node.timer import sleep_until
+from geltrun.protocols.rpc.telemetry_service import TelemetryService
 from geltrun.protocols.rpc.unix_streams import build_forwarding_client
 from geltrun.storage.deployment import read_network
 
-MAX_CYCLES_PER_READ = 64
 # Conditions are sent up to half a cycle ahead. A router holds a few more than this many.
 MAX_PENDING_CONDITIONS = 6
 # The reads inside cycles, from which a restarted replayer recomputes the same counters.
@@ -33,6 +30,19 @@ _READ_RECORD = struct.Struct("<dqd")  # epoch_s of the run, cycle, offset_s
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     """Run the replayer until the task is cancelled."""
+
+    async def read_samples(first_cycle: int, cycle: int, offset_s: float) -> list[Telemetry]:
+        settings = context.settings
+        # The last sample is prepared early, which keeps it off the cycle's critical path.
+        await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
+        if offset_s:
+            with suppress(OSError):  # A full disk costs one wrong increment after a restart.
+                read_log.write(_READ_RECORD.pack(settings.epoch_s, cycle, offset_s))
+        loop = asyncio.get_running_loop()
+        samples = await loop.run_in_executor(executor, feed.read, first_cycle, cycle, offset_s)
+        await sleep_until(settings.get_time(cycle, offset_s))
+        return samples
+
     network, index = read_network(context.deployment_directory), context.node.index
     sites = network.find_slice_sites(index)
     schedule = ConditionSchedule(scenario, context.settings, sites, index)
@@ -41,9 +51,8 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     with log_path.open("a+b", buffering=0) as read_log, ThreadPoolExecutor(1) as executor:
         earlier_reads = _load_reads(read_log, context.settings.epoch_s)
         feed = TelemetryFeed(scenario, network.site_slice, index, earlier_reads)
-        service = TelemetryService(context, feed, executor, read_log)
-        add_service = partial(telemetry_pb2_grpc.add_TelemetryServicer_to_server, service)
-        async with context.serve(add_service), asyncio.TaskGroup() as tasks:
+        service = TelemetryService(context, read_samples)
+        async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
             for site in sites:
                 tasks.create_task(_stream_conditions(context, schedule, site))
 
@@ -53,44 +62,6 @@ def _load_reads(read_log: BinaryIO, epoch_s: float) -> list[tuple[int, float]]:
     read_log.seek(0)
     records = _READ_RECORD.iter_unpack(read_log.read())
     return [(cycle, offset_s) for run_epoch_s, cycle, offset_s in records if run_epoch_s == epoch_s]
-
-
-class TelemetryService:
-    """Service ``Telemetry`` of ``telemetry.proto``."""
-
-    def __init__(
-        self, context: NodeContext, feed: TelemetryFeed, executor: Executor, read_log: BinaryIO
-    ) -> None:
-        self._context = context
-        self._feed = feed
-        self._executor = executor
-        self._read_log = read_log
-
-    async def Read(  # noqa: N802 (gRPC dictates the method name)
-        self, request: telemetry_pb2.ReadRequest, call: grpc.aio.ServicerContext[Any, Any]
-    ) -> AsyncIterator[telemetry_pb2.TelemetrySample]:
-        await self._context.authorize(call, [NodeId(Role.CONTROLLER, self._context.node.index)])
-        if not 0 <= request.last_cycle - request.first_cycle < MAX_CYCLES_PER_READ:
-            await call.abort(
-                grpc.StatusCode.INVALID_ARGUMENT,
-                f"first_cycle {request.first_cycle} and last_cycle {request.last_cycle} "
-                f"must span 1 to {MAX_CYCLES_PER_READ} cycles",
-            )
-        settings, cycle, offset_s = self._context.settings, request.last_cycle, request.offset_s
-        if not 0 <= offset_s < settings.interval_s:
-            detail = f"offset_s is {offset_s}; expected 0 to below {settings.interval_s:g}"
-            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, detail)
-        # The last sample is prepared early, which keeps it off the cycle's critical path.
-        await _sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
-        if offset_s:
-            with suppress(OSError):  # A full disk costs one wrong increment after a restart.
-                self._read_log.write(_READ_RECORD.pack(settings.epoch_s, cycle, offset_s))
-        samples = await asyncio.get_running_loop().run_in_executor(
-            self._executor, self._feed.read, request.first_cycle, cycle, offset_s
-        )
-        await _sleep_until(settings.get_time(cycle, offset_s))
-        for sample in samples:
-            yield encode_telemetry(sample)
 
 
 async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, site: int) -> None:
@@ -105,17 +76,11 @@ async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, 
             past_count = sum(each.effective_at_s <= node_clock.read_time() for each in changes)
             for conditions in changes[max(past_count - 1, 0) :]:
                 send_at_s = conditions.effective_at_s - settings.cycle_s / 2
-                await _sleep_until(max(send_at_s, sent_times_s[0]))
+                await sleep_until(max(send_at_s, sent_times_s[0]))
                 sent_times_s.append(conditions.effective_at_s)
                 yield conditions
-            await _sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
+            await sleep_until(settings.get_cycle_start(cycle) + settings.cycle_s / 2)
             cycle = max(cycle + 1, settings.get_cycle(node_clock.read_time()))
 
     async with context.open_channel(node := NodeId(Role.ROUTER, site)) as channel:
         await build_forwarding_client(context, node, channel).stream_conditions(generate_conditions)
-
-
-async def _sleep_until(time_s: float) -> None:
-    # The event loop's timers do not count a suspend of the machine.
-    while (remaining_s := time_s - node_clock.read_time()) > 0:
-        await asyncio.sleep(min(remaining_s, 1.0))

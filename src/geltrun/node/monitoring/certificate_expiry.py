@@ -4,15 +4,19 @@ The ssl module decodes only a peer's certificate, so the node connects to itself
 Importing cryptography instead would cost a router 11 MiB.
 """
 
+import logging
 import ssl
 from contextlib import suppress
 from typing import Any
 
-from geltrun.model.errors import RunError
+logger = logging.getLogger(__name__)
 
 
 def compute_expiry(server_context: ssl.SSLContext, authority: bytes) -> int:
-    """Return the earlier Unix time of the node's certificate and ``authority``, which is PEM."""
+    """Return the earlier Unix time of the node's certificate and ``authority``, which is PEM.
+
+    Return 0 if they are invalid. The node still starts then, because its clock may be the cause.
+    """
     client_context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     client_context.check_hostname = False
     client_context.load_verify_locations(cadata=authority.decode())
@@ -26,6 +30,7 @@ def compute_expiry(server_context: ssl.SSLContext, authority: bytes) -> int:
     try:
         client.do_handshake()
     except ssl.SSLCertVerificationError as error:
-        raise RunError(f"peers will refuse this node: {error.verify_message}") from error
+        logger.error("peers will refuse this node: %s", error.verify_message)
+        return 0
     certificates: list[Any] = [client.getpeercert(), *client_context.get_ca_certs()]
     return min(ssl.cert_time_to_seconds(each["notAfter"]) for each in certificates)

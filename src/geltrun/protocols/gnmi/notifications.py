@@ -7,7 +7,8 @@ import grpc
 import msgspec
 from pygnmi.spec.v080 import gnmi_pb2
 
-from geltrun.protocols.gnmi.selection import ColumnSelection, RequestError
+from geltrun.node.call_errors import RequestError
+from geltrun.protocols.gnmi.selection import ColumnSelection
 from geltrun.protocols.gnmi.tree import MODULE_BY_ROOT, Column, Keys, Row, Scalar
 
 ENCODINGS = (gnmi_pb2.JSON, gnmi_pb2.JSON_IETF, gnmi_pb2.PROTO)

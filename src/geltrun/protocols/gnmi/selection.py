@@ -8,8 +8,8 @@ from itertools import islice
 import grpc
 from pygnmi.spec.v080 import gnmi_pb2
 
-from geltrun.model.errors import shorten_message
 from geltrun.model.messages import RouterState
+from geltrun.node.call_errors import RequestError
 from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, Column, Row
 
 MAX_PATH_COUNT = 32
@@ -18,14 +18,6 @@ MAX_PATH_LENGTH = 32
 BATCH_SIZE = 128
 # All name the same tree. Clients turn the path "module:element" into origin "module".
 ORIGINS = ("", "openconfig", "rfc7951", *VERSION_BY_MODULE)
-
-
-class RequestError(Exception):
-    """Ends a call with ``code``."""
-
-    def __init__(self, code: grpc.StatusCode, detail: str) -> None:
-        super().__init__(shorten_message(detail))
-        self.code = code
 
 
 @dataclass(frozen=True, eq=False)

@@ -12,10 +12,11 @@ from pygnmi.spec.v080 import gnmi_pb2, gnmi_pb2_grpc
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.messages import RouterState
 from geltrun.model.node import NodeId, Role
+from geltrun.node.call_errors import RequestError
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.notifications import ENCODINGS, NotificationBuilder, check_encoding
-from geltrun.protocols.gnmi.selection import RequestError, select_paths
+from geltrun.protocols.gnmi.selection import select_paths
 from geltrun.protocols.gnmi.subscription import Subscription
 from geltrun.protocols.gnmi.tree import VERSION_BY_MODULE, Column, build_columns
 from geltrun.storage.identifiers import read_identifiers
@@ -76,12 +77,9 @@ class GnmiService:
 
     async def Get(self, request: gnmi_pb2.GetRequest, call: Call) -> gnmi_pb2.GetResponse:
         await self._context.authorize(call, self._readers)
-        try:
-            _check_request(request)
-            async with self._get_locks[tuple(call.peer_identities() or ())]:
-                return await self._build_get_response(request)
-        except RequestError as error:
-            await call.abort(error.code, str(error))
+        _check_request(request)
+        async with self._get_locks[tuple(call.peer_identities() or ())]:
+            return await self._build_get_response(request)
 
     async def Set(self, _: gnmi_pb2.SetRequest, call: Call) -> None:
         detail = "Set is unsupported; only a plan from the slice's controller changes a router"
@@ -109,8 +107,6 @@ class GnmiService:
             async with aclosing(subscription.generate_responses(requests)) as responses:
                 async for response in responses:
                     await call.write(response)
-        except RequestError as error:
-            await call.abort(error.code, str(error))
         finally:
             self._subscription_count -= 1
 

@@ -9,8 +9,9 @@ import grpc
 from pygnmi.spec.v080 import gnmi_pb2
 
 from geltrun.model.messages import RouterState
+from geltrun.node.call_errors import RequestError
 from geltrun.protocols.gnmi.notifications import NotificationBuilder, check_encoding
-from geltrun.protocols.gnmi.selection import BATCH_SIZE, ColumnSelection, RequestError, select_paths
+from geltrun.protocols.gnmi.selection import BATCH_SIZE, ColumnSelection, select_paths
 from geltrun.protocols.gnmi.tree import Column, Keys, Row, Scalar
 
 # Also the interval at which the values of an ON_CHANGE subscription are compared.

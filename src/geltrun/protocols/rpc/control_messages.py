@@ -1,5 +1,7 @@
 """Conversions between model values and the messages of ``control.proto``.
 
+A field has the same name on both sides, so only those of different types are listed here.
+
 A decoder raises ``InputError`` if a message's arrays are inconsistent with each other. Whether a
 plan fits the topology and the router's limits is decided by the router, which replies with a
 refusal.
@@ -36,6 +38,8 @@ from geltrun.protocols.rpc.packed_arrays import (
     INT32,
     UINT32,
     UINT64,
+    decode_fields,
+    encode_fields,
     pack_array,
     pack_classes,
     unpack_array,
@@ -57,125 +61,65 @@ _KIND_BY_NUMBER = {
 def encode_request(request: RouterRequest) -> control_pb2.RouterRequest:
     if isinstance(request, Fence):
         return control_pb2.RouterRequest(fence=control_pb2.Fence(**asdict(request)))
-    plan = control_pb2.Plan(
-        deployment_id=request.deployment_id,
-        slice_index=request.slice_index,
-        headend=request.headend,
-        election_id=request.election_id,
-        version=request.version,
-        cycle=request.cycle,
-        bridge_at_s=request.bridge_at_s,
-        safe_at_s=request.safe_at_s,
-        boot_nonce=request.boot_nonce,
-        policies=_encode_policies(request.routing.policies),
-        allowance=_encode_allowance(request.routing.allowance),
-        drained_links=request.drained_links,
-    )
+    plan = encode_fields(request, control_pb2.Plan, **_encode_routing(request.routing))
     return control_pb2.RouterRequest(plan=plan)
 
 
 def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
+    fence, plan = message.fence, message.plan
     if message.HasField("fence"):
-        fence = message.fence
-        return Fence(
-            fence.deployment_id,
-            fence.slice_index,
-            fence.headend,
-            fence.election_id,
-            fence.previous_election_id,
-            fence.request_id,
-            _decode_generation(fence.generation) if fence.HasField("generation") else None,
-            fence.next_generation_id,
-            fence.active_election_id,
-            fence.heartbeat_at_s,
-            fence.is_announcement,
-        )
+        has_generation = fence.HasField("generation")
+        generation = decode_fields(fence.generation, Generation) if has_generation else None
+        return decode_fields(fence, Fence, generation=generation)
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
-    plan = message.plan
-    return Plan(
-        deployment_id=plan.deployment_id,
-        slice_index=plan.slice_index,
-        headend=plan.headend,
-        election_id=plan.election_id,
-        version=plan.version,
-        cycle=plan.cycle,
-        bridge_at_s=plan.bridge_at_s,
-        safe_at_s=plan.safe_at_s,
-        boot_nonce=plan.boot_nonce,
-        routing=_decode_routing(plan),
-        drained_links=tuple(plan.drained_links),
-    )
+    routing = _decode_routing(plan)
+    return decode_fields(plan, Plan, routing=routing, drained_links=tuple(plan.drained_links))
 
 
 def encode_reply(reply: RouterReply) -> control_pb2.RouterReply:
-    return control_pb2.RouterReply(
-        election_id=reply.election_id,
-        version=reply.version,
+    return encode_fields(
+        reply,
+        control_pb2.RouterReply,
         status=encode_status(reply.status),
-        refusal=f"REFUSAL_{reply.refusal.name}" if reply.refusal else None,
-        detail=reply.detail,
-        request_id=reply.request_id,
-        policies=_encode_policies(reply.routing.policies) if reply.routing else None,
-        allowance=_encode_allowance(reply.routing.allowance) if reply.routing else None,
-        safe_allowance=_encode_allowance(reply.safe_allowance) if reply.safe_allowance else None,
+        refusal=reply.refusal and f"REFUSAL_{reply.refusal.name}",
+        safe_allowance=reply.safe_allowance and _encode_allowance(reply.safe_allowance),
+        **_encode_routing(reply.routing),
     )
 
 
 def decode_reply(message: control_pb2.RouterReply) -> RouterReply:
     if message.refusal not in _REFUSAL_BY_NUMBER:
         raise InputError(f"field refusal holds the unknown value {message.refusal}")
-    return RouterReply(
-        message.election_id,
-        message.version,
-        decode_status(message.status),
-        _REFUSAL_BY_NUMBER[message.refusal],
-        message.detail,
-        message.request_id,
-        _decode_routing(message) if message.HasField("policies") else None,
-        _decode_allowance(message.safe_allowance) if message.HasField("safe_allowance") else None,
+    has_safe_allowance = message.HasField("safe_allowance")
+    return decode_fields(
+        message,
+        RouterReply,
+        status=decode_status(message.status),
+        refusal=_REFUSAL_BY_NUMBER[message.refusal],
+        routing=_decode_routing(message) if message.HasField("policies") else None,
+        safe_allowance=_decode_allowance(message.safe_allowance) if has_safe_allowance else None,
     )
 
 
 def encode_status(status: RouterStatus) -> control_pb2.RouterStatus:
-    return control_pb2.RouterStatus(
-        site=status.site,
-        deployment_id=status.deployment_id,
-        boot_nonce=status.boot_nonce,
-        election_id=status.election_id,
-        version=status.version,
-        kind=f"FORWARDING_KIND_{status.kind.name}",
-        bridge_at_s=status.bridge_at_s,
-        safe_at_s=status.safe_at_s,
-        software_version=status.software_version,
-        clock_s=status.clock_s,
-        abstains=status.abstains,
-        granted_units=status.granted_units,
-        heartbeat_age_s=status.heartbeat_age_s,
-        **encode_advertisements(status.advertisements),
+    kind, entries = f"FORWARDING_KIND_{status.kind.name}", status.advertisements
+    return encode_fields(
+        status, control_pb2.RouterStatus, kind=kind, **encode_advertisements(entries)
     )
 
 
 def decode_status(message: control_pb2.RouterStatus) -> RouterStatus:
     if message.kind not in _KIND_BY_NUMBER:
         raise InputError(f"field kind holds the unknown value {message.kind}")
-    return RouterStatus(
-        site=message.site,
-        deployment_id=message.deployment_id,
-        boot_nonce=message.boot_nonce,
-        election_id=message.election_id,
-        version=message.version,
+    has_heartbeat = message.HasField("heartbeat_age_s")
+    return decode_fields(
+        message,
+        RouterStatus,
         kind=_KIND_BY_NUMBER[message.kind],
-        bridge_at_s=message.bridge_at_s,
-        safe_at_s=message.safe_at_s,
         advertisements=decode_advertisements(message),
-        software_version=message.software_version,
-        clock_s=message.clock_s,
-        abstains=message.abstains,
         granted_units=unpack_array(message, "granted_units", np.dtype("<u2")).tobytes(),
-        heartbeat_age_s=message.heartbeat_age_s
-        if message.HasField("heartbeat_age_s")
-        else math.inf,
+        heartbeat_age_s=message.heartbeat_age_s if has_heartbeat else math.inf,
     )
 
 
@@ -196,7 +140,7 @@ def decode_advertisements(
     return (
         *map(_decode_link_advertisement, message.advertisements),
         *decode_intent(message.intent),
-        *map(_decode_generation, message.generations),
+        *(decode_fields(each, Generation) for each in message.generations),
         *(LoanRevocation(each.until_s) for each in message.loan_revocations),
         *(GrantReset(each.origin, each.time_s) for each in message.grant_resets),
     )
@@ -266,8 +210,11 @@ def _decode_link_advertisement(message: control_pb2.LinkAdvertisement) -> LinkAd
     )
 
 
-def _decode_generation(message: control_pb2.Generation) -> Generation:
-    return Generation(message.slice_index, message.generation_id, message.until_s)
+def _encode_routing(routing: Routing | None) -> dict[str, Any]:
+    return {
+        "policies": routing and _encode_policies(routing.policies),
+        "allowance": routing and _encode_allowance(routing.allowance),
+    }
 
 
 def _decode_routing(message: control_pb2.Plan | control_pb2.RouterReply) -> Routing:

@@ -29,6 +29,8 @@ from geltrun.protocols.rpc.packed_arrays import (
     INT64,
     MAX_RATE_GBPS,
     check_range,
+    decode_fields,
+    encode_fields,
     pack_array,
     unpack_array,
     unpack_offered_rates,
@@ -62,17 +64,8 @@ def decode_flow_update(message: forwarding_pb2.FlowUpdate, topology: Topology) -
 
 
 def encode_link_state(update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
-    return forwarding_pb2.LinkStateUpdate(
-        **encode_advertisements(update.advertisements),
-        record_sequence=update.record_sequence,
-        witnessed_sequence=update.witnessed_sequence,
-        needs_confirmation=update.needs_confirmation,
-        clock_s=update.clock_s,
-        is_clock_provisional=update.is_clock_provisional,
-        is_overloaded=update.is_overloaded,
-        clock_vote_s=update.clock_vote_s,
-        clock_voters=update.clock_voters,
-    )
+    entries = encode_advertisements(update.advertisements)
+    return encode_fields(update, forwarding_pb2.LinkStateUpdate, **entries)
 
 
 def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
@@ -85,16 +78,8 @@ def decode_link_state(message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdat
     sequences = message.record_sequence, message.witnessed_sequence
     if min(sequences) < 0 or max(sequences) > MAX_SEQUENCE:
         raise InputError(f"the record sequences are {sequences}; expected 0 to {MAX_SEQUENCE}")
-    return LinkStateUpdate(
-        decode_advertisements(message),
-        *sequences,
-        message.needs_confirmation,
-        message.clock_s,
-        message.is_clock_provisional,
-        message.is_overloaded,
-        message.clock_vote_s,
-        frozenset(message.clock_voters),
-    )
+    entries, voters = decode_advertisements(message), frozenset(message.clock_voters)
+    return decode_fields(message, LinkStateUpdate, advertisements=entries, clock_voters=voters)
 
 
 def encode_conditions(conditions: SiteConditions) -> forwarding_pb2.SiteConditions:

@@ -6,14 +6,11 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.shares import ShareMode
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
+from geltrun.protocols.rpc.packed_arrays import encode_fields
 
 
 def encode_intent_write(write: IntentWrite) -> operations_pb2.IntentWrite:
-    return operations_pb2.IntentWrite(
-        records=encode_intent(write.records),
-        boot_nonce=write.boot_nonce,
-        required_deployment_id=write.required_deployment_id,
-    )
+    return encode_fields(write, operations_pb2.IntentWrite, records=encode_intent(write.records))
 
 
 def decode_intent_write(message: operations_pb2.IntentWrite) -> IntentWrite:
@@ -25,18 +22,13 @@ def decode_intent_write(message: operations_pb2.IntentWrite) -> IntentWrite:
 
 
 def encode_operational_state(state: OperationalState) -> operations_pb2.OperationalState:
-    return operations_pb2.OperationalState(
+    return encode_fields(
+        state,
+        operations_pb2.OperationalState,
         active_deployment_id=state.selection.active_id,
         other_deployment_id=state.selection.other_id,
         is_prepared=state.selection.is_prepared,
-        has_foreign_lease=state.has_foreign_lease,
-        avoided_links=state.avoided_links,
-        transit_sites=state.transit_sites,
         records=encode_intent(state.records),
-        boot_nonce=state.boot_nonce,
-        live_neighbours=state.live_neighbours,
-        share_mode=state.share_mode,
-        software_version=state.software_version,
     )
 
 

@@ -1,7 +1,8 @@
-"""Arrays as packed little-endian ``bytes`` fields."""
+"""Reads and writes a message's fields. Arrays are packed little-endian ``bytes`` fields."""
 
 import math
-from typing import Any
+from dataclasses import fields
+from typing import Any, TypeVar
 
 import numpy as np
 from google.protobuf.message import Message
@@ -19,6 +20,21 @@ FLOAT64 = np.dtype("<f8")
 
 # Far above any real rate, and low enough that no sum of rates overflows.
 MAX_RATE_GBPS = 1e12
+
+Value = TypeVar("Value")
+Encoded = TypeVar("Encoded", bound=Message)
+
+
+def encode_fields(value: object, message_type: type[Encoded], **converted: object) -> Encoded:
+    """Build a message from ``converted``, and from the same-named attributes of ``value``."""
+    names = (each.name for each in message_type.DESCRIPTOR.fields if each.name not in converted)
+    return message_type(**converted, **{name: getattr(value, name) for name in names})
+
+
+def decode_fields(message: Message, value_type: type[Value], **converted: object) -> Value:
+    """Build a dataclass from ``converted``, and from the same-named fields of ``message``."""
+    names = (each.name for each in fields(value_type) if each.name not in converted)  # type: ignore[arg-type]
+    return value_type(**converted, **{name: getattr(message, name) for name in names})
 
 
 def pack_array(array: np.ndarray[Any, Any], dtype: np.dtype[Any]) -> bytes:

@@ -1,20 +1,28 @@
-"""Respond with INVALID_ARGUMENT to a request that is not a protobuf message, or is invalid.
+"""Turns the errors that a method raises for a bad request into the status of its call.
 
 gRPC decodes outside the handler, where an error becomes status UNKNOWN and a logged traceback.
 """
 
 import inspect
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import aclosing, suppress
+from contextlib import aclosing, asynccontextmanager, suppress
 from typing import Any
 
 import grpc
 from google.protobuf.message import DecodeError
 
-from geltrun.model.errors import InputError
+from geltrun.model.errors import InputError, shorten_message
 
 
-class DecodingInterceptor(grpc.aio.ServerInterceptor):
+class RequestError(Exception):
+    """Ends a call with ``code``."""
+
+    def __init__(self, code: grpc.StatusCode, detail: str) -> None:
+        super().__init__(shorten_message(detail))
+        self.code = code
+
+
+class ErrorInterceptor(grpc.aio.ServerInterceptor):
     """Moves each method's deserializer into its handler, which can set the status."""
 
     async def intercept_service(
@@ -24,6 +32,16 @@ class DecodingInterceptor(grpc.aio.ServerInterceptor):
     ) -> Any:
         handler = await continuation(handler_call_details)
         return handler and _wrap_handler(handler)
+
+
+@asynccontextmanager
+async def _abort_on_error(call: Any) -> AsyncIterator[None]:
+    try:
+        yield
+    except RequestError as error:
+        await call.abort(error.code, str(error))
+    except (DecodeError, InputError) as error:
+        await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
 
 def _wrap_handler(handler: Any) -> Any:
@@ -46,18 +64,15 @@ def _wrap_handler(handler: Any) -> Any:
                 yield decode_message(await call.read())
 
     async def return_response(request: Any, call: Any) -> Any:
-        try:
+        async with _abort_on_error(call):
             return await method(decode_request(request, call), call)
-        except (DecodeError, InputError) as error:
-            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
     async def yield_responses(request: Any, call: Any) -> AsyncIterator[Any]:
-        try:
-            async with aclosing(method(decode_request(request, call), call)) as responses:
+        async with _abort_on_error(call):
+            responses = method(decode_request(request, call), call)
+            async with aclosing(responses):
                 async for response in responses:
                     yield response
-        except (DecodeError, InputError) as error:
-            await call.abort(grpc.StatusCode.INVALID_ARGUMENT, str(error))
 
     return getattr(grpc, f"{cardinality}_rpc_method_handler")(
         yield_responses if inspect.isasyncgenfunction(method) else return_response,
