@@ -68,13 +68,14 @@ def run_command(arguments: argparse.Namespace) -> None:
         is_resumed = directory.manifest_path.exists()
         settings = directory.read_manifest().settings if is_resumed else _build_settings(arguments)
         source = build_traffic_source(arguments, topology, identifiers, settings.cycle_s)
+        deployment = None
         if is_resumed:
             _check_resumable(arguments, directory, topology)
             _check_resumed_source(directory, source)
         else:
             deployment = _load_deployment(arguments, topology, source)
         replace_file(directory.traffic_source_path, format_json(source))
-        if not is_resumed:
+        if deployment:
             create_cluster(directory, deployment, settings)
         write_identifiers(directory, identifiers)
         print(

@@ -46,6 +46,11 @@ class Pairs:
     def build_demands(self, rate_gbps: FloatArray) -> "Demands":
         return Demands(self.source, self.target, rate_gbps, self.traffic_class)
 
+    def build_series(self, rate_gbps: FloatArray, start_s: float, step_s: float) -> "TrafficSeries":
+        return TrafficSeries(
+            self.source, self.target, rate_gbps, start_s, step_s, self.traffic_class
+        )
+
     def find_pairs_in(self, reference: "Pairs") -> IntArray:
         """Return each pair's index in ``reference``, or -1."""
         return _match_keys(self.pair_keys, reference.pair_keys)
@@ -139,13 +144,9 @@ class TrafficSeries(Pairs):
         if not self.has_classes:
             return self
         first = self._find_first_classes()
-        return replace(
-            self,
-            source=self.source[first],
-            target=self.target[first],
-            rate_gbps=np.add.reduceat(self.rate_gbps, first, axis=1),
-            traffic_class=NO_CLASSES,
-        )
+        ends = self.source[first], self.target[first]
+        rate_gbps = np.add.reduceat(self.rate_gbps, first, axis=1)
+        return TrafficSeries(*ends, rate_gbps, self.start_time_s, self.interval_s)
 
 
 @dataclass(frozen=True, eq=False)

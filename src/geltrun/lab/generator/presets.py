@@ -111,8 +111,8 @@ def generate_scenario(
 
 
 def _build_demo_faults(topology: Topology) -> tuple[Fault, ...]:
-    largest_bundle = np.bincount(topology.link_bundle).argmax()
-    member = int(np.argmax(topology.link_bundle == largest_bundle))
+    largest_bundle = int(np.bincount(topology.link_bundle).argmax())
+    member = topology.find_bundle_links(largest_bundle)[0]
     return (
         Fault(FaultKind.ROUTER_RESTART, topology.get_site_index("frankfurt"), start_cycle=2),
         Fault(FaultKind.CONTROLLER_KILL, 1, start_cycle=3, end_cycle=8),

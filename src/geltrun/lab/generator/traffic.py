@@ -139,14 +139,7 @@ def generate_traffic(
     noise = _generate_noise(history_rng, matrix, len(longitude), STEPS_PER_HISTORY_ROW)
     rate_gbps = sample_rates(daily_cycle.scale_to_peak(matrix, peak_gbps), time_s, noise)
     is_old = drift_rng.random(len(matrix.source)) >= NEW_PAIR_FRACTION
-    history = TrafficSeries(
-        matrix.source,
-        matrix.target,
-        rate_gbps,
-        float(time_s[0]),
-        settings.history_interval_s,
-        matrix.traffic_class,
-    ).select_pairs(is_old)
+    history = matrix.build_series(rate_gbps, float(time_s[0]), settings.history_interval_s)
 
     drifted = apply_drift(drift_rng, matrix, len(longitude), settings.drift)
     time_s = start_time_s + CYCLE_S * np.arange(settings.cycle_count)
@@ -156,9 +149,7 @@ def generate_traffic(
     rate_gbps = sample_rates(
         daily_cycle.scale_to_peak(drifted, peak_gbps * settings.load), time_s, noise
     )
-    return history, TrafficSeries(
-        matrix.source, matrix.target, rate_gbps, start_time_s, CYCLE_S, matrix.traffic_class
-    )
+    return history.select_pairs(is_old), matrix.build_series(rate_gbps, start_time_s, CYCLE_S)
 
 
 def _generate_noise(

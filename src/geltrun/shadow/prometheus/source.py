@@ -98,6 +98,4 @@ class TrafficSource:
         rate_gbps = np.tile(mean.rate_gbps, (len(rows), 1))
         for index, row in enumerate(rows):
             rate_gbps[index, row.find_pairs_in(mean)] = row.rate_gbps
-        return TrafficSeries(
-            mean.source, mean.target, rate_gbps, now_s - duration_s, step_s, mean.traffic_class
-        )
+        return mean.build_series(rate_gbps, now_s - duration_s, step_s)
