@@ -1,5 +1,7 @@
 # A data plane that never double counts, and that stays out of the way
 
+**Partly reversed.** [Unix sockets](#unix-sockets-within-one-run) are no longer limited to one run: `geltrun start` uses them too.
+
 All figures are from a 32-core AMD EPYC VM that ran other work at the same time. Each is one run.
 
 ## Ordering

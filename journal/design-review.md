@@ -45,3 +45,24 @@ planted imports were all reported, and each contract failed for at least one.
   `PendingWrite`. So a ledger write blocks the controller's event loop, and the contract on the
   cores has one exception. Changing that alters the protocol's interleavings.
 - `Environment`, `Rollout` and `Selection` each name two unrelated classes in different packages.
+
+## A later review of the commands and their packages
+
+The commands, importers, inspection, web page, shadow mode, generator and offline planner had about 13,000 lines with their model types.
+The aim was to remove a tenth without changing what users see. About 3% went. `vulture` and test coverage found no dead function.
+
+| Change | Lines removed |
+| --- | --- |
+| An option is declared by its usage text, the dispatcher runs coroutines, and opposite commands share a module | 185 |
+| Each entry of a run directory is declared once | 69 |
+| A routing holds its demands, and one class holds a what-if baseline | 48 |
+| `show` and the page share one dispatch, and the topology has the lookups of arcs and links | 39 |
+
+These pairs look like duplicates, and were kept:
+
+- **Polled and recorded snapshots.** They already share every view. Only the reading differs.
+- **The readers of `links.csv` and of imported tables.** They share the table parser. The first takes a scenario literally, and the second
+  maps headers, merges directions and leaves out circuits.
+- **Rates from Prometheus and from gNMI.** The first judges a window of samples, and the second a stream. One rule would change the rates.
+- **The search in Python and in JavaScript.** An exported page has no server. A test compares the two.
+- **The report's schema and the page's copy of some keys.** `ops` may not import `lab`, and the page also reads earlier formats.

@@ -1,6 +1,6 @@
 # Moving shares: relays, revisions and leases
 
-> Superseded by [expiring loans](expiring-loans.md). Relays and two-phase transfers remain; floors after a lease and the checkpoint do not.
+**Partly reversed** by [expiring loans](expiring-loans.md). Relays and two-phase transfers remain; floors after a lease and the checkpoint do not.
 
 ## Who computes the claims
 
