@@ -6,6 +6,7 @@ Fewer than half of the routers have a wrong clock at any time: a majority would 
 import random
 from functools import partial
 
+from checking.clock_invariant import ClockChecker
 from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.node import NodeId, Role
@@ -22,7 +23,9 @@ class ClockFaults:
     def __init__(self, cluster: CheckedCluster, generator: random.Random) -> None:
         self._cluster = cluster
         self._generator = generator
-        self._faulty_nodes: set[NodeId] = set()
+        self._checker = ClockChecker(cluster)
+        self._faulty_nodes = self._checker.faulty_nodes
+        cluster.extra_checks.append(self._checker.check_state)
 
     def step_wall_clock(self) -> Action:
         """Half of the time the nodes also restart, and so begin on the wrong clock."""
@@ -31,7 +34,7 @@ class ClockFaults:
         cluster.record_note(f"the wall clock steps by {step_s} s")
         restarts = generator.random() < 0.5
         for node in nodes:
-            cluster.step_wall_clock(node, step_s)
+            self._step_wall_clock(node, step_s)
             if restarts and (process := cluster.find_process(node)):
                 cluster.crash_process(process)
         return partial(self._correct_wall_clocks, nodes)
@@ -42,10 +45,12 @@ class ClockFaults:
         def advance_clocks() -> None:
             if nodes:
                 self._cluster.scheduler.call_later(DRIFT_INTERVAL_S, advance_clocks)
+                if abs(rate) == OSCILLATOR_ERROR:
+                    self._checker.drift_s += OSCILLATOR_ERROR * DRIFT_INTERVAL_S
             for node in nodes:
                 if abs(rate) == OSCILLATOR_ERROR and (process := self._cluster.find_process(node)):
                     process.boot_offset_s += rate * DRIFT_INTERVAL_S
-                self._cluster.step_wall_clock(node, rate * DRIFT_INTERVAL_S)
+                self._step_wall_clock(node, rate * DRIFT_INTERVAL_S)
 
         rate = self._generator.choice([-1, 1]) * self._generator.choice(
             [OSCILLATOR_ERROR, *SLEW_RATES]
@@ -64,6 +69,7 @@ class ClockFaults:
 
         def resume_machine() -> None:
             for process in filter(lambda each: each.is_paused, processes):
+                self._checker.record_change(process.node, was_stopped=True)
                 process.boot_offset_s -= cluster.scheduler.now_s - start_s
             self._correct_wall_clocks(nodes)
             set_paused(False)
@@ -72,6 +78,10 @@ class ClockFaults:
         processes = [p for p in map(cluster.find_process, nodes) if p and not p.is_paused]
         set_paused(True)
         return resume_machine
+
+    def _step_wall_clock(self, node: NodeId, step_s: float) -> None:
+        self._checker.record_change(node)
+        self._cluster.step_wall_clock(node, step_s)
 
     def _choose_nodes(self) -> list[NodeId]:
         candidates = [node for node in self._cluster.machines if node not in self._faulty_nodes]
@@ -88,4 +98,4 @@ class ClockFaults:
         while nodes:
             self._faulty_nodes.remove(node := nodes.pop())
             self._cluster.record_note(f"the wall clock of {node} is correct")
-            self._cluster.step_wall_clock(node, -self._cluster.machines[node].wall_clock_error_s)
+            self._step_wall_clock(node, -self._cluster.machines[node].wall_clock_error_s)

@@ -80,6 +80,7 @@ class CheckedCluster(SimulatedCluster):
         self.event_count = 0
         self.revoked_sites: set[int] = set()  # since their last plan
         self.clock_correction_count = 0  # by more than the tolerated error
+        self.clock_tolerances_s: dict[int, float] = {}  # by site; see ``clock_invariant``
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
         self._sent_digests: set[tuple[int, str]] = set()  # (site, digest)
@@ -175,6 +176,19 @@ class CheckedCluster(SimulatedCluster):
             is_usable = is_usable & (is_known | is_used)
         return self.get_allowance(router).to_dense(topology.arc_count) * is_usable
 
+    def find_connected_neighbours(self, down_links: set[int]) -> dict[int, set[int]]:
+        """Return them by site, among the routers that run and are not paused."""
+        speakers = self.link_layer.speakers
+        sites = speakers.keys() - self.link_layer.paused_at_s.keys()
+        return {
+            site: {
+                neighbour
+                for neighbour, links in speakers[site].synchronizer.bundles.items()
+                if neighbour in sites and links - down_links
+            }
+            for site in sites
+        }
+
     def record_note(self, text: str) -> None:
         """Describe a fault that no node logs, for ``format_history``."""
         self._notes.append((self.scheduler.now_s, f"{'schedule':13} {text}"))
@@ -257,7 +271,10 @@ class CheckedCluster(SimulatedCluster):
         if isinstance(event, events.PlanAccepted):
             self._check_invariant(event.version > facts.accepted_version, "fencing", *details)
             safe_at_s = self.settings.get_cycle_start(event.cycle + LEASE_CYCLES)
-            is_lease_valid = event.safe_at_s == safe_at_s and event.cycle <= self.get_cycle()
+            lacks_time_source = self.clock_tolerances_s.get(node.index) == math.inf
+            is_lease_valid = event.safe_at_s == safe_at_s and (
+                event.cycle <= self.get_cycle() or lacks_time_source
+            )
             self._check_invariant(is_lease_valid, "lease", *details)
             facts.accepted_version = event.version
             self.revoked_sites.discard(node.index)
@@ -281,12 +298,18 @@ class CheckedCluster(SimulatedCluster):
         for check_state in self.extra_checks:
             check_state()
 
+    def _compute_clock_tolerance(self, router: RouterProcess) -> float:
+        """Return ``clock_error_s``, or as much of a larger error as the router cannot detect."""
+        error_s = abs(router.read_clock() - self.scheduler.now_s)
+        excused_s = min(error_s, self.clock_tolerances_s.get(router.node.index, 0.0))
+        return max(self.settings.clock_error_s, excused_s)
+
     def _check_recovery(self, router: RouterProcess) -> None:
         site = router.node.index
         if site in self._acknowledged_indexes and router.core.allowance.fraction.any():
             status, index = router.status, self._acknowledged_indexes[site]
             plans = self._accepted_plans[site][index:]
-            ends_at_s = plans[0].safe_at_s - self.settings.clock_error_s
+            ends_at_s = plans[0].safe_at_s - self._compute_clock_tolerance(router)
             has_ended = self.scheduler.now_s >= ends_at_s - TOLERANCE
             is_current = status.version >= min(plan.version for plan in plans) or any(
                 status.version == plan.version and status.election_id >= plan.election_id
@@ -298,7 +321,7 @@ class CheckedCluster(SimulatedCluster):
     def _check_lease(self, router: RouterProcess) -> float:
         """Return the time until which the check holds without a step of the router."""
         status, now_s = router.status, self.scheduler.now_s
-        tolerance_s = self.settings.clock_error_s + TIMER_TOLERANCE_S
+        tolerance_s = self._compute_clock_tolerance(router) + TIMER_TOLERANCE_S
         if status.kind is ForwardingKind.SAFE:
             is_valid = status.safe_at_s - now_s <= tolerance_s or not router.core.admits_traffic
             self._check_invariant(is_valid, "lease", status)

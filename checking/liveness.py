@@ -39,7 +39,7 @@ class LivenessChecker:
         self._has_duplicate = False  # two controllers have run under one name
         self._states: dict[str, object] = {}
         self._router_deadline_s = self._controller_deadline_s = -math.inf
-        self._neighbours: dict[int, list[int]] = {}  # the connected ones, by site
+        self._neighbours: dict[int, set[int]] = {}  # the connected ones, by site
         self._admitting_sites: set[int] = set()
         self._instance_nonces: dict[int, list[int]] = defaultdict(list)  # by site, in turn
         self._resumable_records: dict[int, bytes | None] = {}  # by site
@@ -108,7 +108,7 @@ class LivenessChecker:
         if (deadline_s := find_deadline(router_states)) > -math.inf:
             self._router_deadline_s = max(self._router_deadline_s, deadline_s)
             self._admitting_sites.clear()
-            self._find_neighbours(down_links)
+            self._neighbours = cluster.find_connected_neighbours(down_links)
         active = [
             p.instance for each in cluster.controllers.values() for p in each if self._is_active(p)
         ]
@@ -120,18 +120,6 @@ class LivenessChecker:
         channels = set(environment.blocked_channels), delay_s + MAX_RETRY_DELAY_S
         deadline_s = find_deadline({"active": (active, delay_s), "channels": channels})
         self._controller_deadline_s = max(self._controller_deadline_s, deadline_s)
-
-    def _find_neighbours(self, down_links: set[int]) -> None:
-        link_layer = self._cluster.link_layer
-        sites = link_layer.speakers.keys() - link_layer.paused_at_s.keys()
-        self._neighbours = {
-            site: [
-                neighbour
-                for neighbour, links in link_layer.speakers[site].synchronizer.bundles.items()
-                if neighbour in sites and links - down_links
-            ]
-            for site in sites
-        }
 
     def _check_admission(self, router: RouterProcess) -> None:
         site, is_admitting = router.node.index, self._is_admitting(router)

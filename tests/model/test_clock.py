@@ -2,7 +2,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from geltrun.model.clock import MAX_DRIFT_S, SLEW_RATE, NodeClock, PeerClocks
+from geltrun.model.clock import MAX_DRIFT_S, SLEW_RATE, ClockVoting, NodeClock, PeerClocks
+from geltrun.model.messages import LinkStateUpdate
+from tests.topologies import build_topology
 
 DAY_S = 86400
 
@@ -10,13 +12,6 @@ DAY_S = 86400
 def build_clock():
     machine = SimpleNamespace(boot_s=0.0, wall_s=0.0)
     return machine, NodeClock(lambda: machine.boot_s, lambda: machine.wall_s)
-
-
-def build_peers(peer_count, established_s=(), provisional_s=()):
-    peers = PeerClocks(1.0, peer_count)
-    for peer, offset_s in enumerate([*established_s, *provisional_s]):
-        assert peers.record_response(peer, offset_s - 0.01, 0.02, peer >= len(established_s))
-    return peers
 
 
 def test_clock_follows_daily_corrections_of_the_wall_clock_for_months_without_a_step():
@@ -32,7 +27,7 @@ def test_clock_follows_daily_corrections_of_the_wall_clock_for_months_without_a_
 @pytest.mark.parametrize("rate_error", [-1e-4, 1e-4])
 def test_peers_hold_the_clock_of_a_machine_without_ntp_for_months(rate_error, caplog):
     machine, clock = build_clock()
-    clock.peers = PeerClocks(1.0, 2)
+    clock.peers = PeerClocks(1.0)
     for true_s in range(300, 100 * DAY_S, 300):
         machine.boot_s = machine.wall_s = true_s * (1 + rate_error)
         for peer in range(2):
@@ -42,7 +37,7 @@ def test_peers_hold_the_clock_of_a_machine_without_ntp_for_months(rate_error, ca
 
 
 @pytest.mark.parametrize(
-    ("peer_count", "established_s", "provisional_s", "expected_s"),
+    ("peer_count", "confirmed_s", "provisional_s", "expected_s"),
     [
         (3, [20], [0, 0], 20),
         (3, [20, 20, -500], [], 20),
@@ -52,15 +47,20 @@ def test_peers_hold_the_clock_of_a_machine_without_ntp_for_months(rate_error, ca
         (2, [1.5, 1.2], [], 1.2),
     ],
 )
-def test_starting_node_takes_the_time_of_established_peers_or_of_most_peers(
-    peer_count, established_s, provisional_s, expected_s
+def test_starting_router_takes_a_confirmed_time_or_that_of_most_neighbours(
+    peer_count, confirmed_s, provisional_s, expected_s
 ):
-    peers = build_peers(peer_count, established_s, provisional_s)
-    assert peers.compute_correction(is_starting=True) == pytest.approx(expected_s)
+    topology = build_topology([(peer, peer_count, 100, 10) for peer in range(peer_count)])
+    clocks = ClockVoting(1.0, topology, peer_count, is_first_start=False)
+    for peer, offset_s in enumerate([*confirmed_s, *provisional_s]):
+        response = LinkStateUpdate(clock_s=offset_s, is_clock_provisional=peer >= len(confirmed_s))
+        assert clocks.record_sample(peer, response, 0.02, 0.01)
+    clocks.select_time(peer_count, is_starting=True)
+    assert clocks.correction_s == pytest.approx(expected_s)
 
 
 @pytest.mark.parametrize(("offset_s", "round_trip_s"), [(-20.0, 20.0), (float("nan"), 0.1)])
 def test_late_or_invalid_response_corrects_nothing(offset_s, round_trip_s):
-    peers = PeerClocks(1.0, 1)
+    peers = PeerClocks(1.0)
     assert not peers.record_response(0, offset_s, round_trip_s)
     assert peers.compute_correction() == 0

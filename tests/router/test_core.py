@@ -196,6 +196,7 @@ def test_router_without_a_store_is_empty_for_one_lease():
     router = start_router(record=None, now_s=310.0)
     for neighbour in 0, 1:
         receive_response(router, neighbour, LinkStateUpdate(), 310.0)
+    router.advance(311.0)
     assert (len(router.policies.endpoint), router.get_next_deadline()) == (0, 1500.0)
     router.advance(1500.0)
     assert router.get_status().kind is ForwardingKind.SAFE
@@ -336,22 +337,12 @@ def test_a_change_of_the_share_mode_stops_no_traffic(mode):
     assert router.policies.rate_limit_gbps.any()
 
 
-def test_router_does_not_return_to_a_wall_clock_that_its_neighbours_have_corrected():
-    synchronizer = start_router(now_s=100.0).synchronizer
-    synchronizer.correction_s = -1.8
-    synchronizer.record_correction()
-    synchronizer.compare_wall_clock(1.8)
-    assert synchronizer.correction_s == 0
-    synchronizer.compare_wall_clock(30.0)
-    assert synchronizer.correction_s == 30.0
-
-
 def test_write_that_spans_a_clock_correction_keeps_the_later_quarantine():
     router = start_router(None, now_s=310.0)
     for neighbour in 0, 1:
         receive_response(router, neighbour, LinkStateUpdate(), 310.0)
     pending = router.begin_request(FENCE, 310.0)
-    router.synchronizer.correction_s = 900.0
+    router.synchronizer.clocks.correction_s = 900.0
     router.record_clock_step(900.0, 1210.0)
     for neighbour in 0, 1:
         receive_response(router, neighbour, LinkStateUpdate(), 1210.0)
@@ -363,13 +354,5 @@ def test_bundle_to_a_starting_neighbour_with_another_time_is_down():
     receive_response(router, 0, LinkStateUpdate(), 100.0)
     response = LinkStateUpdate(record_sequence=0, clock_s=40.0, is_clock_provisional=True)
     router.receive_response(1, response, 0.01, 100.0)
-    receive_response(router, 0, LinkStateUpdate(), 100.1)
+    router.advance(101.0)
     assert router.admits_traffic and router.synchronizer.down_links == {3}
-
-
-def test_updates_from_before_a_stop_of_the_machine_do_not_establish_its_clock():
-    synchronizer = start_router().synchronizer
-    synchronizer.compare_wall_clock(100.0)
-    for neighbour in 0, 1:
-        synchronizer.record_update(neighbour, LinkStateUpdate(), 0.0)
-    assert synchronizer.build_update(0, 0.0).is_clock_provisional

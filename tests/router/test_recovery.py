@@ -136,7 +136,7 @@ def test_a_router_whose_boot_clock_has_stopped_takes_the_time_of_the_others(clus
     router.clock.correct_offset(-stop_s)
     run_for(cluster, SETTINGS.cycle_s)
     assert router.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.1)
-    assert router.status.boot_nonce != nonce
+    assert (router.status.boot_nonce != nonce) == (stop_s > 2 * SETTINGS.clock_error_s)
     assert router.core.admits_traffic
 
 
@@ -216,8 +216,8 @@ def test_a_controller_forgets_failures_that_healed_while_all_routers_were_down(c
     assert is_admitting(cluster)
 
 
-def test_a_router_with_a_disputed_clock_still_advertises_a_failure(cluster, monkeypatch):
-    monkeypatch.setattr(PeerClocks, "is_disputed", True)
+def test_a_router_with_an_unchecked_clock_still_advertises_a_failure(cluster, monkeypatch):
+    monkeypatch.setattr(PeerClocks, "record_response", lambda *_: False)
     restart_routers(cluster, [1], clock_offset_s=-1000.0)
     cluster.log_external_fault(FaultKind.LINK_DOWN, 0, is_active=True)
     cluster.link_layer.set_link_failure(0, True)

@@ -50,7 +50,7 @@ class RouterMonitor:
         self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
         self.answering_sites = set(self._contacts)
         self.takeover_at_s = math.inf
-        self.clocks = PeerClocks(settings.clock_error_s, len(self._contacts))
+        self.clocks = PeerClocks(settings.clock_error_s)
         self.set_down_links(frozenset())
 
     def is_quorum(self, sites: Set[int]) -> bool:
@@ -131,7 +131,7 @@ class RouterMonitor:
         is_polling = any(self._contacts[site].timeout_at_s < math.inf for site in sites)
         if is_polling or all(map(clocks.agrees_with, sites)):
             return 0.0
-        step_s = clocks.compute_correction(is_starting=True)
+        step_s = clocks.compute_correction()
         return step_s if abs(step_s) > MIN_CORRECTION_FRACTION * clocks.tolerance_s else 0.0
 
     def get_next_deadline(self) -> float:

@@ -3,16 +3,21 @@
 A node counts time on the machine's *boot clock*, which never steps and includes suspends. It adds
 an offset, which it takes from the wall clock at its start. Only two things change the offset:
 
-- A *correction* steps it, because most peers prove that it is wrong (see ``PeerClocks``).
-- *Slewing* moves it towards the wall clock at ``SLEW_RATE``, so that no drift accumulates. It stops
-  ``MAX_DRIFT_S`` from the peers' median, and ignores a wall clock that has stepped.
+- A *correction* steps it to the time of the node's peers (see ``ClockVoting``).
+- *Slewing* moves it at ``SLEW_RATE``, so that no drift accumulates (see ``compute_slew``).
+
+Every ``offset_s`` and ``vote_s`` of a peer says how far a time is ahead of this node's clock.
 """
 
 import logging
 import math
 import statistics
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
+from enum import Enum, auto
 from typing import NamedTuple
+
+from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.topology import Topology
 
 SLEW_RATE = 500e-6  # also the most by which NTP corrects an oscillator
 SLEW_INTERVAL_S = 1.0
@@ -20,7 +25,12 @@ MAX_DRIFT_S = 0.5
 MAX_WALL_OFFSET_S = 1.0
 # A message that takes longer cannot be told from a difference of the clocks.
 MAX_MESSAGE_DELAY_S = 1.0
-MAX_ROUND_TRIP_S = 0.3  # of a link; the rest of a longer exchange was spent before the response
+MAX_LATENCY_S = 0.15  # of a path; the rest of a longer exchange was spent before the response
+MIN_STEP_S = 0.25  # a smaller change of a wall clock is left to slewing
+VOTE_RESOLUTION_S = 0.005  # a smaller change of a wall clock is not announced
+ANNOUNCEMENT_INTERVAL_S = 0.1
+# An update whose clock is behind may only be late, so it is checked this rarely.
+CHECK_INTERVAL_S = 30.0
 
 logger = logging.getLogger(__name__)
 
@@ -39,7 +49,7 @@ class NodeClock:
     ) -> None:
         self.read_boot_clock = read_boot_clock
         self.read_wall_clock = read_wall_clock
-        self.peers = PeerClocks(0.0, 0)  # replaced by a node that has peers
+        self.peers: PeerClocks | None = None  # a replayer has none
         self._has_wall_fault = False  # the wall clock is more than MAX_WALL_OFFSET_S off
         self.reset_offset()
 
@@ -58,128 +68,256 @@ class NodeClock:
         offset_s = self._compute_offset(boot_s)
         if boot_s >= self._slew.start_s + SLEW_INTERVAL_S:
             wall_offset_s = self.read_wall_clock() - self.read_boot_clock() - offset_s
-            self._slew = _Slew(boot_s, offset_s, self._select_change(wall_offset_s))
+            change_s = self._filter_wall_offset(wall_offset_s)
+            if self.peers:
+                self.peers.record_slew(offset_s - self._slew.offset_s)
+                change_s = self.peers.compute_slew(change_s)
+            self._slew = _Slew(boot_s, offset_s, change_s)
         return boot_s + offset_s
 
     def read_wall_offset(self) -> float:
         """Return how far the wall clock is ahead."""
-        return self.read_wall_clock() - self.read_time()
+        return max(self.read_wall_clock() - self.read_time() for _ in range(2))  # as above
 
     def _compute_offset(self, boot_s: float) -> float:
         start_s, offset_s, change_s = self._slew
         limit_s = SLEW_RATE * (boot_s - start_s)
         return offset_s + min(max(change_s, -limit_s), limit_s)
 
-    def _select_change(self, wall_offset_s: float) -> float:
+    def _filter_wall_offset(self, wall_offset_s: float) -> float:
         had_fault, self._has_wall_fault = (
             self._has_wall_fault,
             abs(wall_offset_s) > MAX_WALL_OFFSET_S,
         )
         if self._has_wall_fault and not had_fault:
             logger.error("ignoring the wall clock, which is %+.3f s off", wall_offset_s)
-        change_s = 0.0 if self._has_wall_fault else wall_offset_s
-        median_s = self.peers.compute_median_offset()
-        return min(max(change_s, median_s - MAX_DRIFT_S), median_s + MAX_DRIFT_S)
+        return 0.0 if self._has_wall_fault else wall_offset_s
 
 
 class _Sample(NamedTuple):
-    """Bounds on how far a peer's clock is ahead of this node's."""
+    """A peer's response. Its clock's offset is from ``min_offset_s`` to one round trip more."""
 
-    min_offset_s: float
-    max_offset_s: float
-    is_provisional: bool
+    min_offset_s: float = 0.0
+    round_trip_s: float = 0.0
+    max_latency_s: float = MAX_LATENCY_S
+    is_provisional: bool = False
+    vote_offset_s: float = 0.0  # of the peer's vote from the peer's clock
 
-    @property
-    def estimated_offset_s(self) -> float:
-        """This assumes equal delays in both directions."""
-        return self.min_offset_s + min(self.max_offset_s - self.min_offset_s, MAX_ROUND_TRIP_S) / 2
+    def estimate_offset(self, shift_s: float = 0.0) -> float:
+        """Return the offset plus ``shift_s``, or 0 if the delay of a message can explain it."""
+        offset_s = self.min_offset_s + shift_s
+        if offset_s <= 0 <= offset_s + self.round_trip_s:
+            return 0.0
+        return offset_s + min(self.round_trip_s / 2, self.max_latency_s)
 
 
 class PeerClocks:
-    """The clocks of a router's neighbours, or of a controller's routers.
+    """The clocks of a router's neighbours, or of a controller's routers."""
 
-    A clock is *provisional* until most of the node's peers have agreed with it. Provisional clocks
-    count only if there are no others, so nodes that start with one error cannot confirm each other.
-    """
-
-    def __init__(self, clock_error_s: float, peer_count: int) -> None:
-        self.peer_count = peer_count
-        self.is_provisional = True
+    def __init__(self, clock_error_s: float) -> None:
         self.tolerance_s = 2 * clock_error_s + 1e-6
         self._samples: dict[int, _Sample] = {}  # by peer
-
-    @property
-    def is_disputed(self) -> bool:
-        """Whether most of the clocks that count disagree with this node's, or none is known."""
-        samples = self._list_established() or list(self._samples.values())
-        return 2 * sum(map(self._agrees, samples)) < max(len(samples), min(self.peer_count, 1))
-
-    @property
-    def has_quorum(self) -> bool:
-        """Whether enough clocks are known to correct that of a starting node."""
-        return bool(self._list_established()) or 2 * len(self._samples) > self.peer_count + 1
+        self._min_votes_s: dict[int, float] = {}  # by peer, plus _slewed_s at their arrival
+        self._slewed_s = 0.0
 
     def agrees_with(self, peer: int) -> bool:
-        return peer not in self._samples or self._agrees(self._samples[peer])
+        sample = self._samples.get(peer, _Sample())
+        return -self.tolerance_s - sample.round_trip_s <= sample.min_offset_s <= self.tolerance_s
 
-    def supports_step(self, step_s: float) -> bool:
-        """Return whether most clocks that count would certainly be nearer after the step."""
-        samples = self._list_established() or list(self._samples.values())
-        offsets_s = (min(max(0.0, each.min_offset_s), each.max_offset_s) for each in samples)
-        return 2 * sum(abs(each - step_s) < abs(each) for each in offsets_s) > len(samples)
-
-    def record_response(
-        self, peer: int, offset_s: float, round_trip_s: float, is_provisional: bool = False
-    ) -> bool:
+    def record_response(self, peer: int, offset_s: float, round_trip_s: float) -> bool:
         """``offset_s`` is the response's clock minus this node's. Return whether that is usable."""
         is_plausible = -self.tolerance_s - MAX_MESSAGE_DELAY_S <= offset_s <= self.tolerance_s
         if not (is_plausible or (round_trip_s <= MAX_MESSAGE_DELAY_S and math.isfinite(offset_s))):
             return False
-        self._samples[peer] = _Sample(offset_s, offset_s + round_trip_s, is_provisional)
-        if self.is_provisional:
-            self.is_provisional = (
-                2 * sum(map(self._agrees, self._samples.values())) <= self.peer_count
-            )
+        self._samples[peer] = _Sample(offset_s, round_trip_s)
+        self._record_vote(peer, offset_s)
         return True
-
-    def discard_samples(self) -> None:
-        self._samples, self.is_provisional = {}, True
 
     def discard_peer(self, peer: int) -> None:
         self._samples.pop(peer, None)
+        self._min_votes_s.pop(peer, None)
 
-    def record_correction(self, step_s: float) -> None:
-        self.is_provisional |= abs(step_s) > self.tolerance_s
-        for peer, (min_s, max_s, is_provisional) in self._samples.items():
-            self._samples[peer] = _Sample(min_s - step_s, max_s - step_s, is_provisional)
+    def record_slew(self, change_s: float) -> None:
+        self._slewed_s += change_s
 
-    def compute_correction(self, is_starting: bool = False) -> float:
-        """Return the step to the median peer, or 0 unless most are certainly ahead or behind."""
-        samples = self._list_established()
-        voter_count = len(samples) + (not (self.is_provisional or is_starting))
-        if not samples:
-            samples, voter_count = list(self._samples.values()), self.peer_count + 1
-        index = voter_count // 2
-        if index >= len(samples):
-            return 0.0
+    def compute_correction(self) -> float:
+        """Return the step to the middle of the largest group of clocks, if that is a majority."""
+        offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
+        width_s = self.tolerance_s + MIN_STEP_S
+        groups = ([each for each in offsets_s if 0 <= each - low <= width_s] for low in offsets_s)
+        group = max(groups, key=len, default=[])
+        return (group[0] + group[-1]) / 2 if 2 * len(group) > len(offsets_s) else 0.0
 
-        def find_step(min_offsets_s: list[float], max_offsets_s: list[float]) -> float:
-            return min(max(0.0, sorted(min_offsets_s)[-1 - index]), sorted(max_offsets_s)[index])
+    def compute_slew(self, wall_offset_s: float) -> float:
+        """Return the part of ``wall_offset_s`` that most peers vote for too.
 
-        if not find_step(
-            [each.min_offset_s for each in samples], [each.max_offset_s for each in samples]
-        ):
-            return 0.0
-        offsets_s = [each.estimated_offset_s for each in samples]
-        return find_step(offsets_s, offsets_s)
+        One wrong wall clock therefore moves no node clock. A node whose wall clock drifts together
+        with its boot clock is held within ``MAX_DRIFT_S`` of the median vote.
+        """
+        votes_s = [each - self._slewed_s for each in list(self._min_votes_s.values())]
+        majority_s = _find_majority_offset(votes_s, len(votes_s))
+        change_s = statistics.median([0.0, wall_offset_s, majority_s])
+        median_s = statistics.median([0.0, *votes_s])
+        return min(max(change_s, median_s - MAX_DRIFT_S), median_s + MAX_DRIFT_S)
 
-    def compute_median_offset(self) -> float:
-        """Return how far the median is ahead, of this node and the peers that agree with it."""
-        samples = filter(self._agrees, list(self._samples.values()))
-        return statistics.median([0.0, *(each.min_offset_s for each in samples)])
+    def _record_vote(self, peer: int, min_vote_s: float) -> None:
+        if abs(min_vote_s) <= self.tolerance_s + MAX_WALL_OFFSET_S:
+            self._min_votes_s[peer] = min_vote_s + self._slewed_s
 
-    def _list_established(self) -> list[_Sample]:
-        return [sample for sample in self._samples.values() if not sample.is_provisional]
 
-    def _agrees(self, sample: _Sample) -> bool:
-        return sample.min_offset_s <= self.tolerance_s and sample.max_offset_s >= -self.tolerance_s
+class _WallStep(NamedTuple):
+    time_s: float
+    wall_offset_s: float  # after the step
+
+
+class ClockState(Enum):
+    UNSET = auto()
+    HOLDOVER = auto()
+    CONFIRMED = auto()
+
+
+class ClockVoting(PeerClocks):
+    """Decides a router's time. Each router *votes* with its wall clock.
+
+    A time is *confirmed* once most routers of the whole network have voted for it. To count them,
+    neighbours with the same time exchange the sets of its voters. A confirmed time passes from
+    neighbour to neighbour without a new vote, so no region with one error can hold out against it.
+
+    A router takes the confirmed time, its own or a neighbour's, that is nearest to the median of
+    their votes. If there is none, it takes that median. The states::
+
+        UNSET, HOLDOVER --most routers vote for it, or a neighbour has it confirmed--> CONFIRMED
+        CONFIRMED --the wall clock moves ahead, so the boot clock may have stopped--> HOLDOVER
+        any state --a correction by more than the tolerance--> UNSET
+    """
+
+    def __init__(
+        self, clock_error_s: float, topology: Topology, site: int, is_first_start: bool
+    ) -> None:
+        super().__init__(clock_error_s)
+        self.state = ClockState.HOLDOVER if is_first_start else ClockState.UNSET
+        self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
+        self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
+        self._site = site
+        self._wall_offset_s = 0.0
+        self._wall_step = _WallStep(-math.inf, 0.0)  # the last one
+        self._check_at_s = self._announce_at_s = -math.inf  # the earliest times of the next ones
+        self._announced_votes: object = None
+        self.set_topology(topology)
+
+    @property
+    def is_provisional(self) -> bool:
+        return self.state is not ClockState.CONFIRMED
+
+    @property
+    def vote_s(self) -> float:
+        """Once the node clock is set, it replaces a wall clock that is far off."""
+        is_usable = self.state is ClockState.UNSET or abs(self._wall_offset_s) <= MAX_WALL_OFFSET_S
+        return self._wall_offset_s if is_usable else 0.0
+
+    def set_topology(self, topology: Topology) -> None:
+        self._site_count = topology.site_count
+        self._latencies_s = {  # by neighbour
+            int(topology.arc_head[arc]): float(topology.arc_latency_ms[arc]) / 1000
+            for arc in topology.find_outgoing_arcs(self._site)
+        }
+
+    def get_announcement_time(self) -> float:
+        """Return when the neighbours are due an update with this router's votes."""
+        is_announced = (self.state, self.voters, self.vote_s) == self._announced_votes
+        return math.inf if is_announced else self._announce_at_s
+
+    def record_announcement(self, now_s: float) -> None:
+        self._announced_votes = self.state, self.voters, self.vote_s
+        self._announce_at_s = now_s + ANNOUNCEMENT_INTERVAL_S
+
+    def detect_wall_step(self, wall_offset_s: float, now_s: float) -> bool:
+        """Return whether the wall clock has moved so far that the neighbours must respond again."""
+        if abs(wall_offset_s - self._wall_offset_s) > VOTE_RESOLUTION_S:
+            self._wall_offset_s = wall_offset_s
+        if abs(step_s := wall_offset_s - self._wall_step.wall_offset_s) <= MIN_STEP_S:
+            return False
+        if step_s > 0:
+            self.voters = frozenset()
+            self.state = self.state if self.is_provisional else ClockState.HOLDOVER
+        self._wall_step, self._samples = _WallStep(now_s, wall_offset_s), {}
+        return True
+
+    def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
+        """Return whether ``update`` must be checked by a response, whose delay is known."""
+        offset_s = update.clock_s - now_s
+        self._record_vote(peer, offset_s + update.clock_vote_s)
+        self._add_voters(update.clock_voters, offset_s)
+        if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
+            if now_s < self._check_at_s:
+                return False
+            self._check_at_s = now_s + CHECK_INTERVAL_S
+        can_confirm = self.is_provisional and not update.is_clock_provisional
+        return can_confirm or abs(offset_s) > self.tolerance_s
+
+    def record_sample(
+        self, peer: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
+    ) -> bool:
+        """Return whether the clock of ``response`` is usable. It is not across a possible stop."""
+        offset_s, vote_s = response.clock_s - now_s, response.clock_vote_s
+        is_usable = now_s - round_trip_s >= self._wall_step.time_s and math.isfinite(vote_s)
+        if not (is_usable and self.record_response(peer, offset_s, round_trip_s)):
+            return False
+        latency_s, is_provisional = self._latencies_s.get(peer, 0.0), response.is_clock_provisional
+        self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
+        self._record_vote(peer, offset_s + vote_s)
+        self._add_voters(response.clock_voters, offset_s)
+        return True
+
+    def select_time(self, live_peer_count: int, is_starting: bool) -> None:
+        """Set ``correction_s``. If none is needed, confirm the clock if possible."""
+        votes_s = {
+            peer: sample.estimate_offset(sample.vote_offset_s)
+            for peer, sample in self._samples.items()
+        }
+        for site, vote_s in (votes_s | {self._site: self.vote_s}).items():
+            self._add_voters([site], vote_s)
+        voter_count = max(live_peer_count, 1) + 1  # A router's own vote is never a majority.
+        median_s = _find_majority_offset([*votes_s.values(), self._wall_offset_s], voter_count)
+        samples = [*self._samples.values(), _Sample(is_provisional=self.is_provisional)]
+        confirmed_s = [each.estimate_offset() for each in samples if not each.is_provisional]
+        offset_s = min(confirmed_s, key=lambda each: abs(each - median_s), default=median_s)
+        # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
+        stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
+        if abs(offset_s) > (VOTE_RESOLUTION_S if is_starting else self._get_max_offset()):
+            self.correction_s = offset_s
+        else:
+            self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
+        # During a start, a confirmed time may still be on its way.
+        has_majority = 2 * len(self.voters) > self._site_count and not is_starting
+        if (confirmed_s or has_majority) and not self.correction_s:
+            self.state, self.voters = ClockState.CONFIRMED, frozenset()
+
+    def record_correction(self) -> None:
+        """The clock has stepped by ``correction_s``."""
+        step_s, self.correction_s = self.correction_s, 0.0
+        if abs(step_s) > self._get_max_offset():
+            self.state, self.voters = ClockState.UNSET, frozenset()
+        for peer, sample in self._samples.items():
+            self._samples[peer] = sample._replace(min_offset_s=sample.min_offset_s - step_s)
+        time_s, wall_offset_s = self._wall_step
+        self._wall_step = _WallStep(time_s + step_s, wall_offset_s - step_s)
+        self._wall_offset_s -= step_s
+        self._check_at_s = self._announce_at_s = -math.inf
+        self.record_slew(step_s)
+
+    def _get_max_offset(self) -> float:
+        """Return the largest offset of a time that counts as this router's."""
+        return self.tolerance_s / 2 if self.state is ClockState.UNSET else self.tolerance_s
+
+    def _add_voters(self, sites: Iterable[int], offset_s: float) -> None:
+        if self.is_provisional and abs(offset_s) <= self._get_max_offset():
+            self.voters = self.voters.union(sites)
+
+
+def _find_majority_offset(offsets_s: Iterable[float], voter_count: int) -> float:
+    """Return the farthest offset that most of ``voter_count`` reach. Missing offsets count as 0."""
+    ordered_s, index = sorted(offsets_s), voter_count // 2
+    if index >= len(ordered_s):
+        return 0.0
+    return max(0.0, ordered_s[-1 - index]) + min(0.0, ordered_s[index])

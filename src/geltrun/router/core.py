@@ -103,6 +103,8 @@ class Router:
         if self.is_first_start or not self.synchronizer.bundles:
             marker = WriteMarker.CURRENT_BOOT
         self._recovery = Recovery(config.site, settings, stored, marker, now_s)
+        if stored and stored.plan:
+            self.synchronizer.written_at_s = stored.sequence / 1000 - 4 * settings.clock_error_s
         self._witnesses = self.synchronizer.witnesses
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self.synchronizer.merge_advertisements(
@@ -256,12 +258,15 @@ class Router:
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:
         """The clock was corrected by ``step_s``, and now reads ``now_s``."""
-        if not self.synchronizer.is_starting:  # To other nodes this is a restart.
+        was_starting = self.synchronizer.is_starting
+        self.synchronizer.record_correction()
+        if not self.synchronizer.is_starting:
+            return
+        if not was_starting:  # To other nodes this is a restart.
             self._boot_nonce = (self._boot_nonce + 2**32) % 2**63
             if not self._recovery.is_quarantined(self._now_s):
                 self._recovery.state = StoreState.VERIFIED  # so that no quarantine is repeated
         self._now_s, self._heartbeat_at_s = now_s, -math.inf
-        self.synchronizer.record_correction()
         self._intent.record_clock_step(step_s)
         self.forwarding.record_clock_step(step_s)
         # With a clock that is far behind, a start with an empty disk looks like a first start.

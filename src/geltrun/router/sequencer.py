@@ -93,13 +93,14 @@ class Sequencer:
     def observe_clock(self, cpu_s: float) -> float:
         """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
         clock, synchronizer = self._clock, self._router.synchronizer
-        synchronizer.compare_wall_clock(clock.read_wall_offset())
-        if step_s := synchronizer.correction_s:
+        synchronizer.compare_wall_clock(clock.read_wall_offset(), clock.read_time())
+        if step_s := synchronizer.clocks.correction_s:
             clock.correct_offset(step_s)
             logger.warning("corrected the clock by %+.3f s", step_s)
             self._log(events.ClockStepped(clock.read_time(), step_s))
             self._router.record_clock_step(step_s, clock.read_time())
-            self._held_replies.clear()
+            if synchronizer.is_starting:
+                self._held_replies.clear()
             self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(
@@ -165,7 +166,9 @@ class Sequencer:
         return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
-        deadlines_s = [-math.inf if self._router.synchronizer.correction_s else self._overdue_at_s]
+        deadlines_s = [
+            -math.inf if self._router.synchronizer.clocks.correction_s else self._overdue_at_s
+        ]
         if self.share_agent:
             deadlines_s += self.share_agent.get_safety_deadline(), self.get_share_deadline()
         return min([self._router.get_next_deadline(), *deadlines_s])

@@ -20,11 +20,10 @@ import math
 from collections.abc import Collection, Iterable
 from dataclasses import replace
 from enum import Enum, auto
-from itertools import filterfalse
 
 import numpy as np
 
-from geltrun.model.clock import MAX_DRIFT_S, MAX_WALL_OFFSET_S, PeerClocks
+from geltrun.model.clock import ClockState, ClockVoting
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
 from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
@@ -33,8 +32,6 @@ from geltrun.router.damping import FlapDamper
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
-# An update with an implausible clock may only be late, so it prompts a synchronization this rarely.
-CLOCK_CHECK_INTERVAL_S = 30.0
 
 
 class SynchronizationState(Enum):
@@ -54,12 +51,12 @@ class Synchronizer:
         self.state = SynchronizationState.SYNCHRONIZED
         self.database = LinkStateDatabase(topology)
         self.bundles = _find_bundles(topology, site)
-        self.clocks = PeerClocks(settings.clock_error_s, len(self.bundles))
-        self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
+        self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.suppressed_links: frozenset[int] = frozenset()  # those of them that flap
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
+        self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self._site = site
         self._damper = FlapDamper(settings.cycle_s)
         self._failed_links: frozenset[int] = frozenset()
@@ -67,9 +64,7 @@ class Synchronizer:
         self._has_synchronized_response = True
         self._pending_neighbours: set[int] = set()  # have yet to respond
         self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
-        self._wall_offset_s = self._tried_offset_s = 0.0  # of the wall clock from the node clock
-        self._awaits_clock_quorum = False  # the router has started without one
-        self._clock_checks: dict[tuple[int, bool], float] = {}  # when the next one may start
+        self._has_new_votes = False  # for all neighbours
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
             self._desynchronize(SynchronizationState.STARTING)
@@ -90,13 +85,17 @@ class Synchronizer:
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
-        return min(self._timeout_at_s, self._damper.release_at_s)
+        return min(
+            self._get_completion_time(),
+            self.clocks.get_announcement_time(),
+            self._damper.release_at_s,
+        )
 
     def set_topology(self, topology: Topology) -> None:
         """A new bundle is down until its neighbour has responded, as after an interruption."""
         self.database.set_topology(topology)
+        self.clocks.set_topology(topology)
         previous, self.bundles = self.bundles, _find_bundles(topology, self._site)
-        self.clocks.peer_count = len(self.bundles)
         self._interrupted_neighbours &= self.bundles.keys()
         self._interrupted_neighbours |= self.bundles.keys() - previous.keys()
         self._pending_neighbours &= self.bundles.keys()
@@ -109,38 +108,24 @@ class Synchronizer:
             if not self._is_live(neighbour):
                 self._interrupted_neighbours.add(neighbour)
                 self.clocks.discard_peer(neighbour)
+        self._select_time()
 
     def record_pause(self) -> None:
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
-    def compare_wall_clock(self, wall_offset_s: float) -> None:
-        """Follow a wall clock that has stepped if the neighbours support it, or agree on no time.
-
-        That happens after a hypervisor has stopped the machine together with its boot clock.
-        """
-        previous_s, self._wall_offset_s = self._wall_offset_s, wall_offset_s
-        if abs(wall_offset_s) <= MAX_WALL_OFFSET_S:
-            return
-        if abs(wall_offset_s - previous_s) > MAX_WALL_OFFSET_S and not self.is_starting:
-            self.clocks.discard_samples()
+    def compare_wall_clock(self, wall_offset_s: float, now_s: float) -> None:
+        if self.clocks.detect_wall_step(wall_offset_s, now_s):
             self._pending_neighbours = set(self.bundles)
-        # The neighbours may correct the clock back, so each setting of the wall clock has one try.
-        if self.correction_s or abs(wall_offset_s - self._tried_offset_s) <= MAX_WALL_OFFSET_S:
-            return
-        is_disputed = self.is_starting and self.clocks.is_disputed
-        if is_disputed or self.clocks.supports_step(wall_offset_s):
-            self.correction_s = self._tried_offset_s = wall_offset_s
 
     def record_correction(self) -> None:
-        """The clock has stepped by ``correction_s``."""
-        step_s, self.correction_s = self.correction_s, 0.0
-        self.clocks.record_correction(step_s)
+        """The clock has stepped by ``clocks.correction_s``."""
+        step_s = self.clocks.correction_s
+        self.clocks.record_correction()
         self._timeout_at_s += step_s
-        self._wall_offset_s -= step_s
-        self._tried_offset_s -= step_s
-        if abs(step_s) > self.clocks.tolerance_s or not self.is_starting:
-            self._damper, self._clock_checks = FlapDamper(self._damper.cycle_s), {}
+        if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
+            self._damper = FlapDamper(self._damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
+        self._select_time()
 
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         for advertisement in self.database.merge_advertisements(advertisements):
@@ -149,14 +134,9 @@ class Synchronizer:
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
-        if self.is_starting or neighbour in self._pending_neighbours or not update.is_synchronized:
+        if self.is_starting or neighbour in self._pending_neighbours:
             return  # An update that precedes an awaited response may date from before a stop.
-        key = neighbour, update.is_clock_provisional
-        is_plausible = not self._awaits_clock_quorum and self._record_clock(
-            neighbour, update, math.inf, now_s
-        )
-        if not is_plausible and now_s >= self._clock_checks.get(key, now_s):
-            self._clock_checks[key] = now_s + CLOCK_CHECK_INTERVAL_S
+        if self.clocks.record_update(neighbour, update, now_s):
             self._pending_neighbours.add(neighbour)
 
     def record_response(
@@ -164,13 +144,18 @@ class Synchronizer:
     ) -> None:
         self.witnesses.record_update(neighbour, response)
         has_agreed = self.clocks.agrees_with(neighbour)
-        if not self._record_clock(neighbour, response, round_trip_s, now_s):
+        if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
-        if has_agreed and not self.clocks.agrees_with(neighbour):
-            self._pending_neighbours = set(self.bundles)  # They decide which clock is wrong.
-        self._check_clock()
+        if not self.clocks.agrees_with(neighbour):
+            if not self.is_starting:
+                self._interrupted_neighbours.add(neighbour)
+                if has_agreed:  # The others decide which clock is wrong.
+                    self._pending_neighbours = set(self.bundles)
+            self._select_time()
+            return
+        self._select_time()
         self._pending_neighbours.discard(neighbour)
-        if response.is_synchronized and self.clocks.agrees_with(neighbour):
+        if response.is_synchronized:
             self._has_synchronized_response = True
             if self._is_live(neighbour):
                 self._interrupted_neighbours.discard(neighbour)
@@ -178,14 +163,21 @@ class Synchronizer:
             is_complete = self._has_synchronized_response and not any(
                 map(self._is_live, self._pending_neighbours)
             )
-            delay_s = 0.0 if is_complete and not self.clocks.is_disputed else RESPONSE_TIMEOUT_S
+            delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
             self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
 
     def advance(self, now_s: float) -> None:
         """Finish synchronizing if that is due. From then on, keep this router's entry current."""
         was_starting = self.is_starting
-        if now_s >= self._timeout_at_s:
-            self._finish_synchronization()
+        if now_s >= self._get_completion_time() and not self.clocks.correction_s:
+            if was_starting:
+                self._interrupted_neighbours |= self._pending_neighbours
+            self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
+            self._select_time()
+        if now_s >= self.clocks.get_announcement_time():
+            self._select_time()
+            self.clocks.record_announcement(now_s)
+            self._has_new_votes = True
         self.suppressed_links = self._damper.find_suppressed_links(self._failed_links, now_s)
         bundles = (self.bundles[neighbour] for neighbour in self._interrupted_neighbours)
         self.down_links = down_links = self._failed_links.union(self.suppressed_links, *bundles)
@@ -219,7 +211,10 @@ class Synchronizer:
         receivers = self.witnesses.take_receivers(
             self.up_neighbours if self.is_synchronized else []
         )
-        return dict.fromkeys(self.bundles if flooded else receivers & self.bundles.keys(), flooded)
+        is_for_all, self._has_new_votes = flooded or self._has_new_votes, False
+        return dict.fromkeys(
+            self.bundles if is_for_all else receivers & self.bundles.keys(), flooded
+        )
 
     def build_update(
         self, neighbour: int, now_s: float, advertisements: Iterable[Advertisement] | None = None
@@ -233,7 +228,9 @@ class Synchronizer:
             self.witnesses.heard_sequences.get(neighbour, 0),
             self.is_synchronized and self.witnesses.needs_confirmation(neighbour),
             now_s,
-            self.is_starting or self._awaits_clock_quorum or self.clocks.is_provisional,
+            self.clocks.is_provisional,
+            clock_vote_s=self.clocks.vote_s,
+            clock_voters=self.clocks.voters,
         )
 
     def _desynchronize(self, state: SynchronizationState) -> None:
@@ -241,33 +238,13 @@ class Synchronizer:
         self._timeout_at_s = math.inf if self.bundles else -math.inf
         self._pending_neighbours = set(self.bundles if self.is_starting else ())
 
-    def _finish_synchronization(self) -> None:
-        if self.clocks.is_disputed:
-            self._desynchronize(self.state)
-            return
-        if self.is_starting:
-            # Even a tolerated error is corrected now, because no later step is permitted.
-            self.correction_s = self.clocks.compute_correction(self.is_starting)
-            if self.correction_s:
-                return
-            self._interrupted_neighbours |= self._pending_neighbours
-            self._interrupted_neighbours.update(filterfalse(self.clocks.agrees_with, self.bundles))
-            self._awaits_clock_quorum = not self.clocks.has_quorum
-        self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
+    def _get_completion_time(self) -> float:
+        """An unconfirmed time before the router's last write could revive an expired plan."""
+        is_unset = self.clocks.state is ClockState.UNSET
+        return max(self._timeout_at_s, self.written_at_s if is_unset else -math.inf)
 
-    def _check_clock(self) -> None:
-        """A router that has started without a quorum corrects a small error once it has one."""
-        is_first_check = self._awaits_clock_quorum and self.clocks.has_quorum
-        self._awaits_clock_quorum &= not is_first_check
-        correction_s = self.clocks.compute_correction(self.is_starting or is_first_check)
-        if abs(correction_s) > (MAX_DRIFT_S if is_first_check else self.clocks.tolerance_s):
-            self.correction_s = correction_s
-
-    def _record_clock(
-        self, neighbour: int, update: LinkStateUpdate, round_trip_s: float, now_s: float
-    ) -> bool:
-        offset_s, is_provisional = update.clock_s - now_s, update.is_clock_provisional
-        return self.clocks.record_response(neighbour, offset_s, round_trip_s, is_provisional)
+    def _select_time(self) -> None:
+        self.clocks.select_time(sum(map(self._is_live, self.bundles)), self.is_starting)
 
     def _is_live(self, neighbour: int) -> bool:
         return not self.bundles.get(neighbour, frozenset()) <= self._failed_links

@@ -9,7 +9,7 @@ from geltrun.controller.reported_link_state import ReportedLinkState
 from geltrun.controller.reservations import ReservationTable
 from geltrun.lab.simulation import flooding
 from geltrun.lab.simulation.processes import RouterProcess
-from geltrun.model.clock import NodeClock, PeerClocks
+from geltrun.model.clock import ClockVoting, NodeClock, PeerClocks
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
@@ -98,13 +98,14 @@ def trust_store_unless_contradicted(monkeypatch):
 
 
 def trust_clock_at_start(monkeypatch):
-    monkeypatch.setattr(PeerClocks, "record_response", lambda *_: True)
-    monkeypatch.setattr(PeerClocks, "is_disputed", False)
+    monkeypatch.setattr(ClockVoting, "record_sample", lambda *_: True)
+    monkeypatch.setattr(ClockVoting, "record_update", lambda *_: False)
 
 
 def follow_wall_clock(monkeypatch):
     monkeypatch.setattr(NodeClock, "read_time", lambda clock: clock.read_wall_clock())
-    monkeypatch.setattr(PeerClocks, "compute_correction", lambda *_, **__: 0.0)
+    monkeypatch.setattr(PeerClocks, "compute_correction", lambda _: 0.0)
+    trust_clock_at_start(monkeypatch)
 
 
 def omit_policy_expiry(monkeypatch):
@@ -206,8 +207,8 @@ BROKEN_INVARIANTS = {
         "mass_reboot",
         "restored_disk",
     ),
-    trust_clock_at_start: ("lease", "wrong_clock"),
-    follow_wall_clock: ("lease", "wrong_clock"),
+    trust_clock_at_start: ("clock", "wrong_clock"),
+    follow_wall_clock: ("clock", "wrong_clock"),
     omit_policy_expiry: ("lease", "router_pause", "controller_pause"),
     omit_quorum: ("share", "split_brain", "message_delay"),
     omit_revocation: ("progress", "mass_reboot"),

@@ -13,7 +13,6 @@ from checking.liveness import LivenessChecker
 from checking.operator import MigratingDeployment, migrate_slices, set_flag
 from checking.random_environment import RandomEnvironment
 from geltrun.lab.simulation.environment import Environment, WriteOutcome
-from geltrun.model.clock import PeerClocks
 from geltrun.model.codec import compute_digest, decode_value
 from geltrun.model.intent import IntentKey, IntentKind, Version
 from geltrun.model.messages import Fence
@@ -225,7 +224,7 @@ def step_clock_after_disk_loss():
     cluster.stop_controller(cluster.controllers[0][0])
     restart_with_record(cluster, None)
     cluster.run_until(cluster.scheduler.now_s + 2)
-    cluster.routers[SITE].clock.peers = PeerClocks(0.0, 0)
+    cluster.routers[SITE].clock.peers = None
     cluster.routers[SITE].clock.correct_offset(SETTINGS.clock_error_s)
     cluster.routers[SITE].step_clock(SETTINGS.clock_error_s)
     for step_s in 4050.4, -4050.4:

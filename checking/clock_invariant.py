@@ -1,0 +1,94 @@
+"""The invariant on the routers' node clocks.
+
+clock  The clock of a router that admits traffic is within ``clock_error_s`` of true time. It may be
+       ``MIN_STEP_S`` further behind, which the bridge's margin for late timers covers.
+
+A router cannot know its error in the following cases (see docs/design/time.md). ``lease`` and
+``recovery`` then count on the router's own clock. No other invariant has an exemption.
+
+- It has no *time source*: it is connected neither to a majority of all routers with right wall
+  clocks, nor to a router that has kept the time of such a majority. The routers that it reaches
+  could then be the faulty ones. A stop of its clocks also removes its time source.
+- It shared its time with a faulty router while it had no source. A running router does not stop its
+  traffic to correct an error of up to ``clock_error_s``, so the tolerance grows by that much.
+- A wall clock is wrong by less than the latency of a link, which no neighbour can measure.
+- A clock drifts. The tolerance grows by the oscillator's error, and at ``SLEW_RATE`` for as long as
+  most neighbours of some router have wrong wall clocks.
+"""
+
+import math
+
+from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
+from geltrun.lab.simulation.processes import RouterProcess
+from geltrun.model.clock import MIN_STEP_S, SLEW_RATE
+from geltrun.model.node import NodeId, Role
+
+CORRECTION_DEADLINE_S = 1.0  # after a router has gained a time source
+
+
+class ClockChecker:
+    def __init__(self, cluster: CheckedCluster) -> None:
+        self._cluster = cluster
+        self.faulty_nodes: set[NodeId] = set()  # their wall clocks may be wrong
+        self.drift_s = 0.0
+        self._measurement_error_s = self._election_error_s = 0.0
+        self._drift_rate = self._checked_at_s = 0.0
+        self._checked_length = 0  # of the history
+        self._stopped_sites: set[int] = set()  # until their clocks are right again
+        self._time_sources: set[object] = set()  # of the link layer's speakers
+        self._deadlines_s: dict[int, float] = {}  # by site, for a right clock
+
+    def record_change(self, node: NodeId, was_stopped: bool = False) -> None:
+        """Call this before a change of the clocks of ``node``."""
+        self._checked_length = 0
+        self._measurement_error_s = self._cluster.scenario.topology.arc_latency_ms.max() / 1000
+        self._time_sources.discard(self._cluster.find_process(node))
+        if was_stopped and node.role is Role.ROUTER:
+            self._stopped_sites.add(node.index)
+            self._deadlines_s[node.index] = math.inf
+
+    def check_state(self) -> None:
+        cluster, now_s = self._cluster, self._cluster.scheduler.now_s
+        self.drift_s += self._drift_rate * (now_s - self._checked_at_s)
+        self._checked_at_s = now_s
+        if self._checked_length != len(cluster.history):
+            self._checked_length = len(cluster.history)
+            self._update_time_sources()
+            for router in cluster.routers.values():
+                self._check_router(router)
+
+    def _update_time_sources(self) -> None:
+        link_layer, now_s = self._cluster.link_layer, self._cluster.scheduler.now_s
+        neighbours = self._cluster.find_connected_neighbours(link_layer.failed_links)
+        speakers = link_layer.speakers
+        faulty_sites = {node.index for node in self.faulty_nodes if node.role is Role.ROUTER}
+        self._drift_rate = SLEW_RATE * any(
+            2 * len(each & faulty_sites) > len(each) for each in neighbours.values()
+        )
+        for site in speakers:
+            sites = [site]
+            for each in sites:
+                sites.extend(neighbours.get(each, set()) - set(sites))
+            right_count = len(set(sites) - faulty_sites - self._stopped_sites)
+            has_majority = 2 * right_count > self._cluster.scenario.topology.site_count
+            if not has_majority and self._time_sources.isdisjoint(map(speakers.get, sites)):
+                self._deadlines_s[site] = math.inf
+                if faulty_sites.union(self._stopped_sites).intersection(sites) and sites[1:]:
+                    self._election_error_s = self._cluster.settings.clock_error_s
+            elif self._deadlines_s.setdefault(site, now_s) == math.inf:
+                self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
+            elif now_s >= self._deadlines_s[site]:
+                self._time_sources.add(speakers[site])
+                self._stopped_sites.discard(site)
+
+    def _check_router(self, router: RouterProcess) -> None:
+        cluster, site, now_s = self._cluster, router.node.index, self._cluster.scheduler.now_s
+        tolerance_s = cluster.settings.clock_error_s + self.drift_s
+        tolerance_s += self._measurement_error_s + self._election_error_s
+        if now_s < self._deadlines_s[site]:
+            tolerance_s = math.inf
+        cluster.clock_tolerances_s[site] = tolerance_s
+        error_s = router.read_clock() - now_s
+        is_right = -tolerance_s - MIN_STEP_S <= error_s <= tolerance_s + TIMER_TOLERANCE_S
+        if router.core.admits_traffic and not is_right:
+            raise InvariantError("clock", now_s, f"{router.node} is {error_s:+.3f} s off")

@@ -1,0 +1,192 @@
+"""Clock faults on a ring of ten routers, where any three in a row have a wrong local majority."""
+
+from functools import cache
+
+import numpy as np
+import pytest
+
+from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.events import ClockStepped
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.traffic import TrafficSeries
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.topologies import build_topology
+
+SITES = range(10)
+TOPOLOGY = build_topology([(site, (site + 1) % len(SITES), 100, 10) for site in SITES])
+TRAFFIC = TrafficSeries(
+    np.int32(SITES), np.roll(np.int32(SITES), 1), np.full((4, 10), 10.0), 0, 300
+)
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+@cache
+def provision_ring():
+    settings = ProvisionSettings(1, training_sample_count=0, worker_count=1)
+    return provision_deployment(TOPOLOGY, TRAFFIC, settings)
+
+
+class Ring(SimulatedCluster):
+    def __init__(self, wall_clock_errors_s=()):
+        self.events = []
+        scenario = Scenario(TOPOLOGY, TRAFFIC, TRAFFIC, 1)
+        super().__init__(
+            scenario, provision_ring(), ClusterSettings(), [0], lambda _: self.events.append
+        )
+        for site, error_s in enumerate(wall_clock_errors_s):
+            self.step_wall_clocks([site], error_s)
+        self.start_nodes()
+        self.run_for(10)
+
+    def run_for(self, duration_s):
+        self.scheduler.run_until(self.scheduler.now_s + duration_s)
+
+    def step_wall_clocks(self, sites, step_s):
+        for site in sites:
+            self.step_wall_clock(NodeId(Role.ROUTER, site), step_s)
+
+    def stop_routers(self, sites):
+        for site in sites:
+            self.stop_router(site)
+
+    def start_routers(self, sites):
+        for site in sites:
+            self.start_router(site)
+        self.run_for(3)
+
+    def stop_clocks(self, sites, duration_s):
+        """A hypervisor stops the machine of ``sites``, and sets its wall clock at the resume."""
+        for site in sites:
+            self.link_layer.set_paused(site, True)
+        self.run_for(duration_s)
+        for site in sites:
+            self.routers[site].boot_offset_s -= duration_s
+            self.link_layer.set_paused(site, False)
+
+    def list_clock_errors(self):
+        return [router.read_clock() - self.scheduler.now_s for router in self.routers.values()]
+
+    def assert_recovered(self):
+        assert self.list_clock_errors() == pytest.approx([0] * len(self.routers), abs=0.05)
+        for router in self.routers.values():
+            assert router.core.policies.rate_limit_gbps.any()
+            assert not router.synchronizer.database.link_state.down_links
+
+
+@pytest.mark.parametrize("error_s", [-1000.0, -1.5, 1.5, 1000.0])
+@pytest.mark.parametrize("site_count", [2, 4, 9])
+def test_a_region_that_restarts_with_one_error_takes_the_confirmed_time(site_count, error_s):
+    ring, sites = Ring(), range(site_count)
+    ring.stop_routers(sites)
+    ring.step_wall_clocks(sites, error_s)
+    ring.start_routers(sites)
+    ring.assert_recovered()
+
+
+@pytest.mark.parametrize("error_s", [-1000.0, -1.5, 1.5, 1000.0])
+def test_the_first_region_to_start_after_a_blackout_does_not_decide_the_time(error_s):
+    ring = Ring()
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(4), error_s)
+    ring.start_routers(range(4))
+    for site in SITES[4:]:
+        ring.start_routers([site])
+    ring.assert_recovered()
+
+
+def test_routers_without_a_majority_follow_their_wall_clocks_once_these_are_set():
+    ring = Ring()
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(3), 500.0)
+    ring.start_routers(range(3))
+    ring.step_wall_clocks(range(3), -500.0)
+    ring.run_for(2)
+    assert ring.list_clock_errors() == pytest.approx([0, 0, 0], abs=0.05)
+    assert all(router.core.admits_traffic for router in ring.routers.values())
+
+
+def test_an_unconfirmed_time_before_the_last_write_revives_no_plan():
+    ring = Ring()
+    ring.run_for(610)
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(2), -100.0)
+    ring.start_routers(range(2))
+    assert not any(router.core.admits_traffic for router in ring.routers.values())
+    ring.start_routers(SITES[2:])
+    ring.run_for(2)
+    ring.assert_recovered()
+
+
+@pytest.mark.parametrize("stop_s", [0.5, 1.9, 2000.0])
+def test_a_region_whose_clocks_were_stopped_has_the_time_within_a_second(stop_s):
+    ring = Ring()
+    ring.stop_clocks(range(4), stop_s)
+    ring.run_for(1)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=0.05)
+    ring.run_for(4)
+    ring.assert_recovered()
+
+
+def test_a_response_from_before_a_stop_does_not_confirm_the_stopped_clock_for_good():
+    ring = Ring()
+    for is_failed in True, False:
+        ring.link_layer.set_link_failure(0, is_failed)
+        ring.run_for(0.045)
+    ring.stop_clocks([0], 1.9)
+    ring.run_for(5)
+    ring.assert_recovered()
+
+
+def test_a_stopped_clock_is_no_time_source_for_routers_that_start():
+    ring = Ring()
+    ring.stop_routers(SITES[3:])
+    ring.stop_clocks(range(3), 40.0)
+    ring.start_routers(SITES[3:])
+    ring.run_for(2)
+    ring.assert_recovered()
+
+
+@pytest.mark.parametrize("step_s", [-20.0, 0.9, 20.0])
+@pytest.mark.parametrize("site_count", [4, 10])
+def test_a_step_of_many_wall_clocks_steps_no_node_clock(site_count, step_s):
+    ring = Ring()
+    ring.step_wall_clocks(range(site_count), step_s)
+    ring.run_for(5)
+    assert not any(isinstance(event, ClockStepped) for event in ring.events)
+    ring.stop_routers([1])
+    ring.start_routers([1])
+    ring.assert_recovered()
+
+
+@pytest.mark.parametrize("is_isolated", [False, True])
+def test_one_drifting_wall_clock_pulls_no_node_clock_past_the_tolerance(is_isolated):
+    ring = Ring([1.0] * len(SITES))
+    ring.stop_routers([0, 2] if is_isolated else [])
+    for _ in range(100):
+        ring.step_wall_clocks([1], 0.009)
+        ring.run_for(1)
+    assert max(ring.list_clock_errors()) == pytest.approx(1.0)
+
+
+@pytest.mark.parametrize("rate_error", [-1e-4, 1e-4])
+def test_node_clocks_follow_the_wall_clocks_when_all_oscillators_drift(rate_error):
+    ring = Ring()
+    for _ in range(200):
+        for router in ring.routers.values():
+            router.boot_offset_s += 5 * rate_error
+        ring.step_wall_clocks(SITES, 0.0)
+        ring.run_for(5)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=0.03)
+
+
+def test_a_controller_moves_between_routers_at_both_ends_of_the_tolerance():
+    ring = Ring([-1.05] + [0.96] * 9)
+    controller = ring.controllers[0][0]
+    ring.step_wall_clock(controller.node, 1.1)
+    ring.crash_process(controller)
+    ring.run_for(8)
+    plans = [router.core.forwarding.get_leased_plan() for router in ring.routers.values()]
+    assert {plan.election_id for plan in plans} == {ring.routers[1].status.election_id}
