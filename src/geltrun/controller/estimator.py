@@ -110,12 +110,13 @@ class Estimator:
         source, target, pair_class = split_pair_keys(self._key)
         product_sum, square_sum = self._reversion_sums
         reversion = np.clip(product_sum / (square_sum or 1.0), 0.0, _MAX_REVERSION)
-        rate_gbps = self._filter["level_gbps"] * np.exp(-reversion * self._filter["excursion"])
+        rate_gbps, excursion, log_deviation = np.empty((3, len(self._key)))
+        _read_filters(
+            self._filter, self._trusted_read, float(cycle), float(self._interval_s),
+            rate_gbps, excursion, log_deviation,
+        )  # fmt: skip
+        rate_gbps *= np.exp(-reversion * excursion)
         rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
-        rate_gbps[self._filter["omission_count"] >= _MAX_OMISSION_COUNT] = 0.0
-        log_deviation = np.empty(len(self._key))
-        missed_cycles = cycle - self._trusted_read["time_s"] / self._interval_s
-        _compute_deviations(self._filter, missed_cycles, log_deviation)
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
         )
@@ -137,16 +138,21 @@ class Estimator:
         read_index[pairs] = np.flatnonzero(is_valid)
         has_reported = np.zeros(site_count, bool)
         has_reported[key >> 32] = True
-        measured_gbps, innovation, score = np.full((3, len(self._key)), np.nan)
+        measured_gbps, innovation = np.full((2, len(self._key)), np.nan)
+        score_sums = np.zeros((2, site_count))
         _measure_rates(
             self._key, self._filter, self._trusted_read, self._suspect_read,
             read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
             has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
-            measured_gbps, innovation, score,
+            measured_gbps, innovation, score_sums,
         )  # fmt: skip
-        inflation = _compute_inflation(self._key >> 32, score)
+        # At constant rates, the mean of n scores is 1 with a standard error of sqrt(2 / n).
+        count = np.maximum(score_sums[0], 1)
+        inflation = np.maximum(score_sums[1] / count - np.sqrt(2 / count), 1.0)
         self._reversion_sums *= _REVERSION_MEMORY
-        self._reversion_sums += _update_filters(self._filter, measured_gbps, innovation, inflation)
+        self._reversion_sums += _update_filters(
+            self._key, self._filter, measured_gbps, innovation, inflation
+        )
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""
@@ -219,24 +225,24 @@ def _select_rate(trusted_gbps: float, suspect_gbps: float, level_gbps: float) ->
     return suspect_gbps if suspect_error < trusted_error else trusted_gbps
 
 
-def _compute_inflation(source: IntArray, score: FloatArray) -> FloatArray:
-    """Return each pair's V over its value at a constant rate.
-
-    ``score[pair]`` is the squared innovation over that value, or NaN without a measurement. At
-    constant rates, the mean of n scores is 1 with a standard error of ``sqrt(2 / n)``.
-    """
-    count = np.maximum(np.bincount(source, score >= 0), 1)
-    outlier_ratio = np.fmax(score, 0.0) / _MAX_SCORE
-    mean_score = _MAX_SCORE * np.bincount(source, np.minimum(outlier_ratio, 1.0)) / count
-    inflation: FloatArray = np.maximum(mean_score - np.sqrt(2 / count), 1.0).take(source)
-    return inflation + outlier_ratio * outlier_ratio * outlier_ratio
+@compile_inline
+def _compute_score(state: _Record, innovation: float) -> float:
+    """Return the squared innovation over its variance at a constant rate."""
+    return float(innovation * innovation / (_NOISE_VARIANCE * (1 + state["gain"])))
 
 
 @compile_in_place
 def _update_filters(
-    filters: _RecordArray, measured_gbps: FloatArray, innovation: FloatArray, inflation: FloatArray
+    key: IntArray,
+    filters: _RecordArray,
+    measured_gbps: FloatArray,
+    innovation: FloatArray,
+    inflation: FloatArray,
 ) -> tuple[float, float]:
-    """Apply each measurement that is not NaN. Return the terms of the reversion's sums."""
+    """Apply each measurement that is not NaN. Return the terms of the reversion's sums.
+
+    ``inflation[source]`` is V over its value at a constant rate. An outlier adds to it.
+    """
     product_sum = square_sum = 0.0
     for pair in range(len(filters)):
         state, rate_gbps = filters[pair], measured_gbps[pair]
@@ -255,7 +261,9 @@ def _update_filters(
             # A step enters the mean only once the next measurement confirms it.
             mean_weight = 0.0
             if change == innovation[pair]:
-                gain = _compute_gain(inflation[pair] * _NOISE_VARIANCE * (1 + state["gain"]))
+                outlier_ratio = _compute_score(state, change) / _MAX_SCORE
+                factor = inflation[key[pair] >> 32] + outlier_ratio**3
+                gain = _compute_gain(factor * _NOISE_VARIANCE * (1 + state["gain"]))
                 mean_weight = _MEAN_WEIGHT * (rate_gbps > 0)
         state["gain"], state["level_gbps"] = gain, (1 - gain) * level_gbps + gain * rate_gbps
         state["log_mean"] += mean_weight * (math.log(rate_gbps + _IDLE_GBPS) - state["log_mean"])
@@ -278,9 +286,12 @@ def _measure_rates(
     min_elapsed_s: float,
     measured_gbps: FloatArray,
     innovation: FloatArray,
-    score: FloatArray,
+    score_sums: FloatArray,
 ) -> None:
-    """Give each pair its read ``read_index[pair]``, or none if -1. Fill the last three arrays."""
+    """Give each pair its read ``read_index[pair]``, or none if -1. Fill the last three arrays.
+
+    ``score_sums[:, source]`` is the number of measurements and the sum of their clipped scores.
+    """
     for pair in range(len(key)):
         state, trusted, suspect = filters[pair], trusted_reads[pair], suspect_reads[pair]
         source, index = key[pair] >> 32, read_index[pair]
@@ -303,18 +314,26 @@ def _measure_rates(
         trusted["byte_count"], trusted["time_s"] = count, time_s
         suspect["byte_count"], suspect["time_s"] = 0, math.nan
         measured_gbps[pair], innovation[pair] = rate_gbps, _compute_log_ratio(rate_gbps, level_gbps)
-        score[pair] = innovation[pair] ** 2 / (_NOISE_VARIANCE * (1 + state["gain"]))
+        score_sums[0, source] += 1
+        score_sums[1, source] += min(_compute_score(state, innovation[pair]), _MAX_SCORE)
 
 
 @compile_in_place
-def _compute_deviations(
-    filters: _RecordArray, missed_cycles: FloatArray, log_deviation: FloatArray
+def _read_filters(
+    filters: _RecordArray,
+    trusted_reads: _RecordArray,
+    cycle: float,
+    interval_s: float,
+    level_gbps: FloatArray,
+    excursion: FloatArray,
+    log_deviation: FloatArray,
 ) -> None:
     """Each cycle without a measurement adds one step of the random walk, of variance gain^2 S."""
-    for pair in range(len(filters)):
-        variance = max(filters[pair]["variance"], _NOISE_VARIANCE)
-        gain = _compute_gain(variance)
-        variance *= 1 + max(missed_cycles[pair], 0.0) * (gain * gain)
+    for pair, state in enumerate(filters):
+        level_gbps[pair] = state["level_gbps"] * (state["omission_count"] < _MAX_OMISSION_COUNT)
+        excursion[pair], variance = state["excursion"], max(state["variance"], _NOISE_VARIANCE)
+        missed_cycles = cycle - trusted_reads[pair]["time_s"] / interval_s
+        variance *= 1 + max(missed_cycles, 0.0) * _compute_gain(variance) ** 2
         log_deviation[pair] = min(math.sqrt(variance), _MAX_LOG_DEVIATION)
-        if filters[pair]["measurement_count"] == 0:
+        if state["measurement_count"] == 0:
             log_deviation[pair] = _UNMEASURED_LOG_DEVIATION

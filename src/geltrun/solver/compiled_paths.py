@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, compute_row_lengths, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_in_place, compile_kernel
 
@@ -86,30 +86,32 @@ def compile_paths(paths: PathSet) -> CompiledPathSet:
     return CompiledPathSet(*(np.require(array, np.int32, ["C", "W"]) for array in arrays))
 
 
-def merge_paths(*path_sets: PathSet) -> MergedPaths:
-    """Return each demand's distinct paths, in the order of ``path_sets``."""
+def merge_paths(*path_sets: PathSet, are_disjoint: bool = False) -> MergedPaths:
+    """Return each demand's distinct paths, in the order of ``path_sets``.
+
+    ``are_disjoint`` states that no path is repeated, which saves the search for repeats.
+    """
     sets = [compile_paths(paths) for paths in path_sets]
-    path_start = list(accumulate((paths.path_count for paths in sets), initial=0))
+    path_demand = np.concatenate([paths.path_demand for paths in sets])
+    first: IntArray = np.arange(len(path_demand))
+    if not are_disjoint:
+        first = _find_first_occurrences(_concatenate_keys(*sets) + path_demand)
+    demand_offset = np.zeros(max(paths.demand_count for paths in sets) + 2, np.int32)
+    order = _sort_distinct_paths(path_demand, first, demand_offset)
     hop_start = list(accumulate((len(paths.arc) for paths in sets), initial=0))
-    set_offset = np.array([each.demand_offset + path_start[row] for row, each in enumerate(sets)])
-    demand_offset, order, index = _find_distinct_paths(set_offset, sets)
-    hop_end = [each.path_offset[1:] + hop_start[row] for row, each in enumerate(sets)]
+    hop_end = [paths.path_offset[1:] + hop_start[row] for row, paths in enumerate(sets)]
     arc = np.concatenate([*(paths.arc for paths in sets), _PADDING])
     rows = _gather_rows(np.concatenate([_PADDING[:1], *hop_end]), arc, order)
-    indexes = [index[start:end] for start, end in pairwise(path_start)]
-    return MergedPaths(CompiledPathSet(demand_offset, *rows), indexes)
+    bounds = pairwise(accumulate((paths.path_count for paths in sets), initial=0))
+    merged = CompiledPathSet(demand_offset[:-1], *rows)
+    return MergedPaths(merged, [first[start:end] for start, end in bounds])
 
 
 @lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
 def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
     """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
-    count = reference.path_count
-    set_offset = np.array([[0, count], [count, count + paths.path_count]], np.int32)
-    _, order, index = _find_distinct_paths(
-        set_offset, [compile_paths(reference), compile_paths(paths)]
-    )
-    first = order.take(index[count:]).astype(np.intp)
-    return (first + 1) * (first < count) - 1
+    first = _find_first_occurrences(_concatenate_keys(reference, paths))[reference.path_count :]
+    return (first + 1) * (first < reference.path_count) - 1
 
 
 def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray:
@@ -122,12 +124,15 @@ def compute_demand_minimum(paths: PathSet, path_value: FloatArray) -> FloatArray
     return minimum
 
 
-def _find_distinct_paths(
-    set_offset: IntArray, sets: list[CompiledPathSet]
-) -> tuple[IntArray, IntArray, IntArray]:
-    max_count = int(compute_row_lengths(set_offset.sum(axis=0)).max(initial=0))
-    table = np.full(max(4 << max_count.bit_length(), _MIN_TABLE_LENGTH), -1, np.int32)
-    return _merge_keys(set_offset, np.concatenate([paths.path_key for paths in sets]), table)
+def _concatenate_keys(*path_sets: PathSet) -> IntArray:
+    return np.concatenate([compile_paths(paths).path_key for paths in path_sets])
+
+
+def _find_first_occurrences(key: IntArray) -> IntArray:
+    """Return the least index of each key."""
+    first, table = np.empty(len(key), np.intp), np.empty(2 << len(key).bit_length(), np.uint32)
+    _match_keys(key.view(np.uint64), np.arange(len(key), dtype=np.uint32), table, first)
+    return first
 
 
 def _require_floats(value: FloatArray, min_length: int) -> FloatArray:
@@ -208,33 +213,37 @@ def _hash_paths(path_offset: IntArray, arc: IntArray, arc_key: IntArray) -> IntA
     return path_key
 
 
-@compile_kernel
-def _merge_keys(
-    set_offset: IntArray, key: IntArray, table: IntArray
-) -> tuple[IntArray, IntArray, IntArray]:
-    """List each row's distinct keys over all sets. ``set_offset[set, row + 1]`` indexes ``key``.
+@compile_in_place
+def _match_keys(key: IntArray, pending: IntArray, table: IntArray, first: IntArray) -> None:
+    """A key that collides in ``table`` waits for the next pass. Probing would mispredict."""
+    mask, count = np.uint64(len(table) - 1), len(pending)
+    while count > 0:
+        for index in pending[:count][::-1]:
+            table[key[index] & mask] = index
+        pending, count = pending[:count], 0
+        for index in pending:
+            first[index] = candidate = table[key[index] & mask]
+            pending[np.uint64(count)] = index
+            count += key[candidate] != key[index]
 
-    Return the rows' offsets in the list, each entry's index in ``key``, and each key's entry.
-    ``table`` is all -1. It serves every row, because an entry of an earlier row counts as empty.
+
+@compile_kernel
+def _sort_distinct_paths(path_demand: IntArray, first: IntArray, offset: IntArray) -> IntArray:
+    """Return the paths that are their own ``first``, after a counting sort by demand.
+
+    ``first`` becomes each path's index in the result, and ``offset[:-1]`` the demands' offsets.
     """
-    row_offset = np.empty(set_offset.shape[1], np.int32)
-    entry_index, key_entry = np.empty(len(key), np.uint32), np.empty(len(key), np.int64)
-    mask = len(table) - 1
-    row_offset[0] = count = 0
-    for row in range(len(row_offset) - 1):
-        start = count
-        for each in range(len(set_offset)):
-            for index in range(
-                np.uint32(set_offset[each, row]), np.uint32(set_offset[each, row + 1])
-            ):
-                slot = np.uint32(key[index] & mask)
-                while table[slot] >= start and key[entry_index[table[slot]]] != key[index]:
-                    slot = np.uint32((slot + 1) & mask)
-                if table[slot] < start:
-                    table[slot], entry_index[np.uint64(count)], count = count, index, count + 1
-                key_entry[index] = table[slot]
-        row_offset[row + 1] = count
-    return row_offset, entry_index[:count], key_entry
+    for path in range(len(first)):
+        offset[np.uint32(path_demand[path] + 2)] += first[path] == path
+    for demand in range(len(offset) - 1):
+        offset[demand + 1] += offset[demand]
+    order = np.empty(offset[-1] + 1, np.uint32)
+    for path in range(len(first)):
+        row, is_first = np.uint32(path_demand[path] + 1), first[path] == path
+        equal, first[path] = np.uint32(first[path]), offset[row]
+        order[np.uint32((offset[row] + 1) * is_first)] = path  # index 0 absorbs the repeats
+        first[path], offset[row] = first[equal], offset[row] + is_first
+    return order[1:]
 
 
 @compile_kernel

@@ -82,7 +82,7 @@ class Bounds(NamedTuple):
 
 
 class NewPaths(NamedTuple):
-    paths: PathSet  # of the problem's demands
+    paths: PathSet  # of the problem's demands; it has none of them yet
     cost: FloatArray  # [path]
     moves_anchor: bool = False  # whether the flows so far become the anchor
 
@@ -172,7 +172,7 @@ class Iterate:
     def add_paths(self, new: NewPaths) -> None:
         """The new paths start without flow, so the loads and prices stay valid."""
         problem, flow_gbps = self.problem, self._blocks.flow.take(self._path_slot)
-        paths, (old_index, new_index) = merge_paths(problem.paths, new.paths)
+        paths, (old_index, new_index) = merge_paths(problem.paths, new.paths, are_disjoint=True)
         cost, anchor_gbps = np.zeros((2, paths.path_count))
         cost[old_index], cost[new_index] = problem.path_cost, new.cost
         anchor_gbps[old_index] = flow_gbps.clip(0) if new.moves_anchor else problem.anchor_gbps

@@ -105,7 +105,7 @@ def find_diverse_paths(
         topology.site_count if max_hops is None else int(max_hops),
     )
     detours = PathSet(build_offsets(detour_count), build_offsets(hop_count), arc)
-    return merge_paths(shortest, detours.select_demands(np.argsort(order))).paths
+    return merge_paths(shortest, detours.select_demands(np.argsort(order)), are_disjoint=True).paths
 
 
 def add_priced_paths(
@@ -126,7 +126,7 @@ def add_priced_paths(
     best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
     threshold = np.minimum(best_weight, max_weight) - min_gain
     added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
-    return merge_paths(paths, added)
+    return merge_paths(paths, added, are_disjoint=True)
 
 
 def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:

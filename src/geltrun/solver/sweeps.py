@@ -141,9 +141,10 @@ def _find_level(demands: DemandArrays, demand: int, block_count: int, scratch: S
                 active_slope = select_within_bound(slope, threshold, bound)
                 numerator = numerator + active_slope * threshold
                 denominator = denominator + active_slope
+        inverse = 1.0 / denominator
         for tier in range(demands.tier_gbps.shape[1]):
             numerator = numerator + demands.tier_gbps[demand, tier]
-            root = select_minimum(numerator / denominator, demands.tier_value[tier])
+            root = select_minimum(numerator * inverse, demands.tier_value[tier])
             lane_level = select_maximum(lane_level, root)
         level = select_minimum(level, lane_level)
     return find_least_lane(level)

@@ -191,7 +191,9 @@ class _ColumnGenerator:
             is_kept &= drained_count == np.isin(source, list(self.drained_sites))
         paths = _select_pairs(paths.select_paths(is_kept), warm_start.demands, self.demands)
         max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
-        return merge_paths(paths, self._search_paths(warm_start.price, max_price)[0]).paths
+        return merge_paths(
+            paths, self._search_paths(warm_start.price, max_price)[0], are_disjoint=True
+        ).paths
 
     def exchange_paths(self, flows: FlowSolution, min_gain: float) -> _Exchange:
         """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones."""
@@ -204,7 +206,7 @@ class _ColumnGenerator:
         is_self_pair = demands.source == demands.target
         profit_gbps = self.tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
         return _Exchange(
-            merge_paths(kept, added).paths,
+            merge_paths(kept, added, are_disjoint=True).paths,
             profit_gbps + float(np.sum(flows.price * self.capacity_gbps)),
             profit_gbps - self.tiers.compute_profit(least_price),
         )

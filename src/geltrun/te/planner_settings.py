@@ -30,7 +30,7 @@ class PlannerSettings:
     path_rounds: int = 8
     cold_path_rounds: int = 16  # without a previous solution
     min_path_gain: float = 0.01
-    round_gain: float = 2e-3
+    round_gain: float = 1.5e-3
     idle_path_margin: float = 0.1  # excess cost of a retained idle path, per mean rate of its pair
     slice_solver: SolverSettings = SolverSettings(3e-3, 400)  # noqa: RUF009 (immutable)
     network_solver: SolverSettings = SolverSettings(2e-4, 400)  # noqa: RUF009 (immutable)
