@@ -258,6 +258,10 @@ class FaultSchedule:
             blocked_channels = self.environment.blocked_channels
             for channel in channels:
                 (blocked_channels.append if is_blocked else blocked_channels.remove)(channel)
+            for process in self._list_controllers() if not is_blocked else ():
+                for router in self.cluster.routers.values():
+                    if (router.machine, process.machine) in channels:  # The status stream resumes.
+                        router.schedule_step(0.0, router.push_status)
 
         return self._toggle_fault(FaultKind.CONTROLLER_PARTITION, index, set_blocked)
 
