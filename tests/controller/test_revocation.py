@@ -228,3 +228,34 @@ def test_revocation_waits_until_the_neighbours_of_the_router_have_echoed_it(monk
     planted_bugs.revoke_without_echo(monkeypatch)
     with pytest.raises(InvariantError, match="share"):
         reconnect_router_ahead_of_its_revocation()
+
+
+def test_router_that_alone_has_its_links_down_is_revoked():
+    cluster = start_cluster()
+    cluster.routers[4].set_down_links([get_link(4, hub) for hub in (0, 1)])
+    run_seconds(cluster, 2)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+
+
+@pytest.mark.parametrize("delay_s", [0.0, 0.02, 0.04, 0.06, 0.1])
+def test_late_reply_of_an_isolated_router_does_not_delay_its_revocation(delay_s):
+    cluster = start_cluster()
+    cluster.environment.delays_s[LAST_ROUTER] = delay_s
+    set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
+    run_seconds(cluster, 1)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+
+
+def test_routers_that_all_forget_the_generation_have_plans_within_5_s():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 10)
+    for site in 0, 1, 2, 3:
+        cluster.stop_router(site)
+    for site in 2, 3:
+        cluster.start_router(site)
+        restart_router_without_store(cluster, site)
+    for site in 0, 1:
+        cluster.start_router(site)
+    run_seconds(cluster, 5)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)

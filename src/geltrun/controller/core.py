@@ -289,7 +289,8 @@ class Controller:
         else:
             self._reservation_table.record_fenced(reply, session.has_plan_in_flight, now_s)
             self._last_routings.record_fenced(reply, self._election.term)
-            self._election.record_fenced(site, now_s)
+            if not session.is_fenced:
+                session.fenced_sequence = self._election.take_stamp(now_s).sequence
         session.close_acknowledged(reply.status, now_s)
 
     def _reuse_last_routings(self, now_s: float) -> None:

@@ -74,8 +74,6 @@ class Election:
         self.campaign_timeout_at_s = -math.inf
         self.term = 0  # the ID of the last campaign that rebuilt the table
         self._is_table_built = False
-        self._barrier = 0  # the sequence at which a router was last fenced anew
-        self._fenced_sites: set[int] = set()  # in this term
         self._generation = self._reported_generation = Generation(config.slice_index)
         self._forgotten_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
@@ -86,13 +84,8 @@ class Election:
     def start_term(self, now_s: float) -> None:
         """Campaign and rebuild the table, because another instance may have sent plans."""
         self._start_campaign(now_s)
-        self.term, self._is_table_built, self._fenced_sites = self.election_id, False, set()
+        self.term, self._is_table_built = self.election_id, False
         self._reservation_table.start_rebuild()
-
-    def record_fenced(self, site: int, now_s: float) -> None:
-        self._fenced_sites.add(site)
-        if self.sessions[site].fenced_sequence is None:
-            self._barrier = self.sessions[site].fenced_sequence = self.take_stamp(now_s).sequence
 
     def record_generation(self, status: RouterStatus) -> None:
         generation = status.find_generation(self._config.slice_index)
@@ -109,7 +102,7 @@ class Election:
         """Check a reply for another instance. Return whether the election continues."""
         session = self.sessions[status.site]
         if session.status and session.status.boot_nonce != status.boot_nonce:
-            session.fenced_sequence = None
+            session.generation_id = None
         previous, session.status = session.status, status
         self._highest_id = max(self._highest_id, status.election_id)
         if self.state is ElectionState.STANDBY:
@@ -141,7 +134,7 @@ class Election:
         if len(votes) % 2 == 0:
             votes.append(votes[0])
         stamp = max(sorted(votes)[len(votes) // 2], min(each.confirmed for each in sessions))
-        return stamp if stamp.sequence > self._barrier else Stamp()
+        return stamp if stamp.sequence > self._find_barrier() else Stamp()
 
     def advance(self, now_s: float) -> None:
         if self.state is ElectionState.STANDBY:
@@ -160,14 +153,15 @@ class Election:
 
     def open_fences(self, confirm_since_s: float, now_s: float) -> None:
         """Fence the routers that are unfenced, and others while a quorum is needed."""
+        barrier = self._find_barrier()
 
         def is_outdated(stamp: Stamp) -> bool:
-            return stamp.sequence <= self._barrier or stamp.time_s < confirm_since_s
+            return stamp.sequence <= barrier or stamp.time_s < confirm_since_s
 
         is_leading = self.state is ElectionState.LEADING
         needs_votes = not is_leading or is_outdated(self.find_quorum_stamp())
         for site, session in self.sessions.items():
-            is_fenced = session.fenced_sequence and self._has_stored_generation(site)
+            is_fenced = self._has_stored_generation(site)
             needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
             if needs_fence and session.is_idle(now_s) and site not in self._revoked_sites:
                 stamp = self.take_stamp(now_s)
@@ -237,7 +231,7 @@ class Election:
         sites, generation = self._revoking_sites, self._generation
         members = {site: each for site, each in self.sessions.items() if site not in sites}
         if generation.generation_id != self.election_id:
-            if all(each.fenced_sequence for each in members.values()):
+            if all(each.is_fenced for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
                 generation = Generation(self._config.slice_index, self.election_id, until_s)
                 self._generation = self._reported_generation = generation
@@ -256,7 +250,7 @@ class Election:
         if self._has_quorum() and (not missing_sites or now_s >= self.campaign_timeout_at_s):
             self.state = ElectionState.LEADING
             for site in missing_sites:
-                self.sessions[site].fenced_sequence = None
+                self.sessions[site].generation_id = None
                 self.sessions[site].is_unresponsive = True
             if not self._is_table_built:
                 self._is_table_built = True
@@ -266,7 +260,12 @@ class Election:
         return self.find_quorum_stamp().sequence > 0
 
     def _find_missing_sites(self) -> set[int]:
-        return {s for s, each in self.sessions.items() if each.confirmed.sequence <= self._barrier}
+        barrier = self._find_barrier()
+        return {site for site, each in self.sessions.items() if each.confirmed.sequence <= barrier}
+
+    def _find_barrier(self) -> int:
+        """Return the sequence at which the latest router was fenced."""
+        return max(session.fenced_sequence for session in self.sessions.values())
 
     def _contradicts_reservations(
         self, status: RouterStatus, previous: RouterStatus | None
@@ -275,9 +274,7 @@ class Election:
         is_own = has_own_nonce and self.term <= status.election_id <= self.election_id
         if is_own or not status.election_id:
             return False
-        if status.election_id > self.election_id or status.site in self._fenced_sites:
-            return True
-        # After the rebuild, so does any new report of a lower ID: a deposed instance regains its
-        # quorum when a router that this one fenced loses its store.
+        # A new report of a lower ID counts too: a deposed instance regains its quorum when a
+        # router that this one fenced loses its store.
         is_new = previous is None or _get_progress(previous) != _get_progress(status)
-        return self._is_table_built and is_new
+        return status.election_id > self.election_id or (self._is_table_built and is_new)

@@ -106,7 +106,7 @@ class RouterMonitor:
             self.answering_sites = answering_sites
             self._update_connectivity()
         can_lead = can_plan and self.is_quorum(self._reached_sites)
-        if can_lead and not election_id and self._outreaches_leader():
+        if can_lead and not election_id and self._reaches_more_than_leader():
             self.takeover_at_s = min(self.takeover_at_s, now_s + self._takeover_delay_s)
         else:
             self.takeover_at_s = math.inf
@@ -149,7 +149,7 @@ class RouterMonitor:
         self.is_connected = topology.find_reachable_sites(sources, self._is_live_arc)  # [site]
         self.disconnected_sites = frozenset(s for s in self._contacts if not self.is_connected[s])
 
-    def _outreaches_leader(self) -> bool:
+    def _reaches_more_than_leader(self) -> bool:
         reached_count = len(self._reached_sites)
         missed_count = sum(not self._contacts[site].has_heartbeats for site in self._reached_sites)
         max_leader_count = len(self._linked_sites) - missed_count

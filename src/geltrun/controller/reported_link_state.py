@@ -7,8 +7,6 @@ controller has read it. No router would supersede that entry, so the controller 
 from collections.abc import Iterable
 from dataclasses import dataclass
 
-import numpy as np
-
 from geltrun.model.arrays import BoolArray
 from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
@@ -51,13 +49,13 @@ class ReportedLinkState:
         return has_changed or bool(earlier_nonces)
 
     def may_reach(self, sources: Iterable[int], targets: Iterable[int], generation_id: int) -> bool:
-        """Return False if each path leaves a router that knows the generation by a down bundle."""
-        topology = self._topology
-        is_open = np.ones(topology.arc_count, bool)
-        for entry in self.database.advertisements.values():
-            if isinstance(entry, LinkAdvertisement) and generation_id in entry.generation_ids:
-                is_open &= self._find_live_arcs([entry]) | (topology.arc_tail != entry.origin)
-        return bool(topology.find_reachable_sites(sources, is_open)[list(targets)].any())
+        """Return False if each path has a bundle down at an end that knows the generation."""
+        is_live = self._find_live_arcs(
+            entry
+            for entry in self.database.advertisements.values()
+            if isinstance(entry, LinkAdvertisement) and generation_id in entry.generation_ids
+        )
+        return bool(self._topology.find_reachable_sites(sources, is_live)[list(targets)].any())
 
     def _discard_boots(self, status: RouterStatus, nonces: list[int]) -> None:
         """A router that reaches at most half of the sites can lack a confirmed intent record."""

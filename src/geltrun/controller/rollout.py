@@ -70,9 +70,8 @@ class Rollout:
         targets = {}
         for site in self.find_unfinished_sites():
             session = self._election.sessions[site]
-            is_fenced = 0 < (session.fenced_sequence or 0) < quorum.sequence
             is_connected = site not in self._election.disconnected_sites
-            if is_fenced and is_connected and session.is_idle(now_s):
+            if session.is_fenced and is_connected and session.is_idle(now_s):
                 targets[site] = self.result.routings[site].allowance
         if not targets or self._reservation_table.is_bridge_behind:
             return []

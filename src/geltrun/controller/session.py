@@ -39,12 +39,16 @@ class RouterSession:
     def reset_election(self, confirmed: Stamp = Stamp()) -> None:  # noqa: B008 (immutable)
         self.request: RouterRequest | None = None
         self.has_plan_in_flight = False  # a sent plan may yet be accepted
-        self.fenced_sequence: int | None = None  # taken when the fence was acknowledged
-        self.generation_id = 0  # of the last acknowledged fence
+        self.generation_id: int | None = None  # of the fence in force; None if one is needed
+        self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
         self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
         self.is_voter = False  # the router trusted its store at that acknowledgment
         self.sent = self.answered = Stamp()  # of the last opened and the last answered request
         self._send_at_s = -math.inf
+
+    @property
+    def is_fenced(self) -> bool:
+        return self.generation_id is not None
 
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
@@ -75,7 +79,7 @@ class RouterSession:
         has_restarted = self.status is None or self.status.boot_nonce != status.boot_nonce
         is_clock_ahead = status.clock_s > now_s and self.has_clock_fault(status, now_s)
         if needs_fence := has_restarted or is_clock_ahead:
-            self.fenced_sequence = None
+            self.generation_id = None
         if is_retry_due := has_restarted or (self.request is not None and self._retry_count > 1):
             self._send_at_s, self._retry_count = -math.inf, 0
         return needs_fence or is_retry_due
@@ -113,13 +117,13 @@ class RouterSession:
     def close_refused(self, now_s: float, is_counted: bool) -> None:
         """Start over with a fence: at once after one refusal, and with backoff after more."""
         self._refusal_count += is_counted
-        self.request, self.fenced_sequence, self._send_at_s = None, None, -math.inf
+        self.request, self.generation_id, self._send_at_s = None, None, -math.inf
         if is_counted and self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
         self.is_unresponsive |= self._refusal_count >= REFUSAL_LIMIT
 
     def close_clock_fault(self, now_s: float) -> None:
-        self.request, self.fenced_sequence, self.is_unresponsive = None, None, True
+        self.request, self.generation_id, self.is_unresponsive = None, None, True
         self._send_at_s = now_s + self._compute_backoff(1, MAX_RETRY_DELAY_S)
 
     def _compute_backoff(self, attempt_count: int, max_delay_s: float) -> float:
