@@ -21,10 +21,12 @@ import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
+from benchmarks.fault_events import find_boundary_links, find_nearest_sites
+from geltrun.lab.generator.dynamics import add_shift
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.model.deployment import Network
 from geltrun.model.events import Event, Heartbeat, LinkLoadChanged, NodesStopped
-from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
@@ -37,19 +39,42 @@ MAX_CLOCK_OFFSET_S = 0.002
 READING_INTERVAL_S = 2.5  # a router logs one every 5 s during changes, and the settled ones
 
 
-def write_simulation(
-    directory: RunDirectory, preset: str, cycle_count: int, worker_count: int
-) -> None:
-    """Simulate the peak with rows of 30 s, and a shared-risk group that is down for one cycle."""
-    options = "--seed", 101, "--cycles", cycle_count, "--hold-peak", "--rows-per-cycle", 10
-    run_geltrun("generate", preset, directory.scenario_directory, *options)
-    paths = directory.scenario_directory, directory.deployment_directory
-    run_geltrun("provision", *paths, "--training-samples", 8, "--workers", worker_count)
-    scenario = read_scenario(directory.scenario_directory)
+def add_group_cut(scenario: Scenario) -> Scenario:
+    """Take down a shared-risk group of about 30 links, from second 155 for one cycle."""
     links = min(scenario.topology.group_links.values(), key=lambda each: abs(len(each) - 30))
     faults = tuple(Fault(FaultKind.LINK_DOWN, link, 0, 1, offset_s=155.0) for link in links)
-    write_scenario(scenario := dataclasses.replace(scenario, faults=faults), paths[0])
-    deployment, settings = read_deployment(paths[1]), ClusterSettings(share_mode=ShareMode.DYNAMIC)
+    return dataclasses.replace(scenario, faults=faults)
+
+
+def add_large_faults(scenario: Scenario, network: Network) -> Scenario:
+    """Add a shift between slices, a power loss of 2% of the routers and a partition of a quarter.
+
+    The shift lasts from 0.7 to 1.4 cycles. The faults start in cycle 0 and end in cycle 1.
+    """
+    topology, traffic, rng = scenario.topology, scenario.traffic, np.random.default_rng(101)
+    factor = np.where(network.site_slice[traffic.source] % 4 == 0, 1.6, 0.8)
+    scenario = add_shift(scenario, factor / np.average(factor, weights=traffic.rate_gbps[0]), 0.7)
+    sites = rng.choice(topology.site_count, max(topology.site_count // 50, 1), replace=False)
+    links = find_boundary_links(topology, find_nearest_sites(topology, 0, topology.site_count // 4))
+    faults = (
+        *(Fault(FaultKind.ROUTER_POWER_LOSS, site, 0, 1, offset_s=80.0) for site in sites.tolist()),
+        *(Fault(FaultKind.LINK_DOWN, link, 0, 1, offset_s=240.0) for link in links),
+    )
+    return dataclasses.replace(scenario, faults=scenario.faults + faults)
+
+
+def write_simulation(directory: RunDirectory, arguments: argparse.Namespace) -> None:
+    """Simulate the peak with rows of 30 s."""
+    cycle_count, worker_count = arguments.cycles, arguments.workers
+    options = "--seed", 101, "--cycles", cycle_count, "--hold-peak", "--rows-per-cycle", 10
+    run_geltrun("generate", arguments.preset, directory.scenario_directory, *options)
+    paths = directory.scenario_directory, directory.deployment_directory
+    run_geltrun("provision", *paths, "--training-samples", 8, "--workers", worker_count)
+    scenario, deployment = add_group_cut(read_scenario(paths[0])), read_deployment(paths[1])
+    if arguments.large_faults:
+        scenario = add_large_faults(scenario, deployment.network)
+    write_scenario(scenario, paths[0])
+    settings = ClusterSettings(share_mode=ShareMode.DYNAMIC)
     simulate_scenario(
         scenario, deployment, settings, cycle_count, directory, worker_count=worker_count
     )
@@ -107,13 +132,14 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("directory", type=Path, help="for both runs; an existing one is reused")
     parser.add_argument("--preset", default="growth")
     parser.add_argument("--cycles", type=int, default=2)
+    parser.add_argument("--large-faults", action="store_true", help="see add_large_faults")
     parser.add_argument("--workers", type=int, default=16, help="verify itself has one")
     arguments = parser.parse_args(argv)
     simulation, cluster = (
         RunDirectory(arguments.directory / name) for name in ("simulation", "cluster")
     )
     if not simulation.root.exists():
-        write_simulation(simulation, arguments.preset, arguments.cycles, arguments.workers)
+        write_simulation(simulation, arguments)
     if not cluster.root.exists():
         write_cluster(simulation, cluster, arguments.workers)
     command = [sys.executable, "-m", "geltrun", "verify", str(cluster.root), "--workers", "1"]
