@@ -17,8 +17,8 @@ import numpy as np
 from tabulate import tabulate
 
 from experiments.promise_audit import RECORD_NAME
-from geltrun.lab.evaluation.conditions import Environment
-from geltrun.lab.evaluation.network_state import NetworkState
+from geltrun.lab.evaluation.conditions import RunContext
+from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from geltrun.lab.evaluation.report import EvaluationOptions, _open_evaluation, compute_report
 from geltrun.model.events import ForwardingChanged
 from geltrun.model.scenario import FaultKind
@@ -39,16 +39,16 @@ class FaultLosses:
         deployment = read_deployment(directory.deployment_directory)
         with _open_evaluation(directory, OPTIONS) as evaluation:
             history = evaluation.read_history(directory)
-            self.environment = Environment.from_history(history, deployment.share)
+            self.context = RunContext.from_history(history, deployment.share)
         self.commands = pickle.loads((directory.root / RECORD_NAME).read_bytes()).commands
         logs = (read_events(directory.get_event_log_path(f"router-{s}")) for s in history.states)
         self.changes = [[e for e in log if isinstance(e, ForwardingChanged)] for log in logs]
         self.solve_slices = cache(self._solve_slices)
 
     def compute_cycle_losses(self, cycle):
-        start_s, end_s = map(self.environment.settings.get_cycle_start, (cycle, cycle + 1))
+        start_s, end_s = map(self.context.settings.get_cycle_start, (cycle, cycle + 1))
         times_s = {e.time_s for log in self.changes for e in log if start_s < e.time_s < end_s}
-        times_s.update(self.environment.list_change_times(start_s, end_s), [end_s])
+        times_s.update(self.context.list_change_times(start_s, end_s), [end_s])
         loss_gbps = Counter()
         for since_s, until_s in itertools.pairwise(sorted(times_s)):
             for cause, gbps in self._compute_losses(cycle, since_s).items():
@@ -57,8 +57,8 @@ class FaultLosses:
 
     def _compute_losses(self, cycle, time_s):
         """Return the Gbps by which each cause keeps the network below the optimum at one time."""
-        environment, topology = self.environment, self.scenario.topology
-        conditions = environment.compute_conditions(time_s)
+        context, topology = self.context, self.scenario.topology
+        conditions = context.compute_conditions(time_s)
         capacity_gbps = conditions.capacity_gbps
         drains = [c for c in self.commands if c.name.endswith("drain") and c.start_s <= time_s]
         drained_links = [command.target for command in drains[-1:] if command.name == "drain"]
@@ -76,9 +76,10 @@ class FaultLosses:
         tables = [state.policies for state in states]
         traffic = self.scenario.traffic
         demands = traffic.build_demands(offered_gbps[traffic.source, traffic.target])
-        network_state = NetworkState(environment, conditions, demands, tables, environment.share)
+        configuration = Configuration(tables, context.share, context.share)
+        network_state = NetworkState(context, conditions, demands, configuration)
         rates = network_state.advance_time(1, 1e-6)
-        kinds = {fault.kind for fault in environment.faults if fault.covers_time(time_s)}
+        kinds = {fault.kind for fault in context.faults if fault.covers_time(time_s)}
         drop_cause = "through killed" if conditions.is_down.any() else "on dead link"
         drop_cause = "through paused" if FaultKind.ROUTER_PAUSE in kinds else drop_cause
         empty_gbps = offered_gbps[[len(table.endpoint) == 0 for table in tables]].sum()
@@ -93,14 +94,14 @@ class FaultLosses:
 
     def _solve_slices(self, cycle, capacity_gbps):
         """Return the optimum of the whole network, and the sum of the slices' in their shares."""
-        demands, network = self.scenario.traffic.get_demands(cycle), self.environment.network
+        demands, network = self.scenario.traffic.get_demands(cycle), self.context.network
 
         def solve_optimum(share, is_selected):
             own = Demands(demands.source, demands.target, demands.rate_gbps * is_selected)
             budget_gbps = share * np.array(capacity_gbps)
             return maximize_throughput(network.topology, budget_gbps, own).upper_bound_gbps
 
-        pair_slice, shares = network.site_slice[demands.source], enumerate(self.environment.share)
+        pair_slice, shares = network.site_slice[demands.source], enumerate(self.context.share)
         return solve_optimum(1, True), sum(solve_optimum(s, pair_slice == i) for i, s in shares)
 
 

@@ -47,7 +47,7 @@ class ShortestPathRouting:
         """
         flows = _MatrixFlows(self, offered_gbps)
         arriving_gbps = settle_unpoliced_traffic(flows, self.capacity_gbps, len(offered_gbps))
-        return flows.delivered_gbps, arriving_gbps.sum(axis=(0, 1))
+        return flows.delivered_gbps, arriving_gbps.sum(axis=0)
 
     def forward_matrix(
         self, offered_gbps: FloatArray, pass_fraction: FloatArray, arriving_gbps: FloatArray
@@ -71,6 +71,6 @@ class _MatrixFlows:
     def forward_traffic(
         self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
     ) -> float:
-        arrays = self._offered_gbps, pass_fraction[0], arriving_gbps[0]
+        arrays = self._offered_gbps, pass_fraction, arriving_gbps
         self.delivered_gbps[:] = list(map(self._routing.forward_matrix, *arrays))
         return float(self.delivered_gbps.sum())

@@ -6,7 +6,7 @@ import numpy as np
 import pytest
 
 from geltrun.lab.evaluation.conditions import NetworkConditions
-from geltrun.lab.evaluation.network_state import NetworkState
+from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
 
 
@@ -14,7 +14,7 @@ from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_table
 @pytest.mark.parametrize("down_links", [[], [2], [4]])
 def test_random_changes_through_policing_and_overload(tmp_path, has_policer, down_links):
     deployment, rng = RecordedRun(tmp_path, [[90, 80]]).deployment, np.random.default_rng(1)
-    environment = SimpleNamespace(network=deployment.network, has_policer=has_policer)
+    context = SimpleNamespace(network=deployment.network, has_policer=has_policer)
 
     def draw_conditions():
         is_unknown = rng.random(4) < 0.1
@@ -29,8 +29,8 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
         )
 
     tables, share, conditions = list(SAFE_TABLES), deployment.share.copy(), draw_conditions()
-    arguments = deployment.planning_model.forecast, tables, share
-    state, expected_totals = NetworkState(environment, conditions, *arguments), 0.0
+    arguments = deployment.planning_model.forecast, Configuration(tables, share, share)
+    state, expected_totals = NetworkState(context, conditions, *arguments), 0.0
     expected_peaks = state.loads.compute_peaks()
     for site in rng.integers(4, size=400).tolist():
         if site == 3:
@@ -43,7 +43,7 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
             paths = [(0, 2, 3), (0, 3)] if site == 0 else [(1, 2, 3), (1, 2, 0, 3)]
             tables[site] = build_table(rng.uniform(0, 100), *paths, weights=[4, rng.integers(3)])
             state.set_table(site, tables[site])
-        expected = NetworkState(environment, conditions, *arguments)
+        expected = NetworkState(context, conditions, *arguments)
         expected_rates = expected.advance_time(2, 1e-12)
         assert state.advance_time(2, 1e-12) == pytest.approx(expected_rates, abs=1e-6)
         expected_totals += expected.compute_pair_totals()

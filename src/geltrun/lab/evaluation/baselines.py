@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from geltrun.lab.dataplane.links import limit_by_priority
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import Replan
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.evaluation.replay import CycleTraffic
@@ -94,9 +94,10 @@ class _Optimum:
 class Baselines:
     """Solves consecutive cycles. Both baselines react to a failure or a drain at once."""
 
-    def __init__(self, environment: Environment) -> None:
-        self._environment = environment
-        self._topology = environment.network.topology
+    def __init__(self, context: RunContext, has_optimum: bool = True) -> None:
+        self._has_optimum = has_optimum
+        self._context = context
+        self._topology = context.network.topology
         self._optimum = _Optimum(self._topology)
         self._class_optima = [
             _Optimum(self._topology, CLASS_GAP_TOLERANCE) for _ in range(TrafficClass.BULK)
@@ -105,16 +106,15 @@ class Baselines:
         self._central: ThroughputSolution | None = None
 
     def compute_rates(self, traffic: CycleTraffic, replans: Sequence[Replan]) -> BaselineRates:
-        environment, network = self._environment, self._environment.network
+        context, network = self._context, self._context.network
         replan_times_s = [replan.time_s for replan in replans]
-        times_s = sorted({*dict(traffic.list_segments(environment)), *replan_times_s})
+        times_s = sorted({*dict(traffic.list_segments(context)), *replan_times_s})
         rates = BaselineRates([*times_s, traffic.boundary_s[-1]], [], [])
-        capacities_gbps, planned_input = _list_capacities(environment, rates.boundary_s), None
+        capacities_gbps, planned_input = _list_capacities(context, rates.boundary_s), None
         for time_s, capacity_gbps in zip(times_s, capacities_gbps, strict=True):
             row = traffic.rows[traffic.find_row(time_s)]
-            demands = row.merge_classes()
             index = bisect_right(replan_times_s, time_s) - 1
-            usable = _UsableNetwork(capacity_gbps, environment.get_drains(time_s).sites)
+            usable = _UsableNetwork(capacity_gbps, context.get_drains(time_s).sites)
             if planned_input != (index, usable.key):
                 planned_input = index, usable.key
                 plans = [self._solve_central(usable, c) for c in replans[index].candidates]
@@ -124,7 +124,9 @@ class Baselines:
             )
             pair_slice = network.site_slice[row.source]
             rates.central_gbps.append(sum_by_index(pair_slice, central_gbps, network.slice_count))
-            bound_gbps = self._optimum.compute_bound(usable, demands, self._central)
+            if not self._has_optimum:
+                continue
+            bound_gbps = self._optimum.compute_bound(usable, row.merge_classes(), self._central)
             rates.optimum_gbps.append(bound_gbps)
             if row.has_classes:
                 class_central_gbps = sum_by_index(row.pair_class, central_gbps, CLASS_COUNT)
@@ -184,11 +186,9 @@ def replay_central(
     )
 
 
-def _list_capacities(environment: Environment, boundary_s: list[float]) -> list[FloatArray]:
+def _list_capacities(context: RunContext, boundary_s: list[float]) -> list[FloatArray]:
     """Return the live, undrained capacity in each segment."""
-    capacities = [
-        environment.compute_usable_conditions(each).capacity_gbps for each in boundary_s[:-1]
-    ]
+    capacities = [context.compute_usable_conditions(each).capacity_gbps for each in boundary_s[:-1]]
     total_s: dict[bytes, float] = defaultdict(float)
     for capacity_gbps, duration_s in zip(capacities, np.diff(boundary_s), strict=True):
         total_s[capacity_gbps.tobytes()] += duration_s

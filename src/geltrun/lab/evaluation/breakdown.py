@@ -12,15 +12,14 @@ from dataclasses import dataclass
 import numpy as np
 
 from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import Estimate
 from geltrun.lab.evaluation.forwarding import DELIVERED, DROP_TOLERANCE
-from geltrun.lab.evaluation.network_state import NetworkState
+from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from geltrun.lab.evaluation.trace import concatenate_tables
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.packing import EPSILON_GBPS
-from geltrun.model.plan import PolicyTable
 from geltrun.model.traffic import Demands
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.problem import SolverSettings
@@ -41,29 +40,28 @@ CAUSES = (
 
 @dataclass(frozen=True, eq=False)
 class LossAnalysis:
-    environment: Environment
-    # These five hold at the cycle's settled time.
+    context: RunContext
+    # These four hold at the cycle's settled time.
     demands: Demands
     observed_demands: Demands  # the true rates that the latest telemetry describes
     estimates: dict[int, Estimate]  # by slice
-    tables: Sequence[PolicyTable]
-    share: FloatArray
+    configuration: Configuration
     planned_sites: Sequence[int]  # that installed a plan during the cycle
 
     def compute_breakdown(self, summary: CycleSummary, rates: BaselineRates) -> dict[str, float]:
         """Return the mean Gbps lost to each of ``CAUSES``."""
-        environment, demands = self.environment, self.demands
-        settled_at_s = environment.settings.compute_settled_time(summary.cycle)
-        conditions = environment.compute_conditions(settled_at_s)
+        context, demands = self.context, self.demands
+        settled_at_s = context.settings.compute_settled_time(summary.cycle)
+        conditions = context.compute_conditions(settled_at_s)
         optimum_gbps = rates.optimum_gbps[rates.find_segment(settled_at_s)]
-        offered_gbps = demands.to_dense(len(self.tables))
-        state = NetworkState(environment, conditions, demands, self.tables, self.share)
+        offered_gbps = demands.to_dense(context.network.topology.site_count)
+        state = NetworkState(context, conditions, demands, self.configuration)
         state.advance_time(1.0, DROP_TOLERANCE)
         settled_gbps = state.compute_pair_totals()[DELIVERED]
         loss = dict.fromkeys(CAUSES, 0.0)
-        usable_gbps = environment.compute_usable_conditions(settled_at_s).capacity_gbps
-        drained_sites = environment.get_drains(settled_at_s).sites
-        ungranted_sites = environment.list_ungranted_sites(settled_at_s)
+        usable_gbps = context.compute_usable_conditions(settled_at_s).capacity_gbps
+        drained_sites = context.get_drains(settled_at_s).sites
+        ungranted_sites = context.list_ungranted_sites(settled_at_s)
         for sites, budget_gbps in self._list_budgets(usable_gbps):
             pairs = np.flatnonzero(np.isin(demands.source, sites))
             settled = float(settled_gbps[pairs].sum())
@@ -85,12 +83,12 @@ class LossAnalysis:
 
     def _list_budgets(self, capacity_gbps: FloatArray) -> list[tuple[list[int], FloatArray]]:
         """Return the groups of headends that have a common budget."""
-        network = self.environment.network
-        if not self.environment.has_policer:
-            return [(list(range(len(self.tables))), capacity_gbps)]
+        network = self.context.network
+        if not self.context.has_policer:
+            return [(list(range(network.topology.site_count)), capacity_gbps)]
         return [
             (network.find_slice_sites(index), share * capacity_gbps)
-            for index, share in enumerate(self.share)
+            for index, share in enumerate(self.configuration.share)
         ]
 
     def _solve_any_paths(
@@ -100,9 +98,9 @@ class LossAnalysis:
         drained_sites: frozenset[int],
         optimum_gbps: float,
     ) -> float:
-        if not self.environment.has_policer:
+        if not self.context.has_policer:
             return optimum_gbps
-        topology = self.environment.network.topology
+        topology = self.context.network.topology
         own_demands = self.demands.select_pairs(pairs).merge_classes()
         solution = maximize_throughput(
             topology, budget_gbps, own_demands, None, GAP_TOLERANCE, drained_sites=drained_sites
@@ -112,8 +110,9 @@ class LossAnalysis:
     def _solve_installed_paths(
         self, sites: list[int], offered_gbps: FloatArray, budget_gbps: FloatArray
     ) -> float:
-        table = concatenate_tables([self.tables[site] for site in sites])
-        rate_gbps = np.concatenate([self.tables[s].select_rates(offered_gbps[s]) for s in sites])
+        tables = self.configuration.tables
+        table = concatenate_tables([tables[site] for site in sites])
+        rate_gbps = np.concatenate([tables[s].select_rates(offered_gbps[s]) for s in sites])
         problem = build_throughput_problem(table.paths, budget_gbps, rate_gbps)
         return float(solve_flows(problem, None, SolverSettings(GAP_TOLERANCE)).flow_gbps.sum())
 
@@ -131,7 +130,7 @@ class LossAnalysis:
         """
         true_gbps = self.demands.rate_gbps[pairs]
         observed_gbps = self.observed_demands.rate_gbps[pairs]
-        pair_slice = self.environment.network.site_slice[self.demands.source[pairs]]
+        pair_slice = self.context.network.site_slice[self.demands.source[pairs]]
         is_planned = np.isin(self.demands.source[pairs], self.planned_sites) & ~is_rogue[pair_slice]
         is_granted = ~np.isin(self.demands.source[pairs], ungranted_sites)
         estimate_gbps = np.zeros(len(pairs))

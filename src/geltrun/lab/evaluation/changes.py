@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.events import ForwardingChanged, SharesChanged
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
@@ -42,40 +42,14 @@ class TableChange(NamedTuple):
     policies: PolicyTable
 
 
-class ShareChange(NamedTuple):
+class PolicerChange(NamedTuple):
     time_s: float
     arcs: IntArray  # one router's outgoing arcs
     share: FloatArray  # [slice, outgoing arc], of the policer
     held_share: FloatArray  # the same, or more while headends may still use earlier shares
 
 
-Change = TableChange | ShareChange
-
-
-class Configuration(NamedTuple):
-    """What all routers have programmed."""
-
-    tables: list[PolicyTable]  # [site]
-    share: FloatArray  # [slice, arc], of the policers
-    held_share: FloatArray  # [slice, arc], what headends may use
-
-    @classmethod
-    def from_environment(cls, environment: Environment) -> "Configuration":
-        tables = [NO_POLICIES] * environment.network.topology.site_count
-        return cls(tables, environment.share.copy(), environment.share.copy())
-
-    def copy(self) -> "Configuration":
-        return Configuration(list(self.tables), self.share.copy(), self.held_share.copy())
-
-    def copy_shares(self) -> ShareChange:
-        return ShareChange(-math.inf, np.arange(self.share.shape[1]), *self.copy()[1:])
-
-    def apply_change(self, change: Change) -> None:
-        if isinstance(change, TableChange):
-            self.tables[change.site] = change.policies
-        else:
-            self.share[:, change.arcs] = change.share
-            self.held_share[:, change.arcs] = change.held_share
+Change = TableChange | PolicerChange
 
 
 class ChangeStream:
@@ -84,19 +58,19 @@ class ChangeStream:
     def __init__(
         self,
         directory: RunDirectory,
-        environment: Environment,
+        context: RunContext,
         cycles: range,
         positions: Sequence[LogPosition],
     ) -> None:
-        since_s, skew_s = environment.settings.get_cycle_start(cycles.start), environment.skew_s
-        since_s -= skew_s + _get_grant_lifetime(environment)
+        since_s, skew_s = context.settings.get_cycle_start(cycles.start), context.skew_s
+        since_s -= skew_s + _get_grant_lifetime(context)
         streams: list[Iterator[Change]] = []
         for site, position in enumerate(positions):
-            tables = environment.read_router_events(
+            tables = context.read_router_events(
                 directory, site, ForwardingChanged, position.logged_at_s
             )
-            events = environment.read_router_events(directory, site, SharesChanged, since_s)
-            shares = _add_held_shares(environment, site, events)
+            events = context.read_router_events(directory, site, SharesChanged, since_s)
+            shares = _add_held_shares(context, site, events)
             streams.append(_select_tables(tables, site, position))
             streams.append(_allow_for_skew(shares, skew_s) if skew_s else shares)
         self._changes = iter(heapq.merge(*streams, key=_get_time))
@@ -146,22 +120,22 @@ def _select_tables(
 
 
 def _add_held_shares(
-    environment: Environment, site: int, events: Iterable[SharesChanged]
-) -> Iterator[ShareChange]:
+    context: RunContext, site: int, events: Iterable[SharesChanged]
+) -> Iterator[PolicerChange]:
     """Yield the provisioned shares, then each change.
 
     After a restart an owner has forgotten its grants. Headends may use the shares from before, or
     the provisioned ones, until it assigns the capacity again or those grants have expired. If its
     log lacks the last records before the restart, they may use any share.
     """
-    arcs = environment.network.topology.find_outgoing_arcs(site)
-    gaps, lifetime_s = environment.unknown_periods.get(site, []), _get_grant_lifetime(environment)
-    share = assigned_share = np.ascontiguousarray(environment.share[:, arcs])
+    arcs = context.network.topology.find_outgoing_arcs(site)
+    gaps, lifetime_s = context.unknown_periods.get(site, []), _get_grant_lifetime(context)
+    share = assigned_share = np.ascontiguousarray(context.share[:, arcs])
     time_s, expires_at_s = -math.inf, math.inf  # of assigned_share
-    yield ShareChange(time_s, arcs, share, share)
+    yield PolicerChange(time_s, arcs, share, share)
     for event in itertools.chain(events, [SharesChanged(math.inf, share)]):
         if time_s < expires_at_s < event.time_s:
-            yield ShareChange(expires_at_s, arcs, share, share)
+            yield PolicerChange(expires_at_s, arcs, share, share)
         if event.has_unknown_grants and any(
             time_s <= gap.since_s < event.time_s < gap.time_s + lifetime_s for gap in gaps
         ):
@@ -173,21 +147,21 @@ def _add_held_shares(
             assigned_share, expires_at_s = share, math.inf
         held_share = share
         if event.has_unknown_grants and time_s < expires_at_s:
-            held_share = np.max([share, assigned_share, environment.share[:, arcs]], axis=0)
-        yield ShareChange(time_s, arcs, share, held_share)
+            held_share = np.max([share, assigned_share, context.share[:, arcs]], axis=0)
+        yield PolicerChange(time_s, arcs, share, held_share)
 
 
-def _allow_for_skew(changes: Iterator[ShareChange], skew_s: float) -> Iterator[ShareChange]:
+def _allow_for_skew(changes: Iterator[PolicerChange], skew_s: float) -> Iterator[PolicerChange]:
     """Give each slice its largest share on any tolerated clock."""
 
-    def merge_candidates(time_s: float) -> ShareChange:
+    def merge_candidates(time_s: float) -> PolicerChange:
         _, arcs, shares, held_shares = zip(*candidates, strict=True)
         share = held_share = functools.reduce(np.maximum, shares)
         if any(map(operator.is_not, shares, held_shares)):
             held_share = functools.reduce(np.maximum, held_shares)
-        return ShareChange(time_s, arcs[0], share, held_share)
+        return PolicerChange(time_s, arcs[0], share, held_share)
 
-    candidates: deque[ShareChange] = deque()
+    candidates: deque[PolicerChange] = deque()
     for change in changes:
         while len(candidates) > 1 and candidates[1].time_s + skew_s <= change.time_s - skew_s:
             candidates.popleft()
@@ -196,6 +170,6 @@ def _allow_for_skew(changes: Iterator[ShareChange], skew_s: float) -> Iterator[S
         yield merge_candidates(change.time_s - skew_s)
 
 
-def _get_grant_lifetime(environment: Environment) -> float:
-    settings = environment.settings
+def _get_grant_lifetime(context: RunContext) -> float:
+    settings = context.settings
     return settings.share_lease_s + (2 + TIMER_LATENESS) * settings.clock_error_s

@@ -1,34 +1,25 @@
 """The verdicts on a run, or on some of its cycles."""
 
-import dataclasses
 import itertools
 from collections import Counter
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-import numpy as np
-
-from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.schema import UnknownInterval
 from geltrun.lab.verification.durability import check_durability
 from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.isolation import References, check_isolation
 from geltrun.lab.verification.operations import check_drains, check_freezes
 from geltrun.lab.verification.traffic import (
-    MIN_THROUGHPUT_VS_CENTRAL,
     CycleSummary,
     check_overload,
     check_throughput,
-    compute_ratio,
 )
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.events import LogGap
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import merge_gaps
-
-# A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
-DOWN_CYCLE_FRACTION = 0.1
 
 
 @dataclass(frozen=True)
@@ -76,44 +67,3 @@ def _list_unknown_intervals(
         cycle = settings.get_cycle(since_s + TIME_TOLERANCE_S)
         names = [history.network.topology.site_names[site] for site in sites]
         yield UnknownInterval(names, cycle, settings.get_offset(cycle, since_s), until_s - since_s)
-
-
-def list_cycles(history: History, result: RangeResult) -> list[CycleSummary]:
-    """Return the summaries of ``result``, with what follows from the controllers' faults."""
-    settings = history.manifest.settings
-    outages = list(map(history.find_controller_outages, range(history.network.slice_count)))
-    cycles = []
-    for cycle, summary in result.cycles.items():
-        start_s, end_s = map(settings.get_cycle_start, (cycle, cycle + 1))
-        down_s = np.array([np.diff(np.clip(each, start_s, end_s)).sum() for each in outages])
-        is_up, ratio = down_s < DOWN_CYCLE_FRACTION * settings.cycle_s, None
-        if is_up.any() and cycle in result.slice_central_gbps:
-            ratio = compute_ratio(
-                result.slice_delivered_gbps[cycle][is_up].sum(),
-                result.slice_central_gbps[cycle][is_up].sum(),
-            )
-        cycles.append(
-            dataclasses.replace(
-                summary, are_controllers_up=bool(is_up.all()), healthy_slices_vs_central=ratio
-            )
-        )
-    return cycles
-
-
-def bound_central(history: History, result: RangeResult) -> list[int]:
-    """Put the connected pairs' traffic, which no solver exceeds, in place of the central baseline.
-
-    Return the complete cycles for which that does not prove the throughput promise.
-    """
-    for cycle, offered_gbps in result.slice_offered_gbps.items():
-        result.slice_central_gbps[cycle] = offered_gbps
-        result.update_cycle(cycle, central_gbps=float(offered_gbps.sum()))
-    return [
-        each.cycle
-        for each in list_cycles(history, result)
-        if each.cycle < history.complete_cycle_count
-        and any(
-            ratio is not None and (ratio < MIN_THROUGHPUT_VS_CENTRAL or each.is_throughput_unknown)
-            for ratio in (each.throughput_vs_central, each.healthy_slices_vs_central)
-        )
-    ]

@@ -25,6 +25,8 @@ from geltrun.ops.history.reading import read_corrected_events
 from geltrun.storage.run_directory import RunDirectory
 
 FIRST_SECOND_S = 1.0  # node clock
+# A controller that misses less of a cycle counts as up, as when it restarts at the cycle's start.
+DOWN_CYCLE_FRACTION = 0.1
 
 
 @dataclass(frozen=True, eq=False)
@@ -39,7 +41,7 @@ class NetworkConditions:
 
 
 @dataclass(frozen=True, eq=False)
-class Environment:
+class RunContext:
     """All that a replay needs besides traffic and policies. It is small, for worker processes."""
 
     network: Network
@@ -53,9 +55,10 @@ class Environment:
     grant_changes: dict[int, list[GrantsChanged]]
     unknown_periods: dict[int, list[LogGap]]  # by site
     clock_corrections: dict[int, ClockCorrections]
+    controller_outages: list[list[tuple[float, float]]]  # [slice]
 
     @classmethod
-    def from_history(cls, history: History, share: FloatArray) -> "Environment":
+    def from_history(cls, history: History, share: FloatArray) -> "RunContext":
         faults = [
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
@@ -76,6 +79,7 @@ class Environment:
             },
             {site: gaps for site, gaps in history.unknown_periods.items() if gaps},
             {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
+            list(map(history.find_controller_outages, range(history.network.slice_count))),
         )
 
     @property
@@ -108,6 +112,12 @@ class Environment:
         return [
             at_s for gap in gaps for at_s in (gap.since_s, gap.time_s) if start_s < at_s < end_s
         ]
+
+    def find_controlled_slices(self, cycle: int) -> BoolArray:
+        """Return whether each slice's controller counts as up in ``cycle``."""
+        start_s, end_s = map(self.settings.get_cycle_start, (cycle, cycle + 1))
+        down_s = [np.diff(np.clip(each, start_s, end_s)).sum() for each in self.controller_outages]
+        return np.less(down_s, DOWN_CYCLE_FRACTION * self.settings.cycle_s)
 
     def get_drains(self, time_s: float) -> LoggedIntent:
         return find_intent(self.drains, time_s)

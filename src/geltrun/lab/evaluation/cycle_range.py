@@ -9,27 +9,29 @@ from typing import Any
 
 import numpy as np
 
-from geltrun.lab.evaluation.baselines import BaselineRates, Baselines
+from geltrun.lab.evaluation.baselines import Baselines
 from geltrun.lab.evaluation.breakdown import LossAnalysis
 from geltrun.lab.evaluation.changes import (
     Change,
     ChangeStream,
-    Configuration,
     LogPosition,
+    PolicerChange,
     TableChange,
 )
 from geltrun.lab.evaluation.churn import ChurnMeter
 from geltrun.lab.evaluation.classes import measure_classes
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import CycleEstimates, EstimateReader
 from geltrun.lab.evaluation.measurements import MeasurementReader, compute_propagation_time
 from geltrun.lab.evaluation.network_events import LossTimeline
+from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
-from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic, replay_cycle
+from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.plan import ForwardingKind
+from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
@@ -60,8 +62,7 @@ class RangeResult:
     peak_utilization: FloatArray  # [arc]
     cycles: dict[int, CycleSummary] = field(default_factory=dict)
     slice_delivered_gbps: dict[int, FloatArray] = field(default_factory=dict)
-    slice_offered_gbps: dict[int, FloatArray] = field(default_factory=dict)  # while connected
-    slice_central_gbps: dict[int, FloatArray] = field(default_factory=dict)
+    is_central_bounded: dict[int, bool] = field(default_factory=dict)  # and not solved
     measured_cycles: dict[int, MeasuredCycle] = field(default_factory=dict)
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
     timelines: dict[int, LossTimeline] = field(default_factory=dict)  # near network events
@@ -83,18 +84,18 @@ class RangeResult:
 class _ChangeObserver:
     """Passes one cycle's changes on to the replay, and keeps what the other figures need."""
 
-    def __init__(self, stream: ChangeStream, configuration: Configuration) -> None:
-        self._stream, self._configuration = stream, configuration
+    def __init__(self, stream: ChangeStream, state: NetworkState) -> None:
+        self._stream, self.state = stream, state
         self.traced_changes: list[Change] | None = None
         self.churn_meter: ChurnMeter | None = None
         self.planned_sites: set[int] = set()
         self.settled_at_s = math.inf
-        self.settled_configuration = configuration
+        self.settled_configuration: Configuration | None = None  # if a change follows that time
 
     def take_changes(self, until_s: float) -> Iterator[Change]:
         for change in self._stream.take_changes(until_s):
-            if change.time_s > self.settled_at_s:
-                self.settled_configuration, self.settled_at_s = self._configuration.copy(), math.inf
+            if change.time_s > self.settled_at_s and not self.settled_configuration:
+                self.settled_configuration = self.state.copy_configuration()
             if self.traced_changes is not None:
                 self.traced_changes.append(change)
             if isinstance(change, TableChange):
@@ -108,7 +109,7 @@ class _ChangeObserver:
 @dataclass(frozen=True, eq=False)
 class CycleRange:
     run_directory: RunDirectory
-    environment: Environment
+    context: RunContext
     cycles: range
     traffic: TrafficSeries  # the rows of the range and the one before, as far as they exist
     first_row: int  # of traffic, in the scenario
@@ -122,115 +123,94 @@ class CycleRange:
     has_trace: bool
     has_measurements: bool
     has_telemetry_lag: bool
-    has_statistics: bool = True
+    has_statistics: bool
 
     def evaluate_cycles(self) -> RangeResult:
-        directory, environment = self.run_directory, self.environment
-        pair_count, arc_count = len(self.traffic.source), environment.share.shape[1]
+        directory, context = self.run_directory, self.context
+        pair_count, arc_count = len(self.traffic.source), context.share.shape[1]
         result = RangeResult(np.zeros(pair_count), np.zeros(pair_count), np.zeros(arc_count))
-        stream = ChangeStream(directory, environment, self.cycles, self.positions)
-        configuration = Configuration.from_environment(environment)
-        first_tables = []
-        for change in stream.take_changes(environment.settings.get_cycle_start(self.cycles.start)):
-            configuration.apply_change(change)
-            if self.has_trace and isinstance(change, TableChange):
-                first_tables.append(change)
+        stream = ChangeStream(directory, context, self.cycles, self.positions)
+        changes = list(stream.take_changes(context.settings.get_cycle_start(self.cycles.start)))
+        configuration = Configuration.from_changes(context, changes)
+        changes = [each for each in changes if self.has_trace and isinstance(each, TableChange)]
+        changes.append(PolicerChange(-math.inf, np.arange(arc_count), *configuration[1:]))
         estimates = None
-        if self.has_statistics or self.has_baselines:
-            estimates = EstimateReader(directory, environment, self.cycles, self.traffic)
-        measurements = MeasurementReader(directory, environment, self.cycles)
+        if self.has_statistics:
+            estimates = EstimateReader(directory, context, self.cycles, self.traffic)
+        measurements = MeasurementReader(directory, context, self.cycles)
         for index, cycle in enumerate(self.cycles):
-            traffic, observer = self._get_traffic(cycle), _ChangeObserver(stream, configuration)
+            traffic = self._get_traffic(cycle)
+            conditions = context.compute_conditions(traffic.boundary_s[0])
+            state = NetworkState(context, conditions, traffic.rows[0], configuration)
+            observer = _ChangeObserver(stream, state)
             if self.has_trace:
-                observer.traced_changes = (
-                    [] if cycle else [*first_tables, configuration.copy_shares()]
-                )
-            replay, rates = self._replay_cycle(result, traffic, configuration, observer), None
-            cycle_estimates = estimates.read_cycle(traffic) if estimates else CycleEstimates()
-            result.update_cycle(cycle, estimate_disagreement=cycle_estimates.disagreement)
-            if self.has_baselines:
-                if index % self.warm_length == 0:
-                    baselines = Baselines(environment)
-                rates = baselines.compute_rates(traffic, cycle_estimates.replans)
-                self._add_baselines(result, cycle, rates, replay)
-            if self.traffic.has_classes:
-                pairs = traffic.compute_mean(), np.isfinite(self.pair_latency_ms)
-                result.update_cycle(cycle, classes=measure_classes(*pairs, replay, rates))
-            if rates and cycle in self.breakdown_cycles:
-                analysis = self._prepare_analysis(traffic, cycle_estimates, observer)
-                result.loss_gbps[cycle] = analysis.compute_breakdown(result.cycles[cycle], rates)
+                observer.traced_changes = [] if cycle else changes
+            replay = self._replay_cycle(result, traffic, configuration.tables, observer)
+            configuration = state.copy_configuration()
             if self.has_measurements:
                 self._add_measurement(result, cycle, replay, measurements)
+            if estimates:
+                if index % self.warm_length == 0:
+                    baselines = Baselines(context)
+                self._add_statistics(result, traffic, replay, estimates, baselines, observer)
+            elif self.has_baselines:
+                self._bound_central(result, traffic)
         return result
 
     def _replay_cycle(
         self,
         result: RangeResult,
         traffic: CycleTraffic,
-        configuration: Configuration,
+        first_tables: Sequence[PolicyTable],
         observer: _ChangeObserver,
     ) -> CycleReplay:
         """Add the cycle's traffic figures and churn to ``result``, and write its trace."""
-        environment, cycle, first_tables = (
-            self.environment,
-            traffic.cycle,
-            list(configuration.tables),
-        )
+        context, cycle = self.context, traffic.cycle
         if self.has_statistics and self.has_baselines:
-            observer.churn_meter = ChurnMeter(first_tables, traffic.compute_mean())
+            observer.churn_meter = ChurnMeter(first_tables, traffic.mean)
         if cycle in self.breakdown_cycles:
-            observer.settled_at_s = environment.settings.compute_settled_time(cycle)
-        min_sample_s = compute_propagation_time(environment) if self.has_measurements else math.inf
-        replay = replay_cycle(
-            environment, traffic, configuration, observer.take_changes, min_sample_s
-        )
+            observer.settled_at_s = context.settings.compute_settled_time(cycle)
+        min_sample_s = compute_propagation_time(context) if self.has_measurements else math.inf
+        replay = CycleReplay(context, traffic, observer.state, observer.take_changes, min_sample_s)
         self._add_replay(result, traffic, replay)
         if self.has_statistics:
-            meter = ChurnMeter(first_tables, traffic.compute_mean())
-            for site, table in enumerate(configuration.tables):
+            meter = ChurnMeter(first_tables, traffic.mean)
+            for site, table in enumerate(observer.state.copy_configuration().tables):
                 meter.set_table(site, table)
             total_churn = observer.churn_meter and observer.churn_meter.churn
             result.update_cycle(cycle, churn=meter.churn, total_churn=total_churn)
         if (changes := observer.traced_changes) is not None:
-            write_cycle_trace(
-                self.run_directory, environment, cycle, changes, self.traffic.has_classes
-            )
+            write_cycle_trace(self.run_directory, context, cycle, changes, self.traffic.has_classes)
         return replay
 
     def _get_traffic(self, cycle: int) -> CycleTraffic:
-        settings, traffic = self.environment.settings, self.traffic
+        settings, traffic = self.context.settings, self.traffic
         start_s = [
             settings.get_time(cycle, i * traffic.interval_s) for i in range(self.rows_per_cycle)
         ]
-        end_s = min(settings.get_cycle_start(cycle + 1), self.environment.end_s)
+        end_s = min(settings.get_cycle_start(cycle + 1), self.context.end_s)
         start_s = [time_s for time_s in start_s if time_s < end_s]
         rows = cycle * self.rows_per_cycle - self.first_row + np.arange(-1, len(start_s))
         previous, *demands = map(traffic.get_demands, rows.clip(0, traffic.row_count - 1))
         return CycleTraffic(cycle, [*start_s, end_s], demands, previous)
 
     def _add_replay(self, result: RangeResult, traffic: CycleTraffic, replay: CycleReplay) -> None:
-        cycle, network = traffic.cycle, self.environment.network
-        rate_gbps, rates = traffic.compute_mean().rate_gbps, replay.compute_mean_rates()
+        cycle, network = traffic.cycle, self.context.network
+        rate_gbps, rates = traffic.mean.rate_gbps, replay.compute_mean_rates()
         is_servable = np.isfinite(self.pair_latency_ms)
         pairs = np.flatnonzero(is_servable & (rate_gbps > 0))
         satisfaction = replay.pair_delivered_gbps[pairs] / rate_gbps[pairs]
         shortest_gbps_ms = float(replay.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
         result.pair_delivered_gbps += replay.pair_delivered_gbps
         result.pair_delay_gbps_ms += replay.pair_delay_gbps_ms
-        connected_gbps = traffic.compute_connected_mean(self.environment) * is_servable
-        result.slice_offered_gbps[cycle] = sum_by_index(
-            network.site_slice[self.traffic.source], connected_gbps, network.slice_count
-        )
-        result.slice_delivered_gbps[cycle] = sum_by_index(
-            network.site_slice[self.traffic.source], replay.pair_delivered_gbps, network.slice_count
-        )
+        result.slice_delivered_gbps[cycle] = self._sum_by_slice(replay.pair_delivered_gbps)
         result.peak_utilization = np.maximum(result.peak_utilization, replay.peaks.utilization)
-        for time_s in self.environment.list_link_failure_times(*traffic.period_s):
-            settled_at_s = max(self.environment.settings.compute_settled_time(cycle), time_s)
+        for time_s in self.context.list_link_failure_times(*traffic.period_s):
+            settled_at_s = max(self.context.settings.compute_settled_time(cycle), time_s)
             result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
         gaps = {
             site: merge_gaps(site_gaps, *traffic.period_s)
-            for site, site_gaps in self.environment.unknown_periods.items()
+            for site, site_gaps in self.context.unknown_periods.items()
         }
         site_gbps = sum_by_index(self.traffic.source, rate_gbps, network.topology.site_count)
         unknown_gigabits = sum(site_gbps[site] * sum_gaps(gaps[site]) for site in gaps)
@@ -240,6 +220,7 @@ class CycleRange:
             offered_gbps=float(rate_gbps.sum()),
             delivered_gbps=rates.delivered,
             max_utilization=max_utilization,
+            are_controllers_up=bool(self.context.find_controlled_slices(cycle).all()),
             max_share_excess=replay.peaks.share_excess,
             max_total_excess=replay.peaks.total_excess,
             rogue_damage_gbps=rates.rogue_damage,
@@ -259,29 +240,74 @@ class CycleRange:
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
         )
 
-    def _add_baselines(
-        self, result: RangeResult, cycle: int, rates: BaselineRates, replay: CycleReplay
-    ) -> None:
-        central_gbps = result.slice_central_gbps[cycle] = rates.compute_mean_central()
+    def _sum_by_slice(self, pair_gbps: FloatArray) -> FloatArray:
+        network = self.context.network
+        return sum_by_index(network.site_slice[self.traffic.source], pair_gbps, network.slice_count)
+
+    def _add_central(self, result: RangeResult, cycle: int, slice_gbps: FloatArray) -> None:
+        is_up = self.context.find_controlled_slices(cycle)
+        delivered_gbps = result.slice_delivered_gbps[cycle]
+        ratio = compute_ratio(delivered_gbps[is_up].sum(), slice_gbps[is_up].sum())
         result.update_cycle(
-            cycle, central_gbps=float(central_gbps.sum()), optimum_gbps=rates.compute_mean_optimum()
+            cycle,
+            central_gbps=float(slice_gbps.sum()),
+            healthy_slices_vs_central=ratio if is_up.any() else None,
         )
-        if cycle in self.timeline_cycles:
-            result.timelines[cycle] = LossTimeline.from_replay(replay, rates)
+
+    def _bound_central(self, result: RangeResult, traffic: CycleTraffic) -> None:
+        """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
+        context, cycle = self.context, traffic.cycle
+        connected_gbps = traffic.compute_connected_mean(context) * np.isfinite(self.pair_latency_ms)
+        self._add_central(result, cycle, self._sum_by_slice(connected_gbps))
+        if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
+            return  # The promise is judged only on complete cycles.
+        result.is_central_bounded[cycle] = result.cycles[cycle].is_throughput_proven
+        if not result.is_central_bounded[cycle]:
+            cycles = range(cycle, cycle + 1)
+            estimates = EstimateReader(self.run_directory, context, cycles, self.traffic)
+            baselines = Baselines(context, has_optimum=False)
+            rates = baselines.compute_rates(traffic, estimates.read_cycle(traffic).replans)
+            self._add_central(result, cycle, rates.compute_mean_central())
+
+    def _add_statistics(
+        self,
+        result: RangeResult,
+        traffic: CycleTraffic,
+        replay: CycleReplay,
+        reader: EstimateReader,
+        baselines: Baselines,
+        observer: _ChangeObserver,
+    ) -> None:
+        cycle, estimates, rates = traffic.cycle, reader.read_cycle(traffic), None
+        result.update_cycle(cycle, estimate_disagreement=estimates.disagreement)
+        if self.has_baselines:
+            rates = baselines.compute_rates(traffic, estimates.replans)
+            self._add_central(result, cycle, rates.compute_mean_central())
+            result.update_cycle(cycle, optimum_gbps=rates.compute_mean_optimum())
+            if cycle in self.timeline_cycles:
+                result.timelines[cycle] = LossTimeline.from_replay(replay, rates)
+            if cycle in self.breakdown_cycles:
+                analysis = self._prepare_analysis(traffic, estimates, observer)
+                replayed_gbps = replay.compute_mean_rates().delivered
+                summary = dataclasses.replace(result.cycles[cycle], delivered_gbps=replayed_gbps)
+                result.loss_gbps[cycle] = analysis.compute_breakdown(summary, rates)
+        if self.traffic.has_classes:
+            pairs = traffic.mean, np.isfinite(self.pair_latency_ms)
+            result.update_cycle(cycle, classes=measure_classes(*pairs, replay, rates))
 
     def _prepare_analysis(
         self, traffic: CycleTraffic, estimates: CycleEstimates, observer: _ChangeObserver
     ) -> LossAnalysis:
-        settled_at_s = self.environment.settings.compute_settled_time(traffic.cycle)
+        settled_at_s = self.context.settings.compute_settled_time(traffic.cycle)
         latest = estimates.settled
         estimated_at_s = max((each.time_s for each in latest.values()), default=-np.inf)
         observed_rows = [traffic.previous_row] * self.has_telemetry_lag + traffic.rows
         return LossAnalysis(
-            self.environment,
+            self.context,
             traffic.rows[traffic.find_row(settled_at_s)],
             observed_rows[traffic.find_row(estimated_at_s)],
             latest,
-            *observer.settled_configuration[:2],
+            observer.settled_configuration or observer.state.copy_configuration(),
             sorted(observer.planned_sites),
         )
 
@@ -293,7 +319,7 @@ class CycleRange:
         measurement = reader.measure_cycle(
             replay.boundary_s[0], replay.boundary_s[-1], sample_time_s
         )
-        capacity_gbps = self.environment.compute_conditions(sample_time_s).capacity_gbps
+        capacity_gbps = self.context.compute_conditions(sample_time_s).capacity_gbps
         difference_gbps = np.abs(measurement.sample_load_gbps - replay.sample_load_gbps)
         unmeasured_gbps = float(
             replay.pair_delivered_gbps @ ~measurement.is_measured[self.traffic.target]

@@ -11,7 +11,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.replay import CycleTraffic
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.events import DemandEstimated, LeadershipChanged
@@ -50,14 +50,14 @@ class EstimateReader:
     """Reads ``cycles`` in order, and holds only each controller's latest estimate."""
 
     def __init__(
-        self, directory: RunDirectory, environment: Environment, cycles: range, pairs: Pairs
+        self, directory: RunDirectory, context: RunContext, cycles: range, pairs: Pairs
     ) -> None:
-        self._settings = settings = environment.settings
+        self._settings = settings = context.settings
         streams = (
             _read_estimates(
                 directory, NodeId(Role.CONTROLLER, index, instance), settings, cycles, pairs
             )
-            for index in range(environment.network.slice_count)
+            for index in range(context.network.slice_count)
             for instance in range(MAX_CONTROLLERS_PER_SLICE)
         )
         self._estimates = iter(heapq.merge(*streams, key=attrgetter("cycle", "time_s")))

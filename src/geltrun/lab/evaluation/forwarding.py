@@ -40,18 +40,13 @@ class RoutedTraffic(Protocol):
 
 
 class PathFlows(NamedTuple):
-    slice_index: int  # in the arguments of forward_traffic
+    """A path carries its weight times the ``unit_gbps`` of its demand."""
+
     paths: PathSet
-    flow_gbps: FloatArray  # [path]
+    weight: IntArray | FloatArray  # [path]
+    unit_gbps: FloatArray  # [demand]
     classes: FlowClasses
     output: FloatArray  # [row, demand]
-
-    @classmethod
-    def from_paths(
-        cls, slice_index: int, paths: PathSet, flow_gbps: FloatArray, classes: FlowClasses
-    ) -> "PathFlows":
-        output = np.zeros((2 if classes is NO_FLOW_CLASSES else 3, paths.demand_count))
-        return cls(slice_index, paths, flow_gbps, classes, output)
 
     def forward_traffic(
         self,
@@ -65,11 +60,12 @@ class PathFlows(NamedTuple):
             self.paths.demand_offset,
             self.paths.path_offset,
             self.paths.arc,
-            self.flow_gbps,
+            self.weight,
+            self.unit_gbps,
             *self.classes,
-            pass_fraction[self.slice_index],
+            pass_fraction,
             latency_ms,
-            arriving_gbps[self.slice_index],
+            arriving_gbps,
             sign,
             self.output,
         )
@@ -80,7 +76,8 @@ def _forward_flows(
     demand_offset: IntArray,
     path_offset: IntArray,
     arc: IntArray,
-    flow_gbps: FloatArray,
+    weight: IntArray | FloatArray,
+    unit_gbps: FloatArray,
     traffic_class: IntArray,
     max_latency_ms: FloatArray,
     pass_fraction: FloatArray,
@@ -94,7 +91,7 @@ def _forward_flows(
         delivered_gbps = delay_gbps_ms = above_bound_gbps = 0.0
         queue = traffic_class[demand] if has_classes else 0
         for path in range(np.uint32(demand_offset[demand]), np.uint32(demand_offset[demand + 1])):
-            rate_gbps, path_latency_ms = flow_gbps[path], 0.0
+            rate_gbps, path_latency_ms = weight[path] * unit_gbps[demand], 0.0
             if rate_gbps > 0:
                 for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
                     index = np.uint32(arc[hop])
@@ -128,7 +125,8 @@ def compute_deliveries(
     if traffic_class is not NO_CLASSES:
         classes = FlowClasses(traffic_class, np.full(paths.demand_count, np.inf))
         class_count = CLASS_COUNT
-    flows = PathFlows.from_paths(0, paths, flow_gbps, classes)
+    output = np.zeros((ABOVE_BOUND + 1, paths.demand_count))
+    flows = PathFlows(paths, flow_gbps, np.ones(paths.demand_count), classes, output)
     settle_unpoliced_traffic(flows, capacity_gbps, class_count)
     return np.asarray(flows.output[DELIVERED])
 
@@ -136,15 +134,13 @@ def compute_deliveries(
 def settle_unpoliced_traffic(
     flows: RoutedTraffic, capacity_gbps: FloatArray, class_count: int
 ) -> FloatArray:
-    """Return ``arriving_gbps[1, class, arc]`` for ``flows`` of slice 0."""
-    pass_fraction, latency_ms = (
-        np.ones((1, class_count, len(capacity_gbps))),
-        np.zeros_like(capacity_gbps),
-    )
+    """Return ``arriving_gbps[class, arc]``."""
+    pass_fraction = np.ones((class_count, len(capacity_gbps)))
+    latency_ms = np.zeros_like(capacity_gbps)
     for sweep in range(MAX_SWEEP_COUNT):
         arriving_gbps = np.zeros_like(pass_fraction)
         flows.forward_traffic(pass_fraction, latency_ms, arriving_gbps)
-        passed_gbps = limit_by_priority(arriving_gbps[0], capacity_gbps)
+        passed_gbps = limit_by_priority(arriving_gbps, capacity_gbps)
         step = compute_pass_fraction(arriving_gbps, passed_gbps) - pass_fraction
         if np.vdot(np.abs(step), arriving_gbps) <= DROP_TOLERANCE * arriving_gbps.sum():
             break

@@ -10,7 +10,7 @@ from statistics import fmean
 import numpy as np
 
 from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S, PROPAGATION_CYCLES
-from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, Environment
+from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, RunContext
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.scenario import FaultKind
@@ -36,17 +36,17 @@ class CycleMeasurement:
 class MeasurementReader:
     """Reads ``cycles`` in order, and holds one router's readings of one cycle at a time."""
 
-    def __init__(self, directory: RunDirectory, environment: Environment, cycles: range) -> None:
-        self._environment = environment
-        self._outages = [fault for fault in environment.faults if fault.kind in ROUTER_FAULTS]
-        self._rogues = [f for f in environment.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
+    def __init__(self, directory: RunDirectory, context: RunContext, cycles: range) -> None:
+        self._context = context
+        self._outages = [fault for fault in context.faults if fault.kind in ROUTER_FAULTS]
+        self._rogues = [f for f in context.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
         self._readings = [
-            _read_cycles(directory, environment, site, cycles)
-            for site in range(environment.network.topology.site_count)
+            _read_cycles(directory, context, site, cycles)
+            for site in range(context.network.topology.site_count)
         ]
 
     def measure_cycle(self, start_s: float, end_s: float, sample_time_s: float) -> CycleMeasurement:
-        topology = self._environment.network.topology
+        topology = self._context.network.topology
         arrays = np.zeros(topology.arc_count), np.zeros(topology.arc_count)
         result = CycleMeasurement(
             start_s, end_s, sample_time_s, *arrays, np.zeros(topology.site_count, bool)
@@ -61,7 +61,7 @@ class MeasurementReader:
     ) -> None:
         """Times are on the router's own clock. Its last reading does not hold while it is down."""
         arcs, cycle_s = (
-            self._environment.network.topology.find_outgoing_arcs(site),
+            self._context.network.topology.find_outgoing_arcs(site),
             result.end_s - result.start_s,
         )
         time_s = np.maximum.accumulate([each.time_s for each in readings])
@@ -104,9 +104,9 @@ class MeasurementReader:
 
     def _find_rogue_slices(self, time_s: FloatArray) -> FloatArray:
         """Return 1 or 0 by [time, slice]. A replaced rogue plan's flows are still in transit."""
-        is_rogue = np.zeros((len(time_s), self._environment.network.slice_count))
+        is_rogue = np.zeros((len(time_s), self._context.network.slice_count))
         for fault in self._rogues:
-            end_s = fault.end_s + PROPAGATION_CYCLES * self._environment.settings.cycle_s
+            end_s = fault.end_s + PROPAGATION_CYCLES * self._context.settings.cycle_s
             is_rogue[(fault.start_s <= time_s) & (time_s < end_s), fault.target] = 1
         return is_rogue
 
@@ -114,26 +114,26 @@ class MeasurementReader:
         self, cycle: CycleMeasurement, time_s: FloatArray, rate_gbps: FloatArray
     ) -> float:
         """Return the mean of each propagation time's highest rate."""
-        environment, rates_gbps = self._environment, [0.0, *rate_gbps.tolist()]
-        window_count = int(environment.settings.cycle_s / compute_propagation_time(environment))
+        context, rates_gbps = self._context, [0.0, *rate_gbps.tolist()]
+        window_count = int(context.settings.cycle_s / compute_propagation_time(context))
         boundary_s = np.linspace(cycle.start_s, cycle.end_s, window_count + 1)
         indexes = np.searchsorted(time_s, boundary_s, "right").tolist()
         return fmean(max(rates_gbps[i : j + 1]) for i, j in itertools.pairwise(indexes))
 
 
-def compute_propagation_time(environment: Environment) -> float:
+def compute_propagation_time(context: RunContext) -> float:
     """Return the longest time that a change takes to cross the emulated links."""
-    max_time_s = MAX_STEP_INTERVAL_S * environment.network.max_segment_depth
-    return min(PROPAGATION_CYCLES * environment.settings.cycle_s, max_time_s)
+    max_time_s = MAX_STEP_INTERVAL_S * context.network.max_segment_depth
+    return min(PROPAGATION_CYCLES * context.settings.cycle_s, max_time_s)
 
 
 def _read_cycles(
-    directory: RunDirectory, environment: Environment, site: int, cycles: range
+    directory: RunDirectory, context: RunContext, site: int, cycles: range
 ) -> Iterator[list[LinkLoadChanged]]:
     """Yield the readings of each cycle, after those that were in force in the second before it."""
-    get_start = environment.settings.get_cycle_start
+    get_start = context.settings.get_cycle_start
     since_s = get_start(cycles.start) - FIRST_SECOND_S
-    readings = environment.read_router_events(directory, site, LinkLoadChanged, since_s)
+    readings = context.read_router_events(directory, site, LinkLoadChanged, since_s)
     selected, reading = [], next(readings, None)
     for cycle in cycles:
         while reading and reading.time_s < get_start(cycle + 1):

@@ -16,7 +16,7 @@ from scipy.sparse import csr_array
 from scipy.sparse.csgraph import dijkstra
 
 from geltrun.lab.evaluation.baselines import GAP_TOLERANCE, BaselineRates
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.replay import CycleReplay
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.scenario import FaultKind
@@ -87,11 +87,11 @@ class LossTimeline:
         return np.diff(np.append(self.start_s, math.inf).clip(start_s, end_s))
 
 
-def list_network_changes(environment: Environment, end_s: float) -> dict[float, list[str]]:
+def list_network_changes(context: RunContext, end_s: float) -> dict[float, list[str]]:
     """Return what changed at the time of each event of a run that ends at ``end_s``."""
     events: dict[float, list[str]] = defaultdict(list)
-    settings, event_at_s = environment.settings, -math.inf
-    for time_s, description in sorted(_describe_changes(environment), key=lambda item: item[0]):
+    settings, event_at_s = context.settings, -math.inf
+    for time_s, description in sorted(_describe_changes(context), key=lambda item: item[0]):
         if settings.epoch_s <= time_s < end_s:
             if time_s > event_at_s + SIMULTANEOUS_CYCLE_FRACTION * settings.cycle_s:
                 event_at_s = time_s
@@ -99,28 +99,28 @@ def list_network_changes(environment: Environment, end_s: float) -> dict[float, 
     return events
 
 
-def list_timeline_cycles(environment: Environment, end_s: float) -> set[int]:
+def list_timeline_cycles(context: RunContext, end_s: float) -> set[int]:
     """Return the cycles whose ``LossTimeline`` the events need."""
-    cycles = map(environment.settings.get_cycle, list_network_changes(environment, end_s))
+    cycles = map(context.settings.get_cycle, list_network_changes(context, end_s))
     return {cycle + step for cycle in cycles for step in (-1, 0, 1)}
 
 
 def measure_events(
-    environment: Environment, end_s: float, timelines: Mapping[int, LossTimeline]
+    context: RunContext, end_s: float, timelines: Mapping[int, LossTimeline]
 ) -> list[NetworkEvent]:
     if not timelines:
         return []
     timeline = LossTimeline.from_parts(list(timelines.values()))
-    changes = list_network_changes(environment, end_s)
+    changes = list_network_changes(context, end_s)
     return [
-        _measure_event(environment, timeline, changes[time_s], time_s, next_time_s)
+        _measure_event(context, timeline, changes[time_s], time_s, next_time_s)
         for time_s, next_time_s in itertools.pairwise([*changes, end_s])
     ]
 
 
-def _describe_changes(environment: Environment) -> Iterator[tuple[float, str]]:
-    topology = environment.network.topology
-    for fault in environment.faults:
+def _describe_changes(context: RunContext) -> Iterator[tuple[float, str]]:
+    topology = context.network.topology
+    for fault in context.faults:
         verbs = "fail", "heal"
         if fault.origin == "migration":
             continue
@@ -134,7 +134,7 @@ def _describe_changes(environment: Environment) -> Iterator[tuple[float, str]]:
             verbs, target = ("start", "end"), f"{fault.kind} {fault.target}"
         yield fault.start_s, f"{verbs[0]} {target}"
         yield fault.end_s, f"{verbs[1]} {target}"
-    for old, new in zip(environment.drains, environment.drains[1:], strict=False):
+    for old, new in zip(context.drains, context.drains[1:], strict=False):
         for verb, first, second in ("drain", new, old), ("undrain", old, new):
             for link in sorted(first.links - second.links):
                 yield new.since_s, f"{verb} link {topology.get_link_name(link)}"
@@ -143,13 +143,13 @@ def _describe_changes(environment: Environment) -> Iterator[tuple[float, str]]:
 
 
 def _measure_event(
-    environment: Environment,
+    context: RunContext,
     timeline: LossTimeline,
     changes: list[str],
     time_s: float,
     next_time_s: float,
 ) -> NetworkEvent:
-    settings, loss_gbps = environment.settings, timeline.loss_gbps
+    settings, loss_gbps = context.settings, timeline.loss_gbps
     end_s = min(next_time_s, time_s + settings.cycle_s)
     level_s = LEVEL_CYCLE_FRACTION * settings.cycle_s
     duration_s = timeline.compute_overlap(time_s, end_s)
@@ -178,7 +178,7 @@ def _measure_event(
         peak_avoidable_gbps=peak_gbps,
         repair_s=measure_duration(avoidable_gbps > stopped_gbps),
         settled_s=measure_duration(deviation_gbps > SETTLED_FRACTION * settled_gbps),
-        floor=_compute_floor(environment, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
+        floor=_compute_floor(context, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
         near_optimum_s=measure_duration(loss_gbps > NEAR_OPTIMUM_FRACTION * optimum_gbps),
     )
 
@@ -195,11 +195,11 @@ def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float) ->
 
 
 def _compute_floor(
-    environment: Environment, time_s: float, site_drop_gbps: FloatArray, peak_gbps: float
+    context: RunContext, time_s: float, site_drop_gbps: FloatArray, peak_gbps: float
 ) -> Floor:
-    network, topology = environment.network, environment.network.topology
+    network, topology = context.network, context.network.topology
     before, after = (
-        environment.compute_usable_conditions(each)
+        context.compute_usable_conditions(each)
         for each in (math.nextafter(time_s, -math.inf), time_s)
     )
     is_live = after.capacity_gbps > 0

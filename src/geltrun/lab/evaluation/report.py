@@ -20,8 +20,8 @@ import psutil
 from tqdm import tqdm
 
 from geltrun.lab.evaluation.changes import find_positions
-from geltrun.lab.evaluation.checks import Checks, bound_central, list_cycles
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.checks import Checks
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.cycle_range import CycleRange, RangeResult
 from geltrun.lab.evaluation.network_events import list_timeline_cycles, measure_events
 from geltrun.lab.evaluation.schema import Report
@@ -72,7 +72,8 @@ class EvaluationOptions:
     breakdown_cycle_count: int = 12  # evenly spaced cycles whose loss is attributed to causes
     reference: RunDirectory | None = None  # default: the run's own, if it has one
     worker_count: int | None = None  # default: as many as the cores and the free memory allow
-    has_statistics: bool = True  # churn and disagreement, which no promise depends on
+    # The figures that no verdict needs, such as the central baseline of a cycle that loses under 5%
+    has_statistics: bool = True
 
 
 DEFAULT_OPTIONS = EvaluationOptions()
@@ -108,9 +109,9 @@ def _build_report(
         raise InputError("the run was stopped before the end of cycle 0")
     result = evaluation.evaluate_cycles(run_directory, history, range(cycle_count), write_trace)
     references = evaluation.read_references(run_directory, history, result)
-    cycles = list_cycles(history, result)
+    cycles = list(result.cycles.values())
     if later := history.later_cycles:
-        cycles += list_cycles(history, evaluation.evaluate_cycles(run_directory, history, later))
+        cycles += evaluation.evaluate_cycles(run_directory, history, later).cycles.values()
     mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
     end_s = history.manifest.settings.get_cycle_start(cycle_count)
     return RunSummary(
@@ -118,7 +119,7 @@ def _build_report(
         history,
         Checks.from_cycles(history, references, cycles),
         result,
-        measure_events(evaluation.build_environment(history), end_s, result.timelines),
+        measure_events(evaluation.build_context(history), end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
         pair_latency_ms=evaluation.pair_latency_ms,
     ).build_report()
@@ -138,34 +139,18 @@ def check_period(
         ]
         result = evaluation.evaluate_cycles(run_directory, history, cycles)
         references = evaluation.read_references(run_directory, history, result)
-        return Checks.from_cycles(history, references, list_cycles(history, result))
-
-
-def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks:
-    """Return the verdicts of the report. Only cycles that lose over 5% need a central baseline."""
-    options = dataclasses.replace(options, breakdown_cycle_count=0, has_statistics=False)
-    with _open_evaluation(run_directory, options) as evaluation:
-        pair_cycles = (
-            len(evaluation.scenario.traffic.source) * run_directory.read_manifest().cycle_count
-        )
-        replay = dataclasses.replace(
-            evaluation,
-            options=dataclasses.replace(options, has_baselines=False),
-            worker_count=min(evaluation.worker_count, pair_cycles // WORKER_START_PAIR_CYCLES or 1),
-        )
-        history = replay.read_history(run_directory)
-        result = replay.evaluate_cycles(run_directory, history, history.logged_cycles)
-        references = replay.read_references(run_directory, history, result)
-        if solved_cycles := bound_central(history, result):
-            solved = evaluation.evaluate_cycles(run_directory, history, solved_cycles)
-            result.cycles |= solved.cycles
-            result.slice_central_gbps |= solved.slice_central_gbps
-        checks = Checks.from_cycles(history, references, list_cycles(history, result))
-    if len(solved_cycles) < history.complete_cycle_count:
+        checks = Checks.from_cycles(history, references, list(result.cycles.values()))
+    if any(result.is_central_bounded.values()):
         verdict = checks.promises["throughput"]
         detail = f"{verdict.detail}; ratios above {MIN_THROUGHPUT_VS_CENTRAL:.0%} are lower bounds"
         checks.promises["throughput"] = dataclasses.replace(verdict, detail=detail)
     return checks
+
+
+def check_run(run_directory: RunDirectory, options: EvaluationOptions) -> Checks:
+    """Return the verdicts of the report."""
+    options = dataclasses.replace(options, breakdown_cycle_count=0, has_statistics=False)
+    return check_period(run_directory, options, -math.inf, math.inf)
 
 
 def choose_worker_count(pair_count: int, cycle_count: int) -> int:
@@ -195,6 +180,8 @@ def _open_evaluation(
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
     pair_count = len(scenario.traffic.source)
     worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
+    if not options.has_statistics:
+        worker_count = min(worker_count, pair_count * cycle_count // WORKER_START_PAIR_CYCLES or 1)
     if options.reference is None and directory.reference.manifest_path.exists():
         options = dataclasses.replace(options, reference=directory.reference)
     with tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory:
@@ -274,10 +261,10 @@ class _Evaluation:
             raise InputError(f"{directory.root} is not a reference run: it has a controller fault")
         return reference
 
-    def build_environment(self, history: History) -> Environment:
+    def build_context(self, history: History) -> RunContext:
         arc_count = history.network.topology.arc_count
         shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
-        return Environment.from_history(history, np.max(shares, axis=0))
+        return RunContext.from_history(history, np.max(shares, axis=0))
 
     def evaluate_cycles(
         self,
@@ -289,7 +276,7 @@ class _Evaluation:
         if not selected_cycles:
             raise InputError(f"the logs in {directory.log_directory} cover no cycle to evaluate")
         traffic, cycle_count = self.scenario.traffic, len(selected_cycles)
-        environment = self.build_environment(history)
+        context = self.build_context(history)
         if has_trace:
             directory.trace_directory.mkdir(exist_ok=True)
         sample_count = min(self.options.breakdown_cycle_count, cycle_count)
@@ -302,14 +289,14 @@ class _Evaluation:
         length = math.ceil(cycle_count / (self.worker_count * warm_length)) * warm_length
         ranges = _split_into_ranges(selected_cycles, length)
         positions = [list(find_positions(history, site, ranges)) for site in history.states]
-        timeline_cycles = list_timeline_cycles(environment, history.end_s)
+        timeline_cycles = list_timeline_cycles(context, history.end_s)
         jobs = []
         for index, cycles in enumerate(ranges):
             first_row = min(max(cycles.start * row_count - 1, 0), traffic.row_count - 1)
             rate_gbps = traffic.rate_gbps[first_row : cycles.stop * row_count]
             cycle_range = CycleRange(
                 directory,
-                environment,
+                context,
                 cycles,
                 dataclasses.replace(traffic, rate_gbps=rate_gbps),
                 first_row,

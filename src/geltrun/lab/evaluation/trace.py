@@ -5,8 +5,8 @@ from typing import Any
 
 import numpy as np
 
-from geltrun.lab.evaluation.changes import Change, ShareChange, TableChange
-from geltrun.lab.evaluation.conditions import Environment
+from geltrun.lab.evaluation.changes import Change, PolicerChange, TableChange
+from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.model.arrays import FloatArray, build_offsets
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.paths import PathSet
@@ -33,19 +33,19 @@ def concatenate_tables(tables: Sequence[PolicyTable]) -> PolicyTable:
 
 def write_cycle_trace(
     directory: RunDirectory,
-    environment: Environment,
+    context: RunContext,
     cycle: int,
     changes: Sequence[Change],
     has_classes: bool,
 ) -> None:
     def compute_offsets(selected: Sequence[Change]) -> FloatArray:
-        offset_s = [environment.settings.get_offset(cycle, change.time_s) for change in selected]
+        offset_s = [context.settings.get_offset(cycle, change.time_s) for change in selected]
         return np.array(offset_s, np.float64).clip(0)
 
-    topology = environment.network.topology
+    topology = context.network.topology
     tables = [change for change in changes if isinstance(change, TableChange)]
-    shares = [ShareChange(0.0, np.zeros(0, np.int32), *[environment.share[:, :0]] * 2)]
-    shares += [change for change in changes if isinstance(change, ShareChange)]
+    shares = [PolicerChange(0.0, np.zeros(0, np.int32), *[context.share[:, :0]] * 2)]
+    shares += [change for change in changes if isinstance(change, PolicerChange)]
     share_arc = np.concatenate([change.arcs for change in shares])
     policy_count = np.array([len(change.policies.endpoint) for change in tables], np.int32)
     np.savez_compressed(

@@ -88,6 +88,12 @@ class CycleSummary:
         margin = abs(self.promised_ratio - MIN_THROUGHPUT_VS_CENTRAL)
         return margin * self.central_gbps < self.unknown_gbps
 
+    @property
+    def is_throughput_proven(self) -> bool:
+        ratios = self.throughput_vs_central, self.healthy_slices_vs_central
+        is_met = all(ratio is None or ratio >= MIN_THROUGHPUT_VS_CENTRAL for ratio in ratios)
+        return is_met and not self.is_throughput_unknown
+
 
 def compute_ratio(value: float, reference: float) -> float:
     """Return 1 for a ``reference`` of 0: without traffic, none is lost."""
