@@ -2,6 +2,7 @@ import asyncio
 import dataclasses
 import threading
 import time
+from dataclasses import replace
 
 import grpc
 import numpy as np
@@ -14,6 +15,7 @@ from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, LinkAdvertisement, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.model.settings import ShareMode
 from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -212,6 +214,21 @@ async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_
             channel = await cluster.connect("controller-0", f"router-{site}", (interceptor,))
             await RouterClient(channel).send_request(Fence("square", 0, site, 0), TIMEOUT_S)
     assert merged_sites == [1]
+
+
+@run_in_event_loop
+async def test_share_messages_carry_the_causal_context_to_other_slices(tmp_path, monkeypatch):
+    def record_vector_clock(forwarder, generation):
+        if forwarder._config.site == 3 and generation[0]:
+            has_arrived.set()
+        merge_vector_clock(forwarder, generation)
+
+    has_arrived, merge_vector_clock = asyncio.Event(), Forwarder.merge_vector_clock
+    monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
+    cluster = LoopbackCluster(tmp_path, ROUTERS)  # Without traffic there are no flow updates.
+    cluster.settings = replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
+    async with cluster:
+        await has_arrived.wait()
 
 
 @run_in_event_loop

@@ -1,8 +1,11 @@
 import asyncio
 
+import numpy as np
 import pytest
 
+from geltrun.model.flows import SiteConditions
 from geltrun.model.limits import MAX_MESSAGE_BYTES
+from geltrun.protocols.rpc.forwarding_messages import encode_conditions
 from geltrun.protocols.rpc.unix_streams import FRAME_LENGTH, get_socket_path
 from tests.router.loopback_cluster import OFFERED_GBPS, LoopbackCluster, run_in_event_loop
 
@@ -23,6 +26,24 @@ async def test_flows_are_withdrawn_and_return_with_a_transit_router(tmp_path):
         await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == 0)
         cluster.start_node("router-1")
         await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
+
+
+@run_in_event_loop
+async def test_frames_may_arrive_in_any_pieces(tmp_path):
+    messages = [
+        encode_conditions(SiteConditions(rate_gbps, np.full(4, rate_gbps), ())).SerializeToString()
+        for rate_gbps in (6.0, 7.0)
+    ]
+    content = encode_frames(b"StreamConditions", b"replayer-0", *messages)
+    async with LoopbackCluster(tmp_path, NAMES[1:], has_unix_streams=True) as cluster:
+        await cluster.install_plan()
+        path = get_socket_path(cluster.get_address("router-0"))
+        _, writer = await asyncio.open_unix_connection(path)
+        for start in range(0, len(content), 3):
+            writer.write(content[start : start + 3])
+            await asyncio.sleep(0.001)
+        await cluster.wait_for_state("router-0", lambda state: state.offered_gbps[3] == 7)
+        writer.close()
 
 
 @pytest.mark.parametrize(

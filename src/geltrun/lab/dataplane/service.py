@@ -72,13 +72,11 @@ class _EmulatedShareTransport(ShareTransport):
         self._data_plane = data_plane
 
     def send_message(self, receiver: int, message: ShareMessage) -> None:
-        if FaultKind.SHARE_OUTAGE not in self._data_plane.conditions.share_faults:
-            super().send_message(receiver, message)
+        faults = self._data_plane.conditions.share_faults
+        if passed := apply_share_faults(message, message.sender, faults, self._get_network()):
+            super().send_message(receiver, passed)
 
     def _encode_envelope(self, message: ShareMessage) -> bytes:
-        if FaultKind.SHARE_ROGUE in self._data_plane.conditions.share_faults:
-            site, network = message.sender, self._get_network()
-            message = apply_share_faults(message, site, [FaultKind.SHARE_ROGUE], network) or message
         envelope = forwarding_pb2.EmulatedShareEnvelope(message=encode_value(message))
         if not isinstance(message, SliceClaims):  # Those move no capacity.
             envelope.vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
