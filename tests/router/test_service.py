@@ -2,7 +2,6 @@ import asyncio
 import dataclasses
 import threading
 import time
-from dataclasses import replace
 
 import grpc
 import numpy as np
@@ -15,7 +14,6 @@ from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, LinkAdvertisement, Refusal
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
-from geltrun.model.settings import ShareMode
 from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -225,8 +223,8 @@ async def test_share_messages_carry_the_causal_context_to_other_slices(tmp_path,
 
     has_arrived, merge_vector_clock = asyncio.Event(), Forwarder.merge_vector_clock
     monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
-    cluster = LoopbackCluster(tmp_path, ROUTERS)  # Without traffic there are no flow updates.
-    cluster.settings = replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
+    cluster = LoopbackCluster(tmp_path, ALL_SERVERS[:4])  # no traffic, and so no flow updates
+    cluster.settings = dataclasses.replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
     async with cluster:
         await has_arrived.wait()
 

@@ -16,7 +16,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMessage
 from geltrun.node.context import Call, NodeContext
-from geltrun.protocols.rpc.generated import shares_pb2, shares_pb2_grpc
+from geltrun.protocols.rpc.generated import shares_pb2
 from geltrun.protocols.rpc.share_messages import decode_share_message
 from geltrun.protocols.rpc.streams import REOPEN_DELAY_S, SENDER_METADATA_KEY, StreamReceiver
 from geltrun.protocols.rpc.unix_streams import run_unix_stream
@@ -24,7 +24,7 @@ from geltrun.protocols.rpc.unix_streams import run_unix_stream
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
 ENVELOPES_PER_CREDIT = 3
-_METHOD_PATH = "/geltrun.v1.Shares/StreamLoans"
+_SERVICE_NAME = "geltrun.v1.Shares"
 
 logger = logging.getLogger(__name__)
 
@@ -51,7 +51,13 @@ class ShareTransport:
         )
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
-        shares_pb2_grpc.add_SharesServicer_to_server(self, server)
+        handler = grpc.stream_stream_rpc_method_handler(
+            self.StreamLoans,
+            self.envelope_type.FromString,
+            shares_pb2.ShareCredit.SerializeToString,
+        )
+        service = grpc.method_handlers_generic_handler(_SERVICE_NAME, {"StreamLoans": handler})
+        server.add_generic_rpc_handlers([service])
 
     def send_message(self, receiver: int, message: ShareMessage) -> None:
         if receiver not in self._mailboxes:
@@ -89,7 +95,7 @@ class ShareTransport:
     async def _run_stream(self, channel: grpc.aio.Channel, mailbox: "_Mailbox") -> None:
         metadata = ((SENDER_METADATA_KEY, str(self._context.node)),)
         start_call: grpc.aio.StreamStreamMultiCallable[bytes, bytes]
-        start_call = channel.stream_stream(_METHOD_PATH)
+        start_call = channel.stream_stream(f"/{_SERVICE_NAME}/StreamLoans")
         call = start_call(metadata=metadata, wait_for_ready=True)
         try:
             for sent_count in itertools.count():
