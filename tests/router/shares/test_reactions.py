@@ -73,6 +73,8 @@ class Ring(Environment):
         self.cluster.start_nodes()
 
     def draw_share_delays(self, receiver, message):
+        content, network = encode_value(message), provision_ring().network
+        decode_share_message(content, network, message.sender, receiver)  # as a process would
         self.messages[type(message)] = receiver, message
         return () if self.is_lost(receiver, message) else (0.0,)
 
@@ -263,6 +265,14 @@ def test_a_heal_causes_at_most_two_replans():
     ring.run_until(149.9)
     assert 1 <= ring.count_replans(since_s=142) <= 2
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
+
+
+def test_the_rounds_after_a_failure_pass_the_checks_of_their_receivers():
+    ring = start_loan()
+    ring.cluster.link_layer.set_link_failure(4, True)
+    ring.run_until(LOAN_AT_S + 0.2)
+    _, claims = ring.messages[SliceClaims]
+    assert max(claims.publication_rounds) > claims.round_index + 100
 
 
 def test_every_message_survives_the_wire_and_a_damaged_one_is_refused():

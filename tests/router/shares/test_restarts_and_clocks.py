@@ -5,8 +5,10 @@ import pytest
 
 from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
+from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.agent import GRANT_TIMEOUT_S
 from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from tests.router.shares.test_reactions import (
@@ -60,6 +62,19 @@ def test_a_clock_step_changes_no_share_while_another_router_is_unreachable(step_
         for site in range(6):
             assert (ring.get_granted_share(site) == reference.get_granted_share(site)).all()
     assert not any(isinstance(event, ClockStepped) for _, event in ring.events)
+
+
+def test_an_owner_replaces_a_recall_whose_shares_are_already_its_target():
+    def receive_acknowledgments(issued_at_s, now_s):
+        time_s = np.array([now_s, issued_at_s, now_s + 40]).repeat(2).reshape(3, 2, 1)
+        records = owner._acknowledgment_checksum.build_records(time_s, np.zeros((2, 1), "<u2"))
+        owner.receive_update(RelayUpdate(0, now_s, records, records, None), now_s)
+
+    owner = ShareOwner(CONFIGS[0], TIMING, 0.0, is_first_start=False)
+    receive_acknowledgments(-1.0, 1.0)
+    owner.issue_grant(VIEW, frozenset(), -np.inf, 1.0)
+    receive_acknowledgments(1.0, 2.0)
+    assert owner.issue_at_s == 2.0
 
 
 def test_a_recall_reserves_a_provisioned_share_that_a_migration_has_raised():

@@ -18,7 +18,7 @@ from geltrun.model.shares import (
     SliceClaims,
 )
 
-MAX_PENDING_ROUNDS = 100
+MAX_PENDING_ROUNDS = 200
 
 Shape = tuple[int | None, ...]  # None for any length
 

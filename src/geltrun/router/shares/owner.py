@@ -83,6 +83,7 @@ class ShareOwner:
         self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s, isolated_at_s)
         grant, revoked_s = reservations.grant, revoked_until_s - timing.clock_margin_s
         self._is_settled = bool(is_lending.all()) and np.array_equal(grant.share, self._target)
+        self._is_settled &= grant.loan_end_s > -math.inf
         return previous.loan_end_s <= revoked_s < grant.loan_end_s or not np.array_equal(
             quantize_shares(grant.share), quantize_shares(previous.share)
         )

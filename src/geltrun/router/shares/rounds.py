@@ -28,7 +28,8 @@ PUBLICATION_PERIOD = 3
 PRICE_PERIOD = 6  # the rounds between two exchanges of prices
 # The least rounds before each publication. The first one after a failure stops most of the loss.
 TRAFFIC_ROUNDS = (21,)
-LINK_STATE_ROUNDS = (3, 12, 27, 58, 118)
+HEAL_ROUNDS = (27, 58, 118)
+FAILURE_ROUNDS = (3, 12, *HEAL_ROUNDS)
 # Rounds end early at this residual. If they end above it, the next readings continue them.
 MAX_RESIDUAL = 0.004
 MAX_REPAIR_RESIDUAL = 0.0015
@@ -125,7 +126,8 @@ class PricingRounds:
     def advance(self, participants: Participants, now_s: float) -> SliceClaims | None:
         """Finish the round if the participants' bids are in. Return any bid to send."""
         if self._participants and participants != self._participants:
-            self._schedule_publications(LINK_STATE_ROUNDS)
+            is_lost = participants.view.capacity_gbps < self._participants.view.capacity_gbps
+            self._schedule_publications(FAILURE_ROUNDS if is_lost.any() else HEAL_ROUNDS)
             self._repair_until_s = now_s + REPAIR_INTERVAL_COUNT * self._timing.renewal_interval_s
         self._participants, self._has_input = participants, False
         if self._round.timeout_at_s < math.inf:
