@@ -12,6 +12,7 @@ from importlib.resources import files
 from typing import Any
 
 from numba.core.caching import FunctionCache, IndexDataCacheFile
+from numba.core.runtime import rtsys
 
 logger = logging.getLogger(__name__)
 
@@ -47,9 +48,16 @@ class _CheckedCacheFile(IndexDataCacheFile):  # type: ignore[misc]  # numba has 
             return {}
 
 
+class _KernelCache(FunctionCache):  # type: ignore[misc]  # numba has no type information
+    def load_overload(self, signature: object, target_context: object) -> object:
+        """Skip numba's import of its whole compiler: machine code needs only the runtime."""
+        rtsys.initialize(target_context)
+        return self._load_overload(signature, target_context)
+
+
 def enable_cache(dispatcher: Any) -> Any:
     """Do what ``cache=True`` does, and return ``dispatcher``."""
-    function_cache = FunctionCache(dispatcher.py_func)
+    function_cache = _KernelCache(dispatcher.py_func)
     packages = "geltrun.solver", dispatcher.py_func.__module__.rpartition(".")[0]
     digests = [_hash_sources(package) for package in packages if package]
     function_cache._cache_file = _CheckedCacheFile(

@@ -51,7 +51,9 @@ def _label_sites(
     distance, label, frontier_distance = np.empty(shape), np.empty(shape, np.int64), np.empty(shape)
     frontier, is_reached = np.empty(site_count, np.uint32), np.empty(site_count, np.uint32)
     for site in range(site_count):
-        distance[site], label[site], is_reached[site] = np.inf, 0, False
+        is_reached[site] = False
+        for root in range(ROOT_COUNT):
+            distance[site, root], label[site, root] = np.inf, 0
     for root in range(len(roots)):
         distance[roots[root], root], is_reached[roots[root]] = 0.0, True
     history: IntArray = np.empty(0, np.int64)
