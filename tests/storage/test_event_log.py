@@ -20,7 +20,7 @@ from geltrun.model.events import (
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import ForwardingKind, PolicyTable
 from geltrun.storage import event_log
-from geltrun.storage.event_log import EventLogWriter, read_events
+from geltrun.storage.event_log import EventLogWriter, RefitSummary, read_events
 from geltrun.storage.log_segments import RETAINED_SEGMENT_COUNT, Retention
 
 
@@ -140,6 +140,19 @@ def test_refits_are_read_whole_and_share_their_paths(path):
     recent = list(read_events(path, [ForwardingChanged], 230))
     assert encode_value(recent[-21:]) == encode_value(events[229:])
     assert len(recent) < 60
+
+
+def test_a_refit_can_be_read_without_its_arrays(path):
+    events = build_refits(3)
+    closed = replace(events[2].policies, rate_limit_gbps=np.zeros(20))
+    append_events(path, [*events, ForwardingChanged(3.0, ForwardingKind.BRIDGE, 2**62, closed)])
+    whole, *summaries = read_events(path, has_refit_arrays=False)
+    assert np.array_equal(whole.policies.weight, events[0].policies.weight)
+    assert summaries == [
+        RefitSummary(1.0, ForwardingKind.REPAIR, 1, True),
+        RefitSummary(2.0, ForwardingKind.REPAIR, 1, True),
+        RefitSummary(3.0, ForwardingKind.BRIDGE, 2**62, False),
+    ]
 
 
 def test_a_refit_is_never_applied_to_other_paths(path):

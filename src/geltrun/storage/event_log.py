@@ -5,7 +5,8 @@ frame is compressed against the previous event of the same type. Every ``KEYFRAM
 event of a type is not, so a reader can skip event types and old records without decompressing them.
 
 Most ``ForwardingChanged`` events change only weights and rate limits. Such an event is stored as a
-``_Refit`` of the last whole one. A reader yields it whole, sharing that one's paths.
+``_Refit`` of the last whole one. A reader yields it whole, sharing that one's paths. A skippable
+zstd frame follows its frame, with a summary for the readers that need no arrays.
 
 A writer never reads or truncates the file. A reader skips damaged bytes up to the next valid
 record and reports them as a ``LogGap``; an incomplete last record is not reported, because it may
@@ -23,7 +24,7 @@ import threading
 import time
 import zlib
 from collections import defaultdict
-from collections.abc import Collection, Generator, Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from operator import attrgetter
 from pathlib import Path
 
@@ -67,6 +68,9 @@ MAGIC = SIGNATURE + bytes(
 PREFIX = struct.Struct("<4sI")  # MAGIC, checksum
 HEADER = struct.Struct("<IdBII")  # type ID, time_s, compression, base checksum, frame length
 _RECORD_START = struct.Struct("<3sxIIdBII")  # PREFIX without the version, and HEADER
+_SUMMARY = struct.Struct("<qB?")  # of a refit: version, index of the kind, admits traffic
+_SUMMARY_START = struct.pack("<II", 0x184D2A50, _SUMMARY.size)  # RFC 8878, section 3.1.2
+_KINDS = tuple(ForwardingKind)
 KEYFRAME_INTERVAL = 64
 HEARTBEAT_INTERVAL_S = 5.0
 # In compressed cycles. Each heartbeat costs an fsync and three wake-ups.
@@ -80,6 +84,14 @@ MAX_BUFFERED_BYTES = 4 << 20  # held in memory while the disk refuses writes
 logger = logging.getLogger(__name__)
 
 
+class RefitSummary(Event, frozen=True):
+    """A ``ForwardingChanged`` event that keeps the paths of the one before, without its arrays."""
+
+    kind: ForwardingKind
+    version: int
+    admits_traffic: bool
+
+
 class _Refit(msgspec.Struct, frozen=True):
     time_s: float
     kind: ForwardingKind
@@ -91,6 +103,10 @@ class _Refit(msgspec.Struct, frozen=True):
         arrays = policies.endpoint, self.rate_limit_gbps, policies.paths, self.weight
         policies = PolicyTable(*arrays, policies.traffic_class)
         return ForwardingChanged(self.time_s, self.kind, self.version, policies)
+
+    def pack_summary(self) -> bytes:
+        fields = self.version, _KINDS.index(self.kind), self.rate_limit_gbps.any()
+        return _SUMMARY_START + _SUMMARY.pack(*fields)
 
 
 class _Base(msgspec.Struct, frozen=True, gc=False):
@@ -223,6 +239,8 @@ class EventLogWriter:
         elif is_dense and abs(len(content) - len(base.content)) <= _MAX_LENGTH_CHANGE:
             compression = Compression.DIFFERENCE
         frame = compress_frame(content, compression, base.content) if has_content else b""
+        if isinstance(event, _Refit):
+            frame += event.pack_summary()
         type_id = _compute_type_id(type(event))
         body = HEADER.pack(type_id, event.time_s, compression, base.checksum, len(frame)) + frame
         checksum = zlib.crc32(body)
@@ -262,45 +280,39 @@ def _have_equal_paths(first: PolicyTable, second: PolicyTable) -> bool:
 
 
 def read_events(
-    path: Path, event_types: Collection[type[Event]] | None = None, since_s: float = -math.inf
+    path: Path,
+    event_types: Collection[type[Event]] | None = None,
+    since_s: float = -math.inf,
+    has_refit_arrays: bool = True,
 ) -> Iterator[Event]:
     """Yield the events of ``event_types`` (default: all), and each ``LogGap``, in written order.
 
-    Events before ``since_s`` may be omitted, except the last of each type. A node that never
-    started has no file, and so no events.
+    Events before ``since_s`` may be omitted, except the last of each type. Without
+    ``has_refit_arrays``, a ``RefitSummary`` may replace a ``ForwardingChanged``.
     """
     types = {
         _compute_type_id(event_type): event_type
-        for event_type in _list_subclasses(Event)
-        if event_types is None or event_type in event_types or event_type is LogGap
-    }
+        for event_type in (_list_subclasses(Event) if event_types is None else event_types)
+    } | {_GAP_ID: LogGap}
+    type_ids = {*types, _REFIT_ID} if _TABLE_ID in types else set(types)
     last_time_s, expected_index = -math.inf, 0
     for index in list_segment_indexes(path):
-        gap_since_s = None if index == expected_index else last_time_s
-        end_s = yield from _read_segment(get_segment_path(path, index), types, since_s, gap_since_s)
-        if end_s is not None:
-            last_time_s, expected_index = end_s, index + 1
-
-
-def _read_segment(
-    path: Path, types: dict[int, type[Event]], since_s: float, gap_since_s: float | None
-) -> Generator[Event, None, float | None]:
-    """Return the time of the last record, or None if there is none."""
-    try:
-        scanner = _Scanner(path, {*types, _REFIT_ID} if _TABLE_ID in types else set(types))
-        if (first := scanner.first_record) is None:
-            return None
-        if gap_since_s is not None:
-            yield LogGap(first.time_s, gap_since_s)
-            yield from (e for e in _decode_checkpoint(first) if type(e) in types.values())
-        yield from _decode_records(scanner.read_records(since_s), types)
-    except FileNotFoundError:  # A node that never started has none, and retention deletes them.
-        return None
-    except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
-        raise InputError(f"{path} has an undecodable record: {error}") from error
-    except OSError as error:
-        raise InputError(f"cannot read {path}: {error}") from error
-    return scanner.time_s
+        segment_path = get_segment_path(path, index)
+        try:
+            scanner = _Scanner(segment_path, type_ids)
+            if (first := scanner.first_record) is None:
+                continue
+            if index != expected_index:
+                yield LogGap(first.time_s, last_time_s)
+                yield from (e for e in _decode_checkpoint(first) if type(e) in types.values())
+            yield from _decode_records(scanner.read_records(since_s), types, has_refit_arrays)
+            last_time_s, expected_index = scanner.time_s, index + 1
+        except FileNotFoundError:  # A node that never started has none, and retention deletes them.
+            continue
+        except (msgspec.DecodeError, zstandard.ZstdError, ValueError) as error:
+            raise InputError(f"{segment_path} has an undecodable record: {error}") from error
+        except OSError as error:
+            raise InputError(f"cannot read {segment_path}: {error}") from error
 
 
 def _decode_checkpoint(record: _Record) -> Sequence[Event]:
@@ -422,7 +434,7 @@ def _parse_record(content: mmap.mmap, offset: int) -> _Record | None:
 
 
 def _decode_records(
-    records: Iterator[_Record | LogGap], types: dict[int, type[Event]]
+    records: Iterator[_Record | LogGap], types: dict[int, type[Event]], has_refit_arrays: bool
 ) -> Iterator[Event]:
     bases: dict[int, _Base] = defaultdict(_Base)
     policies = NO_POLICIES
@@ -436,6 +448,11 @@ def _decode_records(
             continue
         if not record.frame:
             yield types[type_id](record.time_s)
+            continue
+        if not has_refit_arrays and record.frame.endswith(_SUMMARY_START, 0, -_SUMMARY.size):
+            bases[type_id] = _Base(b"", record.checksum)
+            version, kind_index, admits_traffic = _SUMMARY.unpack(record.frame[-_SUMMARY.size :])
+            yield RefitSummary(record.time_s, _KINDS[kind_index], version, admits_traffic)
             continue
         content = decompress_frame(record.frame, record.compression, base.content)
         bases[type_id] = _Base(content, record.checksum)

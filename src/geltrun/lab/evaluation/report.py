@@ -41,6 +41,7 @@ from geltrun.ops.formats.table import write_table
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History, find_largest_network
 from geltrun.ops.history.node_logs import (
+    DrainUse,
     NodeLog,
     NodeLogs,
     summarize_router_log,
@@ -341,10 +342,14 @@ def _read_router_log(
     safe_tables: Sequence[PolicyTable],
     has_digests: bool,
 ) -> NodeLog:
+    def summarize_log(has_refit_arrays: bool) -> NodeLog:
+        events = read_history_events(path, has_refit_arrays=has_refit_arrays)
+        return summarize_router_log(events, topology, site, safe_tables, has_digests)
+
     try:
-        log = summarize_router_log(
-            read_history_events(path), topology, site, safe_tables, has_digests
-        )
+        log = summarize_log(has_refit_arrays=has_digests)
+        if log.event_counts[DrainUse] and not has_digests:
+            log = summarize_log(has_refit_arrays=True)
         return SpilledLog(log, spill_directory / path.name)
     except IndexError as error:
         raise InputError(f"{path} has policies for another topology: {error}") from error

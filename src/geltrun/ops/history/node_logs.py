@@ -10,6 +10,7 @@ from functools import cached_property
 from operator import attrgetter
 from typing import Any, TypeVar
 
+import msgspec
 import numpy as np
 
 from geltrun.model.codec import compute_digest
@@ -27,6 +28,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.topology import Topology
 from geltrun.ops.history.clock_steps import ClockCorrections, correct_times, find_clock_corrections
+from geltrun.storage.event_log import RefitSummary
 
 
 def _compute_table_digest(policies: PolicyTable, paths_digest: str) -> str:
@@ -151,25 +153,33 @@ def summarize_router_log(
     """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add each ``DrainUse``.
 
     ``safe_tables`` holds the router's safe policies in each deployment of the run. Only a
-    comparison with a reference run needs the states' digests.
+    comparison with a reference run needs the states' digests. With digests or drains, ``events``
+    must hold no ``RefitSummary``.
     """
     summary: list[Event] = []
     safe_digests = {compute_digest(table.paths) for table in safe_tables}
-    lease_state, policies, intent = ForwardingKind.EMPTY, NO_POLICIES, _NO_INTENT
-    paths_digest, has_valid_paths = compute_digest(policies.paths), True
+    policies, intent, kind = NO_POLICIES, _NO_INTENT, ForwardingKind.EMPTY
+    state = ForwardingState(-math.inf, kind, kind, 0, "", compute_digest(policies.paths))
     for event in events:
         had_drains = intent.drained_links or intent.drained_sites
         if isinstance(event, IntentChanged | RouterStarted):
             intent = event if isinstance(event, IntentChanged) else _NO_INTENT
+        elif isinstance(event, RefitSummary):
+            event = state = msgspec.structs.replace(
+                state,
+                lease_state=get_lease_state(event, state.lease_state),
+                **msgspec.structs.asdict(event),
+            )
         elif isinstance(event, ForwardingChanged):
+            paths_digest, has_valid_paths = state.paths_digest, state.has_valid_paths
             if event.policies.paths is not policies.paths:  # A refit shares its paths.
                 paths_digest = compute_digest(event.policies.paths)
                 has_valid_paths = event.policies.has_valid_paths(topology, site)
-            lease_state, policies = get_lease_state(event, lease_state), event.policies
-            event = ForwardingState(
+            policies = event.policies
+            event = state = ForwardingState(
                 event.time_s,
                 event.kind,
-                lease_state,
+                get_lease_state(event, state.lease_state),
                 event.version,
                 _compute_table_digest(policies, paths_digest) if has_digests else "",
                 paths_digest,
@@ -180,7 +190,7 @@ def summarize_router_log(
         summary.append(event)
         has_changed = isinstance(event, ForwardingState | IntentChanged | RouterStarted)
         if has_changed and (had_drains or intent.drained_links or intent.drained_sites):
-            is_leased = lease_state is not ForwardingKind.SAFE
+            is_leased = state.lease_state is not ForwardingKind.SAFE
             use = _compute_drain_use(policies, topology, site, intent)
             links, frozen_slices = frozenset(intent.drained_links), frozenset(intent.frozen_slices)
             summary.append(
@@ -189,7 +199,9 @@ def summarize_router_log(
     return NodeLog.from_records(summary)
 
 
-def get_lease_state(event: ForwardingChanged, previous: ForwardingKind) -> ForwardingKind:
+def get_lease_state(
+    event: ForwardingChanged | RefitSummary, previous: ForwardingKind
+) -> ForwardingKind:
     return previous if event.kind is ForwardingKind.REPAIR else event.kind
 
 

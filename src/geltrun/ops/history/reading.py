@@ -59,12 +59,11 @@ def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path
 
 
 def read_history_events(
-    path: Path, omitted_types: Collection[type[events.Event]] = ()
+    path: Path, omitted_types: Collection[type[events.Event]] = (), has_refit_arrays: bool = True
 ) -> Iterator[events.Event]:
     """Yield only the last of consecutive heartbeats."""
-    records = read_events(
-        path, set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types}
-    )
+    event_types = set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types}
+    records = read_events(path, event_types, has_refit_arrays=has_refit_arrays)
     for event, following in itertools.pairwise(itertools.chain(records, [events.Event(0.0)])):
         if not type(event) is type(following) is events.Heartbeat:
             yield event
