@@ -1,7 +1,10 @@
 import math
 
+import pytest
+
+from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.messages import LinkAdvertisement, LoanRevocation
 from geltrun.router.throttle import MERGE_BURST_COUNT, MERGE_INTERVAL_S, AdvertisementThrottle
 from tests.topologies import build_topology
 
@@ -29,13 +32,20 @@ def test_a_storm_is_merged_in_batches_and_nothing_is_lost():
     assert throttle.get_next_deadline() == math.inf
 
 
-def test_the_failure_of_part_of_a_bundle_is_never_delayed():
+@pytest.mark.parametrize(
+    "urgent",
+    [
+        LinkAdvertisement(0, 1, (0,)),
+        LoanRevocation(130.0),
+        IntentRecord(SHARE_MODE_KEY, Version(1)),
+    ],
+)
+def test_a_partial_failure_a_revocation_or_a_command_is_never_delayed(urgent):
     throttle, *_ = start_storm()
     throttle.add_advertisements([LinkAdvertisement(1, 1, (0, 1, 99))])
     assert not throttle.take_batch(100.01)
-    partial_failure = LinkAdvertisement(0, 1, (0,))
-    throttle.add_advertisements([partial_failure])
-    assert partial_failure in throttle.take_batch(100.01)
+    throttle.add_advertisements([urgent])
+    assert urgent in throttle.take_batch(100.01)
 
 
 def test_a_backward_clock_step_delays_a_batch_by_one_interval():

@@ -2,6 +2,9 @@
 
 Each merge costs a local repair, a log record, a status push and a message to every neighbour, and
 a partition originates hundreds of advertisements. See journal/failure-detection.md.
+
+The delay adds up at every hop, so it spares what must flood within a second: the failure of part of
+a bundle, the revocation of loans, and an operator's command.
 """
 
 import math
@@ -9,8 +12,9 @@ from collections.abc import Iterable
 
 import numpy as np
 
+from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import Advertisement, LinkAdvertisement
+from geltrun.model.messages import Advertisement, LinkAdvertisement, LoanRevocation
 from geltrun.model.topology import Topology
 
 # A token bucket: this many merges are immediate, and then there is one per interval.
@@ -26,15 +30,10 @@ class AdvertisementThrottle:
         self._is_urgent = False
 
     def add_advertisements(self, received: Iterable[Advertisement]) -> None:
-        database = self._database
-        for each in filter(database.is_newer, received):
-            if isinstance(each, LinkAdvertisement) and each not in self._pending:
-                down_links = database.link_state.down_links
-                self._is_urgent |= not (
-                    down_links.issuperset(each.down_links)
-                    or down_links >= find_partial_failures(database.topology, each.down_links)
-                )
-            self._pending[each] = None
+        for each in filter(self._database.is_newer, received):
+            if each not in self._pending:
+                self._pending[each] = None
+                self._is_urgent |= self._has_deadline(each)
 
     def get_next_deadline(self) -> float:
         if self._is_urgent:
@@ -51,6 +50,12 @@ class AdvertisementThrottle:
         self._next_token_at_s = max(self._next_token_at_s, full_bucket_s) + MERGE_INTERVAL_S
         batch, self._pending, self._is_urgent = list(self._pending), {}, False
         return batch
+
+    def _has_deadline(self, advertisement: Advertisement) -> bool:
+        if not isinstance(advertisement, LinkAdvertisement):
+            return isinstance(advertisement, LoanRevocation | IntentRecord)
+        failed_links = find_partial_failures(self._database.topology, advertisement.down_links)
+        return not failed_links <= self._database.link_state.down_links
 
 
 def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[int]:
