@@ -23,10 +23,11 @@ from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.lab.simulation.runner import simulate_scenario
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
 from geltrun.model.codec import compute_digest
-from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged
+from geltrun.model.events import CycleTimed, DemandEstimated, ForwardingChanged, GrantsChanged
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.ops.formats.scenario import write_scenario
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import read_events
@@ -143,6 +144,36 @@ def test_a_cluster_of_one_slice_forwards_like_its_part_of_the_whole():
         assert compute_digest(list_changes(part[writer])) == compute_digest(
             list_changes(whole[writer])
         )
+
+
+@pytest.mark.parametrize(
+    ("kind", "end_cycle"),
+    [(FaultKind.ROUTER_RESTART, 0), (FaultKind.ROUTER_POWER_LOSS, 1), (FaultKind.ROUTER_PAUSE, 1)],
+)
+def test_replayed_grants_return_like_those_of_whole_routers(kind, end_cycle, demo, tmp_path):
+    def count_ungranted_arcs(events):
+        changes = (event for event in events if isinstance(event, GrantsChanged))
+        return {round(each.time_s, 4): each.ungranted_arc_count for each in changes}
+
+    faults = [Fault(kind, site, 0, end_cycle, offset_s=44.0) for site in range(4)]
+    scenario, deployment = demo
+    # A controller's revocation of a router is flooded only in the simulation of its own slice.
+    scenario = replace(scenario, faults=tuple(faults), controllers_per_slice=0)
+    settings = ClusterSettings(share_mode=ShareMode.DYNAMIC, cycle_s=300.0, interval_s=300.0)
+    directory, logs = RunDirectory(tmp_path), defaultdict(list)
+    simulate_scenario(scenario, deployment, settings, 2, directory, worker_count=1)
+    slices = range(deployment.network.slice_count)
+    whole = SimulatedCluster(
+        scenario, deployment, settings, slices, lambda w: logs[w].append, has_share_agents=True
+    )
+    ScenarioFaults(whole).schedule_faults()
+    whole.start_nodes()
+    whole.scheduler.run_until(settings.get_cycle_start(2))
+    for site in range(scenario.topology.site_count):
+        expected = count_ungranted_arcs(logs[f"router-{site}"])
+        replayed = read_events(directory.get_event_log_path(f"router-{site}"))
+        assert len(expected) > 1
+        assert count_ungranted_arcs(replayed) == expected
 
 
 def test_the_logs_do_not_depend_on_the_number_of_workers(demo, tmp_path):

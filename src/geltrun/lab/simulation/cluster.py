@@ -29,7 +29,6 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.shares import RouterShares
 from geltrun.model.topology import Topology
 from geltrun.router import core as router_core
 from geltrun.router.intent import refuse_migration
@@ -65,7 +64,7 @@ class SimulatedCluster:
             self.share_network = ShareNetwork(
                 scenario, network, settings, self.environment, self.link_layer, self.scheduler
             )
-        self._replayed_shares: dict[int, RouterShares] = {}  # by site
+        self._replays_shares = False
         self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
         self.feeds = {index: TelemetryFeed(scenario, network.site_slice, index) for index in slices}
         self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
@@ -122,14 +121,16 @@ class SimulatedCluster:
             self.routers.pop(site).is_alive = False
 
     def replay_shares(self, changes: Iterable[ShareChange]) -> None:
-        def apply_change(site: int, shares: RouterShares) -> None:
-            self._replayed_shares[site] = shares
-            if router := self.routers.get(site):
-                router.run_step(partial(router.core.set_shares, shares))
+        def apply_change(change: ShareChange) -> None:
+            if router := self.routers.get(change.site):
+                router.run_step(partial(router.core.set_shares, change.shares))
+            if change.advertisements and (speaker := self.link_layer.speakers.get(change.site)):
+                speaker.originate_advertisements(change.advertisements)
 
-        for time_s, site, shares in changes:
-            if NodeId(Role.ROUTER, site) in self.machines:
-                self.scheduler.call_at(time_s, partial(apply_change, site, shares))
+        self._replays_shares = True
+        for change in changes:
+            if change.advertisements or NodeId(Role.ROUTER, change.site) in self.machines:
+                self.scheduler.call_at(change.time_s, partial(apply_change, change))
 
     def start_controller(
         self, machine: Machine, build_controller: BuildController | None = None
@@ -229,9 +230,9 @@ class SimulatedCluster:
             return TransitSpeaker(site, synchronizer, self.link_layer, self.scheduler)
         router = self.routers[site] = RouterProcess(self, machine, is_first_start)
         if self.share_network:
-            self.share_network.speakers[site] = router
-        elif site in self._replayed_shares:
-            router.core.set_shares(self._replayed_shares[site], router.read_clock())
+            self.share_network.attach_speaker(site, router)
+        elif self._replays_shares:
+            router.core.clear_shares()
         router.schedule_step(0.0, partial(self._offer_traffic, router))
         router.schedule_step(0.0, router.push_status)
         return router

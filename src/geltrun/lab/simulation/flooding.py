@@ -5,7 +5,7 @@ loses the messages in flight when it breaks, and begins with the whole database.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from functools import partial
 from typing import Protocol
 
@@ -13,6 +13,7 @@ from geltrun.lab.simulation.scheduler import Action, Scheduler
 from geltrun.model.messages import Advertisement, LinkStateUpdate
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import PAUSE_DETECTION_DELAY_S as PAUSE_DETECTION_DELAY_S
+from geltrun.router.pauses import MIN_PAUSE_S
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.throttle import AdvertisementThrottle
 
@@ -39,6 +40,8 @@ class LinkStateSpeaker(Protocol):
 
     def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         """The request of an LSDB synchronization is not throttled."""
+
+    def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None: ...
 
     def receive_response(
         self, neighbour: int, response: LinkStateUpdate, sent_at_s: float
@@ -211,7 +214,7 @@ class TransitSpeaker:
         self.synchronizer = synchronizer
         self._site = site
         self._throttle = AdvertisementThrottle(synchronizer.database)
-        self._timer_s = math.inf
+        self._timer_s = self._paused_at_s = math.inf
         self._paused_steps: list[Step] | None = None
         self._link_layer = link_layer
         self._scheduler = scheduler
@@ -227,6 +230,12 @@ class TransitSpeaker:
 
     def set_paused(self, is_paused: bool) -> None:
         steps, self._paused_steps = self._paused_steps or [], [] if is_paused else None
+        if is_paused:
+            self._paused_at_s = self.read_clock()
+        elif self.read_clock() > self._paused_at_s + MIN_PAUSE_S:
+            self.synchronizer.record_pause()
+            self._advance_protocols(self.read_clock())
+            self._send_updates()
         for step in steps:
             self.run_step(step)
 
@@ -258,12 +267,19 @@ class TransitSpeaker:
 
         self.run_step(apply_response)
 
+    def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None:
+        self.run_step(lambda _: self.synchronizer.merge_advertisements(advertisements))
+        self._request_updates()
+
     def _request_updates(self) -> None:
         self.run_step(lambda _: self._send_updates())
 
+    def _advance_protocols(self, now_s: float) -> None:
+        self.synchronizer.merge_advertisements(self._throttle.take_batch(now_s))
+        self.synchronizer.advance(now_s)
+
     def _send_updates(self) -> None:
-        self.synchronizer.merge_advertisements(self._throttle.take_batch(self._scheduler.now_s))
-        self.synchronizer.advance(self._scheduler.now_s)
+        self._advance_protocols(self._scheduler.now_s)
         self._link_layer.send_updates(self._site, self)
         self._set_timer(
             min(self.synchronizer.get_next_deadline(), self._throttle.get_next_deadline())

@@ -8,6 +8,7 @@ from __future__ import annotations
 import math
 import time
 from abc import ABC, abstractmethod
+from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
 from typing import Protocol
@@ -24,6 +25,7 @@ from geltrun.model.clock import NodeClock
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
+    Advertisement,
     LinkStateUpdate,
     RouterReply,
     RouterRequest,
@@ -215,6 +217,9 @@ class RouterProcess(Process):
             self.core.receive_response(neighbour, response, round_trip_s, now_s)
 
         self.run_step(apply_response)
+
+    def originate_advertisements(self, advertisements: Sequence[Advertisement]) -> None:
+        self.run_step(partial(self.core.receive_advertisements, advertisements))
 
     def receive_share_message(self, message: ShareMessage) -> None:
         self.run_step(lambda _: self.sequencer.receive_share_message(message))

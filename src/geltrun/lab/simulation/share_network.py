@@ -3,7 +3,8 @@
 A message follows the lowest-latency route of the adjacencies that are up when it is sent.
 """
 
-from functools import partial
+from dataclasses import replace
+from functools import lru_cache, partial
 from typing import Protocol
 
 import numpy as np
@@ -52,7 +53,15 @@ class ShareNetwork:
         self.speakers: dict[int, ShareSpeaker] = {}  # the running routers, by site
         self.slice_faults: list[set[str]] = [set() for _ in range(network.slice_count)]
         self.changes: list[ShareChange] = []  # of the transit speakers
+        self._reading_index: int | None = None
         self._schedule_reading(0)
+
+    def attach_speaker(self, site: int, speaker: ShareSpeaker) -> None:
+        """A router that starts gets the latest reading from its data plane."""
+        self.speakers[site] = speaker
+        if self._reading_index is not None:
+            reading_gbps = self.readings.read_site(site, self._reading_index)
+            self.scheduler.call_later(0.0, partial(speaker.receive_reading, reading_gbps))
 
     def send_messages(self, envelopes: list[Envelope]) -> None:
         for receiver, sent in envelopes:
@@ -87,12 +96,19 @@ class ShareNetwork:
 
     def _schedule_reading(self, index: int) -> None:
         def deliver_readings() -> None:
+            self._reading_index = index
             self._schedule_reading(index + 1)
             for site, speaker in list(self.speakers.items()):
                 speaker.receive_reading(self.readings.read_site(site, index))
 
         arrival_s = self.settings.get_time(0, self.readings.get_arrival_time(index))
         self.scheduler.call_at(arrival_s, deliver_readings)
+
+
+@lru_cache
+def _intern_units(granted_units: bytes) -> bytes:
+    """A slice's routers hold equal grants, which pickle stores once if they are one object."""
+    return granted_units
 
 
 class TransitShareSpeaker(TransitSpeaker):
@@ -110,9 +126,10 @@ class TransitShareSpeaker(TransitSpeaker):
         self._network = network
         self._is_first_start = is_first_start
         self.agent: ShareAgent | None = None  # until it is synchronized, as in a router
-        self._recorded_shares: RouterShares | None = None
+        self._reading_gbps: FloatArray | None = None  # until the agent has it
+        self._recorded_shares = RouterShares(b"", np.zeros(0))
         self._timer_at_s = np.inf
-        network.speakers[config.site] = self
+        network.attach_speaker(config.site, self)
 
     def receive_share_message(self, message: ShareMessage) -> None:
         if self.agent:
@@ -120,31 +137,47 @@ class TransitShareSpeaker(TransitSpeaker):
             self.run_step(self._advance_agent)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
-        if self.agent:
-            self.run_step(partial(self.agent.record_reading, reading_gbps))
-            self.run_step(self._advance_agent)
+        self._reading_gbps = reading_gbps
+        self.run_step(self._advance_agent)
 
-    def _send_updates(self) -> None:
-        super()._send_updates()
-        self._advance_agent(self._scheduler.now_s)
+    def _advance_protocols(self, now_s: float) -> None:
+        super()._advance_protocols(now_s)
+        self._advance_agent(now_s)
 
     def _advance_agent(self, now_s: float) -> None:
         network, synchronizer = self._network, self.synchronizer
-        if network.speakers.get(self._config.site) is not self or synchronizer.is_starting:
+        if network.speakers.get(self._site) is not self or synchronizer.is_starting:
             return
-        if self.agent and (advertisements := self.agent.take_advertisements(now_s)):
-            synchronizer.merge_advertisements(advertisements)
-            super()._send_updates()
-        inputs = ShareInputs.from_database(
-            self._config, network.settings, synchronizer.database, synchronizer.is_synchronized
+        self.agent = self.agent or ShareAgent(
+            self._build_inputs(), network.settings, now_s, self._is_first_start
         )
-        self.agent = self.agent or ShareAgent(inputs, network.settings, now_s, self._is_first_start)
-        self.agent.update_inputs(inputs, now_s)
+        if advertisements := self.agent.take_advertisements(now_s):
+            synchronizer.merge_advertisements(advertisements)
+            self._link_layer.send_updates(self._site, self)
+        self.agent.update_inputs(self._build_inputs(), now_s)
+        if self._reading_gbps is not None:
+            self.agent.record_reading(self._reading_gbps, now_s)
+            self._reading_gbps = None
         network.send_messages(self.agent.run_protocol(now_s))
-        if self.agent.shares is not self._recorded_shares:
-            self._recorded_shares = self.agent.shares
-            network.changes.append(ShareChange(now_s, self._config.site, self.agent.shares))
+        if advertisements or _have_shares_changed(self._recorded_shares, self.agent.shares):
+            units = _intern_units(self.agent.shares.granted_units)
+            shares = replace(self.agent.shares, granted_units=units, expires_at_s=np.inf)
+            network.changes.append(ShareChange(now_s, self._site, shares, advertisements))
+            self._recorded_shares = shares
         deadline_s = self.agent.get_next_deadline()
         if not now_s < self._timer_at_s <= deadline_s:
             self._timer_at_s = deadline_s
             self._scheduler.call_at(deadline_s, partial(self.run_step, self._advance_agent))
+
+    def _build_inputs(self) -> ShareInputs:
+        database, settings = self.synchronizer.database, self._network.settings
+        return ShareInputs.from_database(
+            self._config, settings, database, self.synchronizer.is_synchronized
+        )
+
+
+def _have_shares_changed(recorded: RouterShares, shares: RouterShares) -> bool:
+    """An agent keeps the array of an unchanged policer. A later expiry is no change."""
+    if shares.policer_share is not recorded.policer_share:
+        return True
+    return vars(shares) | {"expires_at_s": recorded.expires_at_s} != vars(recorded)

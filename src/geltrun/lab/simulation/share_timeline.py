@@ -4,13 +4,13 @@ No controller affects a share, so one simulation of all sites without controller
 It writes a file per cycle, and the slices' simulations, in other processes, read each in turn.
 """
 
-import math
 import pickle
 import time
-from dataclasses import replace
+from collections.abc import Sequence
 from pathlib import Path
 from typing import NamedTuple
 
+from geltrun.model.messages import Advertisement
 from geltrun.model.shares import RouterShares
 
 POLL_INTERVAL_S = 0.02
@@ -19,25 +19,16 @@ POLL_INTERVAL_S = 0.02
 class ShareChange(NamedTuple):
     time_s: float
     site: int
-    shares: RouterShares
+    shares: RouterShares  # without their expiry, which is a later change
+    advertisements: Sequence[Advertisement] = ()  # that the router's share agent originates
 
 
 class ShareTimeline(NamedTuple):
     directory: Path  # private to one simulation
 
     def write_cycle(self, cycle: int, changes: list[ShareChange]) -> None:
-        # A slice's routers hold equal grants, which pickle stores once if they are one object.
-        units = {change.shares.granted_units: change.shares.granted_units for change in changes}
-        rows = [
-            ShareChange(
-                time_s,
-                site,
-                replace(shares, granted_units=units[shares.granted_units], expires_at_s=math.inf),
-            )
-            for time_s, site, shares in changes
-        ]
         path = self.directory / "incomplete"
-        path.write_bytes(pickle.dumps(rows))
+        path.write_bytes(pickle.dumps(changes))
         path.replace(self.directory / str(cycle))
 
     def wait_for_cycle(self, cycle: int) -> list[ShareChange]:
