@@ -52,3 +52,12 @@ def test_a_backward_clock_step_delays_a_batch_by_one_interval():
     throttle, *_ = start_storm()
     assert not throttle.take_batch(90.0)
     assert throttle.take_batch(90.0 + MERGE_INTERVAL_S)
+
+
+@pytest.mark.parametrize(("is_overloaded", "expected_count"), [(False, 200), (True, 50)])
+def test_an_overloaded_router_merges_less_often(is_overloaded, expected_count):
+    throttle, batch_count = AdvertisementThrottle(LinkStateDatabase(TOPOLOGY)), 0
+    for index in range(1000):
+        throttle.add_advertisements([LinkAdvertisement(2, index + 1, (2,))])
+        batch_count += bool(throttle.take_batch(index / 100, is_overloaded))
+    assert batch_count == pytest.approx(MERGE_BURST_COUNT + expected_count, abs=1)

@@ -272,7 +272,7 @@ class RouterRuntime:
         self._publish_changes(now_s)
 
     def _merge_due_advertisements(self, now_s: float) -> None:
-        if batch := self._throttle.take_batch(now_s):
+        if batch := self._throttle.take_batch(now_s, self._overload.is_overloaded):
             self._core.receive_advertisements(batch, now_s)
 
     def _send_link_state(self) -> None:

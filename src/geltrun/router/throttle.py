@@ -19,7 +19,8 @@ from geltrun.model.topology import Topology
 
 # A token bucket: this many merges are immediate, and then there is one per interval.
 MERGE_BURST_COUNT = 6
-MERGE_INTERVAL_S = 0.2
+MERGE_INTERVAL_S = 0.05
+OVERLOADED_MERGE_INTERVAL_S = 0.2
 
 
 class AdvertisementThrottle:
@@ -40,14 +41,15 @@ class AdvertisementThrottle:
             return -math.inf
         return self._next_token_at_s if self._pending else math.inf
 
-    def take_batch(self, now_s: float) -> list[Advertisement]:
+    def take_batch(self, now_s: float, is_overloaded: bool = False) -> list[Advertisement]:
         """Return the advertisements to merge now, if any."""
+        interval_s = OVERLOADED_MERGE_INTERVAL_S if is_overloaded else MERGE_INTERVAL_S
         # The minimum bounds the token deficit from urgent merges or from a backward clock step.
-        self._next_token_at_s = min(self._next_token_at_s, now_s + MERGE_INTERVAL_S)
+        self._next_token_at_s = min(self._next_token_at_s, now_s + interval_s)
         if now_s < self.get_next_deadline():
             return []
-        full_bucket_s = now_s - (MERGE_BURST_COUNT - 1) * MERGE_INTERVAL_S
-        self._next_token_at_s = max(self._next_token_at_s, full_bucket_s) + MERGE_INTERVAL_S
+        full_bucket_s = now_s - (MERGE_BURST_COUNT - 1) * interval_s
+        self._next_token_at_s = max(self._next_token_at_s, full_bucket_s) + interval_s
         batch, self._pending, self._is_urgent = list(self._pending), {}, False
         return batch
 
