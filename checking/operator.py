@@ -268,7 +268,7 @@ def migrate_slices(
     version: Version,
 ) -> Command[None]:
     (source_id,) = deployment.deployments.keys() - {target_id}
-    current = ballot.Ballot(deployment.network.site_slice.tolist(), can_skip_drained_sites=True)
+    current = ballot.Ballot(deployment.network.site_slice.tolist())
     yield from current.read_states()
     yield from current.acquire(version)
     for step in steps:

@@ -161,7 +161,7 @@ def test_router_without_the_later_deployment_admits_nothing_until_it_loads(clust
 
 def test_commit_stops_at_the_first_controller_that_sends_no_plans(cluster):
     def commit_slices():
-        ballot = Ballot(cluster.deployment.network.site_slice.tolist(), can_skip_drained_sites=True)
+        ballot = Ballot(cluster.deployment.network.site_slice.tolist())
         yield from ballot.read_states()
         yield from ballot.acquire(create_version(cluster))
         yield from apply_migration_step(ballot, Step.COMMIT, "contended", "reversed", (), [0, 1])
@@ -188,7 +188,7 @@ def race_commit_with_finish(cluster):
         (Step.COMMIT, "contended", "reversed", [1]),
         (Step.FINISH, "reversed", "contended", [0, 1]),
     ):
-        ballot = Ballot(site_slice, can_skip_drained_sites=True)
+        ballot = Ballot(site_slice)
         assert not run_command(cluster, ballot.read_states())
         assert not run_command(cluster, ballot.acquire(create_version(cluster)))
         check_step(step, source_id, target_id, ballot)

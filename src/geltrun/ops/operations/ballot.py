@@ -7,7 +7,7 @@ Then it writes its steps. Every write is a barrier: it is on every router's disk
 the next one starts. So at most two values are in force, and they are one step apart.
 """
 
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection
 from dataclasses import replace
 
 from geltrun.model.errors import InputError, RunError
@@ -34,11 +34,10 @@ from geltrun.ops.operations.commands import (
 
 
 class Ballot:
-    def __init__(self, site_slice: list[int], can_skip_drained_sites: bool) -> None:
+    def __init__(self, site_slice: list[int]) -> None:
         """The barriers cover the sites of ``site_slice``."""
         self._site_slice = site_slice
         self._sites = range(len(site_slice))
-        self._can_skip_drained_sites = can_skip_drained_sites
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
@@ -106,9 +105,9 @@ class Ballot:
         if self._is_superseded(self.states):
             raise RunError("a later command has taken over; see `geltrun migrate status`")
         if sites := self._find_missing_sites(self.states):
-            exception = " that is not drained and switched off" * self._can_skip_drained_sites
             raise RunError(
-                f"no response from {format_routers(sites)}; a step needs every router{exception}"
+                f"no response from {format_routers(sites)}; "
+                "a step needs every router that is not drained and switched off"
             )
         if sites := find_pending_sites(self.states):
             raise RunError(
@@ -123,8 +122,6 @@ class Ballot:
     def _find_missing_sites(self, states: States) -> set[int]:
         """No neighbour accepts a skipped router's traffic again before LSDB synchronization."""
         unresponsive_sites = set(self._sites) - states.keys()
-        if not (unresponsive_sites and self._can_skip_drained_sites):
-            return unresponsive_sites
         live_sites = (state.live_neighbours for state in states.values())
         return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
 
@@ -148,25 +145,16 @@ def apply_migration_step(
     ones among ``controlled_slices``, whose controllers are running, have new plans.
     """
     check_step(step, source_id, target_id, ballot)
-    changes = {
-        index: selection
-        for index in slices or range(len(ballot.selections))
-        if (selection := ballot.selections[index].apply_step(step, target_id))
-        != ballot.selections[index]
-    }
-    if changes and step is not Step.COMMIT:
-        yield from _write_selections(ballot, changes)
-    elif changes:
-        for index, selection in changes.items():
+    selections = list(ballot.selections)
+    for index in slices or range(len(selections)):
+        selection = selections[index] = selections[index].apply_step(step, target_id)
+        if step is Step.COMMIT and selection != ballot.selections[index]:
             yield from ballot.wait_for_new_plans(
                 [each for each in controlled_slices if ballot.selections[each] == selection]
             )
-            yield from _write_selections(ballot, {index: selection})
-
-
-def _write_selections(ballot: Ballot, changes: Mapping[int, LoadedDeployments]) -> Command[None]:
-    selections = tuple(changes.get(*entry) for entry in enumerate(ballot.selections))
-    yield from ballot.write_step(selections)
+            yield from ballot.write_step(tuple(selections))
+    if tuple(selections) != ballot.selections:
+        yield from ballot.write_step(tuple(selections))
 
 
 def complete_migration(

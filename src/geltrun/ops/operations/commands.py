@@ -129,9 +129,7 @@ def wait_for_routers(
     """Wait until every router ``is_done``, except for drained ones that do not respond."""
 
     def find_pending_sites(states: States) -> set[int]:
-        unresponsive_sites = set(sites) - states.keys()
-        if unresponsive_sites:
-            unresponsive_sites -= collect_intent(states).drained_sites
+        unresponsive_sites = set(sites) - states.keys() - collect_intent(states).drained_sites
         return unresponsive_sites | {site for site, state in states.items() if not is_done(state)}
 
     states = yield from read_states(sites, find_pending_sites)

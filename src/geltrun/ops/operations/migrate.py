@@ -51,7 +51,7 @@ class Migration:
         self._common_slices, self._all_slices = sorted(  # by site
             [source.site_slice.tolist(), target.network.site_slice.tolist()], key=len
         )
-        self._ballot = Ballot(self._common_slices, can_skip_drained_sites=True)
+        self._ballot = Ballot(self._common_slices)
         self.skipped_nodes: list[NodeId] = []  # did not respond, and so may lack the target's files
 
     @property
