@@ -259,3 +259,13 @@ def test_routers_that_all_forget_the_generation_have_plans_within_5_s():
         cluster.start_router(site)
     run_seconds(cluster, 5)
     assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+
+
+def test_clock_of_an_isolated_router_does_not_keep_the_controller_wrong():
+    cluster = start_cluster(router_count=2)
+    set_links_failed(cluster, [get_link(3, hub) for hub in (0, 1)], True)
+    run_seconds(cluster, 5)
+    for process in cluster.routers[3], cluster.find_controller(CONTROLLER):
+        process.clock.correct_offset(-20.0)
+    run_cycles(cluster, 1)
+    assert cluster.routers[2].status.safe_at_s == cluster.settings.get_cycle_start(1 + LEASE_CYCLES)

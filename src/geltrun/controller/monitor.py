@@ -89,7 +89,8 @@ class RouterMonitor:
         if (reply.election_id, reply.request_id) != (0, contact.request_id):
             return -math.inf
         offset_s, round_trip_s = reply.status.clock_s - now_s, now_s - contact.polled_at_s
-        self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
+        if reply.status.site in self._linked_sites:  # No neighbour confirms another clock.
+            self.clocks.record_response(reply.status.site, offset_s, round_trip_s)
         contact.clock_offset_s = offset_s + round_trip_s
         if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
@@ -101,8 +102,6 @@ class RouterMonitor:
         contacts, config = self._contacts.items(), self._config
         answering_sites = {site for site, contact in contacts if now_s < contact.timeout_at_s}
         if answering_sites != self.answering_sites:
-            for site in self.answering_sites - answering_sites:
-                self.clocks.discard_peer(site)
             self.answering_sites = answering_sites
             self._update_connectivity()
         can_lead = can_plan and self.is_quorum(self._reached_sites)
@@ -145,6 +144,8 @@ class RouterMonitor:
         """A router is *disconnected* if no live links lead to it from one that answers."""
         topology = self._config.network.topology
         self._reached_sites = self.answering_sites & self._linked_sites
+        for site in self._contacts.keys() - self._reached_sites:
+            self.clocks.discard_peer(site)
         sources = self._reached_sites or self._linked_sites
         self.is_connected = topology.find_reachable_sites(sources, self._is_live_arc)  # [site]
         self.disconnected_sites = frozenset(s for s in self._contacts if not self.is_connected[s])
