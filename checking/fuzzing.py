@@ -102,6 +102,7 @@ class FaultSchedule:
             "link_failure": self._fail_link,
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
             "split_brain": self._split_slice,
+            "lost_fence": self._lose_fence,
         }
 
     def _draw_probabilities(self) -> dict[str, float]:
@@ -250,6 +251,31 @@ class FaultSchedule:
             (self._generator.choice(controllers), r) for r in self._list_router_machines(index)
         ]
         return self._block_channels(index, pairs + [(r, controller) for controller, r in pairs])
+
+    def _lose_fence(self) -> Action:
+        """In a split brain, one router loses its disk and returns on the other instance's side."""
+
+        def block_routers() -> Action:
+            pairs = [(c, r) for c, r in product(controllers, routers) if c is not sides[r]]
+            return self._block_channels(index, pairs + [pair[::-1] for pair in pairs])
+
+        def move_router() -> None:
+            machine = generator.choice(routers)
+            sides[machine] = controllers[0] if sides[machine] is spare else spare
+            cluster.scheduler.call_later(self.environment.draw_duration(), block_routers())
+            unblock_routers()
+            if router := cluster.routers.get(machine.node.index):
+                self.environment.backups[machine] = None
+                self.environment.restored_machines.add(machine)
+                cluster.crash_process(router, delay_s=0.0)
+
+        cluster, generator, index = self.cluster, self._generator, self._choose_slice()
+        self._start_second_instance(index)
+        controllers, spare = self._list_controller_machines(index), self._spares[index]
+        routers = self._list_router_machines(index)
+        sides = {router: generator.choice([controllers[0], spare, spare]) for router in routers}
+        unblock_routers = block_routers()
+        return lambda: unblock_routers() if self.environment.is_healed else move_router()
 
     def _block_channels(self, index: int, channels: list[tuple[Machine, Machine]]) -> Action:
         def set_blocked(is_blocked: bool) -> None:

@@ -5,7 +5,7 @@ takeover    Within 10 s, those plans are from an instance that still reaches the
             A second instance that the inventory does not list has one cycle more.
 continuity  No controller's fault and no step of a wall clock makes a router stop admitting traffic.
 stability   While no fault starts or ends, a router changes from one instance to another only once.
-floor       Within 7 s, no router of a connected network is left on the floor of its shares.
+floor       Within 5 s, no router of a connected network is left on the floor of its shares.
 resumption  Without controllers, a router that restarts with its disk admits traffic within 5 s, if
             it is connected to all of its neighbours but one and no controller has revoked it.
 
@@ -29,7 +29,6 @@ from geltrun.model.shares import decode_granted_share
 
 PLAN_DEADLINE_S = 5.0
 TAKEOVER_DEADLINE_S = 10.0
-FLOOR_DEADLINE_S = 7.0  # a synchronization, and the revocation of the loans
 
 
 class LivenessChecker:
@@ -61,11 +60,10 @@ class LivenessChecker:
             self._resumable_records.clear()
             return
         self._update_deadlines()
-        floor_deadline_s = self._router_deadline_s + FLOOR_DEADLINE_S - PLAN_DEADLINE_S
         # A node logs an event whenever what is checked here changes.
         progress = (
             len(cluster.history),
-            min(floor_deadline_s, now_s),
+            min(self._router_deadline_s, now_s),
             min(self._controller_deadline_s, now_s),
         )
         if now_s >= self._router_deadline_s and progress != self._checked_progress:
@@ -74,8 +72,7 @@ class LivenessChecker:
                 routers = [cluster.routers[site] for site in sites if site in self._neighbours]
                 for router in routers:
                     self._check_admission(router)
-                    if now_s >= floor_deadline_s:
-                        self._check_floor(router)
+                    self._check_floor(router)
                 if now_s >= self._controller_deadline_s:
                     self._check_control(index, routers)
 

@@ -183,6 +183,14 @@ def omit_loan_revocation(monkeypatch):
     monkeypatch.setattr("geltrun.router.shares.agent.GRANT_TIMEOUT_S", math.inf)
 
 
+def accept_quorum_from_before_a_fence(monkeypatch):
+    def find_barrier_of_voters(election):
+        sequences = (each.fenced_sequence for each in election.sessions.values() if each.is_voter)
+        return max(sequences, default=0)
+
+    monkeypatch.setattr(Election, "_find_barrier", find_barrier_of_voters)
+
+
 def omit_quorum(monkeypatch):
     def find_any_stamp(election):
         return max(session.confirmed for session in election.sessions.values())
@@ -211,6 +219,7 @@ BROKEN_INVARIANTS = {
     follow_wall_clock: ("clock", "wrong_clock"),
     omit_policy_expiry: ("lease", "router_pause", "controller_pause"),
     omit_quorum: ("share", "split_brain", "message_delay"),
+    accept_quorum_from_before_a_fence: ("share", "lost_fence"),
     omit_revocation: ("progress", "mass_reboot"),
     revoke_unreachable_routers: ("continuity", "partition"),
     ignore_generation: ("share", "router_pause"),
