@@ -36,15 +36,13 @@ from geltrun.te.traffic_change import has_traffic_changed
 # How long a plan waits for a read that is due.
 TELEMETRY_WAIT_S = 1.0
 MAX_PAUSE_S = 2.0
-# In scenario seconds: how long both phases of a share transfer take over wide-area delays, and how
-# long restored capacity waits for its shares. Nothing is lost meanwhile that was carried before.
+# In scenario seconds: how long both phases of a share transfer take over wide-area delays.
 SHARE_TRANSFER_S = 1.6
-HEAL_DELAY_S = 2.0
-REPAIR_DURATION_S = 7.0  # for this long after a failure, a plan does not wait for a transfer to end
+REPAIR_DURATION_S = 7.0  # after a change of link state; a plan then waits for no transfer to end
 MIN_REPAIR_BUDGET = 0.005  # the added fraction of the slice's budget that then requires a plan
 # A replan must admit the slice's traffic of this many more scenario seconds than the last plan.
 REPLAN_COST_S = 0.015
-FAILURE_REPLAN_COST_S = 0.001  # for one cycle after a failure
+REPAIR_REPLAN_COST_S = 0.001  # for one cycle after a change of link state
 RECENT_PLAN_COUNT = 3
 # If a cycle's first read shows no gain, its plan waits for the second read, which then needs no
 # plan of its own. It does so only if that read is overdue within this fraction of the cycle.
@@ -68,7 +66,7 @@ class PlanningScheduler:
         self._inputs = PlanningInputs()
         self._estimate: DemandEstimate | None = None
         self._granted_units, self._followed_site = b"", -1
-        self._follow_until_s = self._idle_until_s = self._failed_at_s = -math.inf
+        self._follow_until_s = self._idle_until_s = self._link_state_at_s = -math.inf
         self._share = self._planned_share = config.share
         self._backoff = Backoff()
         self._requests: dict[Trigger, _Request] = {}  # for required plans
@@ -94,11 +92,9 @@ class PlanningScheduler:
         previous = self._inputs.link_state
         if link_state != previous:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
-            is_heal = link_state.down_links < previous.down_links and bool(self._granted_units)
-            if not link_state.down_links <= previous.down_links:
-                self._failed_at_s = self._follow_until_s = now_s
+            self._link_state_at_s = self._follow_until_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
-            self._request_job("link_state", now_s, max(delay_s, HEAL_DELAY_S * is_heal))
+            self._request_job("link_state", now_s, delay_s)
 
     def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
         """Follow one router at a time, since the others repeat its changes with other delays."""
@@ -185,8 +181,8 @@ class PlanningScheduler:
 
     def _record_change(self, trigger: Trigger, now_s: float) -> None:
         settings, gain = self._settings, self._estimate_gain()
-        has_failed = now_s < self._failed_at_s + settings.cycle_s
-        cost_s = FAILURE_REPLAN_COST_S if has_failed else REPLAN_COST_S
+        is_repair = now_s < self._link_state_at_s + settings.cycle_s
+        cost_s = REPAIR_REPLAN_COST_S if is_repair else REPLAN_COST_S
         self._change, self._replan_at_s = trigger, math.inf
         if gain * settings.interval_s >= cost_s:
             duration_s = RECENT_PLAN_COUNT * cost_s / gain * settings.reaction_scale
@@ -229,7 +225,7 @@ class PlanningScheduler:
         return self._config.network.topology.compute_arc_capacity(unusable_links) * share_ratio
 
     def _is_repairing(self, now_s: float) -> bool:
-        return now_s < self._failed_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
+        return now_s < self._link_state_at_s + REPAIR_DURATION_S * self._settings.reaction_scale
 
     def _set_inputs(self, inputs: PlanningInputs, trigger: Trigger, now_s: float) -> None:
         if inputs != self._inputs:
