@@ -129,7 +129,6 @@ PLANNER_VARIANTS = {
     "no limit on detours": ({"max_stretch": 1e9}, {}),
     "no burst paths": ({"burst_path_count": 0}, {}),
     "no backups": ({"backup_path_count": 0}, {}),
-    "no mean reversion": ({}, {"controller.estimator._MAX_REVERSION": 0.0}),
     "claims by summed load": ({}, {DIVISION: partial(divide_by_claims, sum_claims)}),
     "claims by iteration": ({}, {DIVISION: partial(divide_by_claims, iterate_claims)}),
 }

@@ -125,11 +125,9 @@ def test_the_newest_view_bypasses_the_filter():
     assert list(estimator.compute_estimate(4).demands.rate_gbps) == [250.0]
 
 
-def test_the_forecast_reverts_only_where_earlier_changes_reverted():
-    reverting_gbps, _ = estimate_series(np.cumsum([10, 10, 10, 15] * 6))
-    persistent_gbps, _ = estimate_series(np.cumsum([5] * 8 + [7] * 8 + [10] * 7 + [15]))
-    assert 10 < reverting_gbps[-1] < 14
-    assert persistent_gbps[-1] == pytest.approx(15, rel=0.02)
+def test_only_the_first_pause_of_a_pair_needs_a_second_read():
+    rate_gbps, _ = estimate_series([10, 20, 20, 20, 30, 40, 40])
+    assert rate_gbps[1:] == pytest.approx([10, 10, 0, 10, 10, 0])
 
 
 def test_constant_rates_are_averaged_and_a_change_of_the_whole_source_is_followed():

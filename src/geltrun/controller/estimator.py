@@ -3,16 +3,14 @@
 Differencing. Each pair keeps its last *trusted* read, and at most one later *suspect* read: one
 that gave no plausible rate. A reset and a stray zero look alike, as do an idle pair and a repeated
 value. The next read tells them apart: it is differenced against both, and the plausible rate that
-is nearer to the current level is the measurement.
+is nearer to the current level is the measurement. Once a pair has been idle, its unchanged counter
+is no longer suspect, so one plan can give its capacity to the pairs that start at the same time.
 
 Filtering. The log rate is observed with noise of variance R. The Kalman gain is ``1 - R / V``,
 where V is the variance of the innovation. At a constant rate V is ``R * (1 + last gain)``, so the
 level becomes the mean of ever more reads. V is larger in a read in which the pairs of one source
 change by more than noise explains, and for an innovation far outside the noise. The reported
 uncertainty is the root of S, the pair's long-run mean of squared innovations.
-
-Forecasting. A level tends to return to its long-run mean. The fraction of that excursion which
-reverts in one cycle is fitted by least squares over all pairs, so it is 0 where steps persist.
 """
 
 import math
@@ -46,10 +44,6 @@ _STEP_INNOVATION = 0.7  # a larger log change is a step: it has gain 1, and is c
 _MAX_LOG_DEVIATION = 1.0
 _UNMEASURED_LOG_DEVIATION = 0.5
 _VIEW_LOG_DEVIATION = 0.08
-_MEAN_WEIGHT = 0.08  # of the newest measurement in the long-run mean
-_MAX_EXCURSION = 1.5
-_MAX_REVERSION = 0.25
-_REVERSION_MEMORY = 0.9  # per cycle, of the sums of the least-squares fit
 _IDLE_GBPS = 1e-9  # added to rates before taking a logarithm
 
 _MIN_ELAPSED_CYCLES = 0.01  # a read sooner than this after the last one is a duplicate
@@ -64,13 +58,13 @@ _FILTER = np.dtype(
         ("level_gbps", np.float64),
         ("variance", np.float64),  # S
         ("gain", np.float64),  # of the last measurement
-        ("log_mean", np.float64),  # the long-run mean of the log rate
-        ("excursion", np.float64),  # log(level / long-run mean), clipped
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
-    ]
+        ("has_been_idle", np.bool_),
+    ],
+    align=True,
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0.0, 0.0, 0, 0), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0, 0, False), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 _Record = Any  # one element of a _RecordArray
 
@@ -89,7 +83,6 @@ class Estimator:
             topology.site_count,
         )
         self._view: DemandView | None = None
-        self._reversion_sums = np.zeros(2)  # of -excursion * innovation, and of excursion^2
         # All of shape [pair], in ascending order of the key.
         self._key = forecast.pair_keys
         self._trusted_read = np.full(len(self._key), _NO_READ)
@@ -108,14 +101,11 @@ class Estimator:
             demands = self._view.demands
             return DemandEstimate(cycle, demands, np.full(len(demands.source), _VIEW_LOG_DEVIATION))
         source, target, pair_class = split_pair_keys(self._key)
-        product_sum, square_sum = self._reversion_sums
-        reversion = np.clip(product_sum / (square_sum or 1.0), 0.0, _MAX_REVERSION)
-        rate_gbps, excursion, log_deviation = np.empty((3, len(self._key)))
+        rate_gbps, log_deviation = np.empty((2, len(self._key)))
         _read_filters(
             self._filter, self._trusted_read, float(cycle), float(self._interval_s),
-            rate_gbps, excursion, log_deviation,
+            rate_gbps, log_deviation,
         )  # fmt: skip
-        rate_gbps *= np.exp(-reversion * excursion)
         rate_gbps = np.minimum(rate_gbps, self._site_capacity_gbps.take(source))
         demands = Demands(
             source, target, rate_gbps, pair_class if self._has_classes else NO_CLASSES
@@ -149,10 +139,7 @@ class Estimator:
         # At constant rates, the mean of n scores is 1 with a standard error of sqrt(2 / n).
         count = np.maximum(score_sums[0], 1)
         inflation = np.maximum(score_sums[1] / count - np.sqrt(2 / count), 1.0)
-        self._reversion_sums *= _REVERSION_MEMORY
-        self._reversion_sums += _update_filters(
-            self._key, self._filter, measured_gbps, innovation, inflation
-        )
+        _update_filters(self._key, self._filter, measured_gbps, innovation, inflation)
 
     def _register_pairs(self, key: IntArray) -> IntArray:
         """Return the index of each key, after inserting the unknown ones."""
@@ -212,11 +199,13 @@ def _compute_plausible_rate(
 
 
 @compile_inline
-def _select_rate(trusted_gbps: float, suspect_gbps: float, level_gbps: float) -> float:
-    """Return the rate that is nearer to ``level_gbps``; NaN if neither is a measurement."""
+def _select_rate(trusted_gbps: float, suspect_gbps: float, state: _Record) -> float:
+    """Return the rate that is nearer to the level of ``state``; NaN if neither is a measurement."""
     # An active pair's unchanged counter may be a cached value. If the next read is unchanged
     # too, the difference from the suspect read gives the zero.
-    if math.isnan(trusted_gbps) or (trusted_gbps == 0 and level_gbps > 0):
+    level_gbps = state["level_gbps"]
+    is_repeated = trusted_gbps == 0 and level_gbps > 0 and not state["has_been_idle"]
+    if math.isnan(trusted_gbps) or is_repeated:
         return suspect_gbps
     if math.isnan(suspect_gbps):
         return trusted_gbps
@@ -238,38 +227,28 @@ def _update_filters(
     measured_gbps: FloatArray,
     innovation: FloatArray,
     inflation: FloatArray,
-) -> tuple[float, float]:
-    """Apply each measurement that is not NaN. Return the terms of the reversion's sums.
+) -> None:
+    """Apply each measurement that is not NaN.
 
     ``inflation[source]`` is V over its value at a constant rate. An outlier adds to it.
     """
-    product_sum = square_sum = 0.0
     for pair in range(len(filters)):
         state, rate_gbps = filters[pair], measured_gbps[pair]
         if math.isnan(rate_gbps):
             continue
-        level_gbps, excursion = state["level_gbps"], state["excursion"]
+        level_gbps, gain = state["level_gbps"], 1.0
         change = min(max(innovation[pair], -_STEP_INNOVATION), _STEP_INNOVATION)
-        product_sum -= level_gbps * excursion * change
-        square_sum += level_gbps * excursion * excursion
         state["measurement_count"] += 1
-        gain = mean_weight = 1.0
+        state["has_been_idle"] |= rate_gbps == 0
         if state["measurement_count"] > 1:
             weight = max(1 / state["measurement_count"], _MIN_VARIANCE_WEIGHT)
             weight *= min(level_gbps, rate_gbps) > 0  # a pause says nothing about an active rate
             state["variance"] += weight * (change * change - state["variance"])
-            # A step enters the mean only once the next measurement confirms it.
-            mean_weight = 0.0
             if change == innovation[pair]:
                 outlier_ratio = _compute_score(state, change) / _MAX_SCORE
                 factor = inflation[key[pair] >> 32] + outlier_ratio**3
                 gain = _compute_gain(factor * _NOISE_VARIANCE * (1 + state["gain"]))
-                mean_weight = _MEAN_WEIGHT * (rate_gbps > 0)
         state["gain"], state["level_gbps"] = gain, (1 - gain) * level_gbps + gain * rate_gbps
-        state["log_mean"] += mean_weight * (math.log(rate_gbps + _IDLE_GBPS) - state["log_mean"])
-        excursion = math.log(state["level_gbps"] + _IDLE_GBPS) - state["log_mean"]
-        state["excursion"] = min(max(excursion, -_MAX_EXCURSION), _MAX_EXCURSION)
-    return product_sum, square_sum
 
 
 @compile_in_place
@@ -306,7 +285,7 @@ def _measure_rates(
         rate_gbps = _select_rate(
             _compute_plausible_rate(trusted, count, time_s, level_gbps, capacity_gbps),
             _compute_plausible_rate(suspect, count, time_s, level_gbps, capacity_gbps),
-            level_gbps,
+            state,
         )
         if math.isnan(rate_gbps):
             suspect["byte_count"], suspect["time_s"] = count, time_s
@@ -325,13 +304,12 @@ def _read_filters(
     cycle: float,
     interval_s: float,
     level_gbps: FloatArray,
-    excursion: FloatArray,
     log_deviation: FloatArray,
 ) -> None:
     """Each cycle without a measurement adds one step of the random walk, of variance gain^2 S."""
     for pair, state in enumerate(filters):
         level_gbps[pair] = state["level_gbps"] * (state["omission_count"] < _MAX_OMISSION_COUNT)
-        excursion[pair], variance = state["excursion"], max(state["variance"], _NOISE_VARIANCE)
+        variance = max(state["variance"], _NOISE_VARIANCE)
         missed_cycles = cycle - trusted_reads[pair]["time_s"] / interval_s
         variance *= 1 + max(missed_cycles, 0.0) * _compute_gain(variance) ** 2
         log_deviation[pair] = min(math.sqrt(variance), _MAX_LOG_DEVIATION)
