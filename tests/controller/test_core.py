@@ -304,3 +304,22 @@ def test_router_that_reports_an_invalid_allowance_counts_as_unresponsive(
     restart_controller(cluster)
     run_cycles(cluster, 1)
     assert list_bridge_cycles(cluster) == [5, 5, 4]
+
+
+def test_first_plans_after_a_missing_report_stop_no_router():
+    def check_allowances():
+        assert all(cluster.routers[site].core.allowance.fraction.any() for site in (4, 5, 6, 7))
+
+    cluster = start_cluster(router_count=7)
+    for site in 2, 3, 8:
+        cluster.stop_router(site)
+    run_cycles(cluster, 0.1)
+    cluster.stop_controller(cluster.controllers[0][0])
+    for site in 2, 3, 8:
+        cluster.start_router(site)
+    cluster.environment.delays_s[cluster.routers[8].node] = None
+    run_cycles(cluster, 1)
+    cluster.extra_checks.append(check_allowances)
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_cycles(cluster, 0.1)
+    assert list_bridge_cycles(cluster) == [5, 5, 5]

@@ -14,6 +14,7 @@ Proof. For one arc and instant, take the most recently sent plan in force that u
 bridge time plus the clock error has passed, then by rule 2 each router holds at most its safe
 allowance, and these fit the share. Otherwise, by rule 3, no lease that was not reserved for has
 ended, so each other router holds at most what rule 1 reserved for it when that plan was sent.
+Rule 1 spares what a router would keep in its bridge: an earlier plan holds that much at all times.
 
 The table is not stored, because no instance can tell whether another one has continued from the
 same store. Each election rebuilds it from the routers' reports. If some are missing, then for one
@@ -65,7 +66,7 @@ class ReservationTable:
 
     def start_rebuild(self) -> None:
         self._reservations: dict[int, Reservation] = {}  # by site
-        self._reported_safe_allowances = dict(self._config.safe_allowances)
+        self._reported_safe_share = dict(self._safe_share)  # a migration reduces it
         self._missing: _MissingReports | None = None
         for site in self._config.safe_allowances:
             self._set_reservation(site)
@@ -147,7 +148,8 @@ class ReservationTable:
         unreserved = self._compute_usable_share(confirmed_at_s) - reserved
         for site, target in targets.items():
             own = self._sum_reservations([site], bridge_at_s, confirmed_at_s)[target.arc]
-            fraction = np.clip(own + unreserved[target.arc], 0.0, target.fraction)
+            kept = np.minimum(self._reservations[site].grant.share, self._reported_safe_share[site])
+            fraction = np.clip(own + unreserved[target.arc], kept[target.arc], target.fraction)
             unreserved[target.arc] -= np.maximum(fraction - own, 0.0)
             is_complete = np.array_equal(fraction, target.fraction)
             yield site, target if is_complete else Allowance(target.arc, fraction)
@@ -176,7 +178,7 @@ class ReservationTable:
         return self._reservations[site].grant.loan_end_s == math.inf
 
     def _record_report(self, site: int, safe_allowance: Allowance, now_s: float) -> None:
-        self._reported_safe_allowances[site] = safe_allowance
+        self._reported_safe_share[site] = safe_allowance.to_dense(len(self._config.share))
         if self._missing and site in self._missing.sites:
             self._add_report(self._missing, site, now_s)
             self._missing.sites.remove(site)
@@ -184,8 +186,7 @@ class ReservationTable:
 
     def _add_report(self, missing: _MissingReports, site: int, now_s: float) -> None:
         """Add what ``site`` certainly holds at each time, by its report."""
-        report = self._reservations[site]
-        safe_share = self._reported_safe_allowances[site].to_dense(len(self._config.share))
+        report, safe_share = self._reservations[site], self._reported_safe_share[site]
         share = np.minimum(report.grant.share, safe_share)
         if not self._has_clock_fault(site):
             time_s = missing.time_s.clip(min=now_s)[:, None]
