@@ -44,6 +44,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Rollout and recovery
 
 - [The rollout protocol](rollout-protocol.md) (partly reversed)
+- [One reservation rule for allowances and shares](one-reservation-rule.md)
 - [Continuing without a router or a controller](revocation-and-takeover.md)
 - [Checking the protocol by simulation](fault-simulation.md) (partly reversed)
 - [Checking liveness while faults last](liveness-during-faults.md)

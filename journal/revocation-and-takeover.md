@@ -22,7 +22,7 @@ All rejections below were found by reasoning; none of those options was built.
 Three details were wrong in the first sketch:
 
 - A router stored only the generation that it had joined. If that one was never announced, the router outranked an announced generation that
-  should have revoked it. It now stores the current and the proposed ID, and the highest announced ID must be one of them.
+  should have revoked it. It now stores the current and the proposed ID, and the highest announced ID must be one of them. This was [later widened](#revoking-healthy-routers).
 - A revocation ran inside an election. A delayed plan could then reach the revoked router after its next fence. Each revocation now has its own election ID.
 - Each of those elections rebuilt the reservation table. One that timed out would have limited the slice to what its routers reported, and in each
   later cycle to less. The table is now kept unless a router reports another instance's ID.
@@ -32,6 +32,38 @@ continues in the background. And two instances that each campaigned on seeing th
 
 Revoking a router to its *safe plan* would need no renewal, and would help one that returns while no controller runs. But it would keep its safe allowance
 during the whole outage, which is the common case.
+
+## Revoking healthy routers
+
+In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of those in the election. Each cause below has a scripted test in `tests/controller`.
+
+| Cause | Fix |
+| --- | --- |
+| A second campaign's fence replaced the proposed ID, and the first campaign's generation then revoked a member. | A router keeps all proposals that it has joined, until it accepts another instance's plan. |
+| Every fence spread the sender's generation. A returning instance thus revived one that no running router knew, or finished a revocation long after the router was back. | Only an announcement spreads one. It needs a reply of the last 3 s, and is not retried. The instance forgets a generation that a connected router lacks. |
+| The echo had to come from the members' end of a bundle. If only the other end had it down, as under damping, the campaign never ended. | Either end may echo. |
+| A resumed router counted the queued heartbeats of a dead leader as new, which delayed the takeover by 3.5 s. | A heartbeat carries its time, on the router's clock. |
+| An instance without listed standbys sent a restarted router its first heartbeat after up to 100 s. A second copy under the same name took over after each restart. | Every instance sends it at once. |
+| An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
+| With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
+
+These alternatives were rejected by reasoning, and not built:
+
+| Option | Why not |
+| --- | --- |
+| List the revoked routers in the generation, and store nothing on the members | A member that loses its disk can take a plan of the old generation from another instance, and would keep it. |
+| Revoke a router only when its first plan of the new generation arrives | That plan spreads the generation, so its neighbours in the slice still stop. |
+| Forget a generation as soon as no answering router reports it | A leader that is cut off would campaign again, and take the slice back from its successor. |
+| Store the generations of all slices on every router | A returning router would then be revoked more often, also while no controller runs. |
+
+The first version of the fix kept a session's generation after a refusal. A slice whose routers had all forgotten it then got no plans (1 of 250 schedules).
+
+**A safety bug.** Scripting the case of [seed 53963](fault-simulation.md) exposed a violation of `share`, at 133%. Instance Y had deposed X and moved router B's allowance to A.
+B lost its disk and reported to X that it held nothing. X gave B's old allowance to C, because a quorum had acknowledged requests since *C* was fenced. Now a quorum must follow the latest fence
+of any router. No random schedule had found this: with the bug planted, 0 of 150 schedules of `split_brain`, `crash` and `empty_disk` fail, and 12 of 150 of the new kind `lost_fence`.
+
+**The echo is needed.** Its omission was never detected because both hubs of the test network are neighbours of every member. They witness each write, so they have the generation before
+the instance has the reply. A scripted run with a slow third neighbour violates `share` without it.
 
 ## Standbys
 
