@@ -23,6 +23,7 @@ from functools import partial
 from pathlib import Path
 
 import numpy as np
+from tabulate import tabulate
 
 from experiments.promises import checks, command_checks, recovery_checks
 from experiments.promises.analysis import Audit
@@ -103,6 +104,22 @@ def run_cluster(directory, record, arguments):
             supervisor.kill()
 
 
+def print_recoveries(audit):
+    """Print one row per drill. The loss is sampled each second, against that second's optimum."""
+    recoveries, rows = list(recovery_checks.list_recoveries(audit)), []
+    for name, _, start_s, end_s, _ in audit.record.drills:
+        delays_s = [each[2:] for each in recoveries if start_s < each.start_s < end_s]
+        compute_fraction = partial(recovery_checks.compute_delivered_fraction, audit)
+        loss = 1 - np.minimum(list(map(compute_fraction, np.arange(start_s, end_s))), 1)
+        max_delays_s = np.max(delays_s, axis=0) if delays_s else [None] * 3
+        cycle_loss = f"{loss.sum() / audit.settings.cycle_s:.3%}"
+        rows.append([name, len(delays_s), *max_delays_s, (loss > 0.01).sum(), cycle_loss])
+    headers = ["Drill", "Restarts", "Slowest to admit, s", "To a plan, s", "To its shares, s"]
+    headers += ["Below 99%, s", "Loss, of a cycle"]
+    if rows:
+        print(tabulate(rows, headers, "github", floatfmt=".1f"), end="\n\n")
+
+
 def print_checks(audit):
     """Print one row per check, and return the number of violations."""
     record, violation_count = audit.record, 0
@@ -116,10 +133,6 @@ def print_checks(audit):
     print("Router restarts, by first state:", dict(restart_kinds))
     print("Faults:", dict(Counter(f"{each.target.role} {each.name}" for each in record.faults)))
     print("Commands:", dict(Counter(c.name + " failed" * bool(c.error) for c in record.commands)))
-    recoveries = list(recovery_checks.list_recoveries(audit))
-    for name, _, start_s, end_s, _ in record.drills:
-        if delays_s := [delay_s for _, at_s, delay_s in recoveries if start_s < at_s < end_s]:
-            print(f"{name}: {len(delays_s)} restarts, the slowest in {max(delays_s):.1f} s")
     for fault, delay_s in recovery_checks.list_takeovers(audit):
         print(f"Takeover after {fault.name} of {fault.target}: {delay_s:.1f} s")
     print("\n| Promise | Cases | Violations | In cycles | First |\n" + "| --- " * 5 + "|")
@@ -144,6 +157,7 @@ def check_record(directory, record, has_logs=True):
     audit = Audit(directory, record)
     if not audit.list_states():
         sys.exit(f"no router of {directory.root} responded")
+    print_recoveries(audit)
     has_failed = print_checks(audit) > 0
     if has_logs:
         print("\ngeltrun verify:", flush=True)

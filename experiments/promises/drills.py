@@ -12,7 +12,7 @@ import random
 import shutil
 import sys
 import time
-from contextlib import asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager
 from dataclasses import replace
 from pathlib import Path
 
@@ -22,7 +22,7 @@ from scipy.sparse.csgraph import breadth_first_order
 
 from experiments.promise_audit import check_record, save_record
 from experiments.promises.commands import Operator
-from experiments.promises.machines import configure_machines
+from experiments.promises.machines import configure_machines, map_stopped_time
 from experiments.promises.recording import Action, Record, poll_cluster
 from experiments.promises.workload import build_scenario, write_workload
 from geltrun.lab.generator.dynamics import divide_cycles
@@ -34,8 +34,9 @@ RUN_S = 1200
 ROW_S = 10
 POLL_INTERVAL_S = 0.2
 OBSERVATION_S = 15
+SUSPEND_S = 20
 # Seconds after the epoch. A link is cut 2 s after each fault of a leader.
-LEADER_KILL_S, LEADER_PAUSE_S, SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S = 38, 98, 190, 400
+LEADER_KILL_S, LEADER_PAUSE_S, SLICE_SHARE_OUTAGE_S, FULL_SHARE_OUTAGE_S = 38, 98, 40, 130
 SCHEDULED_FAULT_S = 300
 PARTITION_SITE_COUNTS = {40: 5, 160: 10}  # by the seconds after the epoch
 PARTITION_S = 60
@@ -90,6 +91,28 @@ class Drills:
     async def pause_router(self):
         async with self._pause_node(NodeId(Role.ROUTER, 0)):
             await asyncio.sleep(OBSERVATION_S)
+
+    async def suspend_machine(self, wall_clock_delay_s=0):
+        """As under a hypervisor, no clock counts the time. The wall clock is set afterwards."""
+        nodes = self._list_nodes(Role.ROUTER, 2)[:3]
+        async with AsyncExitStack() as pauses:
+            for node in nodes:
+                await pauses.enter_async_context(self._pause_node(node))
+            await asyncio.sleep(SUSPEND_S)
+            for node in nodes:
+                map_stopped_time(self._machines.get_root(node))[0] += SUSPEND_S
+            if wall_clock_delay_s:
+                async with self._step_clocks(nodes, -SUSPEND_S):
+                    await pauses.aclose()
+                    await asyncio.sleep(wall_clock_delay_s)
+        await asyncio.sleep(OBSERVATION_S)
+
+    async def suspend_machine_with_late_time_service(self):
+        await self.suspend_machine(wall_clock_delay_s=OBSERVATION_S)
+
+    async def reboot_router_three_times(self):
+        for _ in range(3):
+            await self._reboot_nodes(self._list_nodes(Role.ROUTER, 0)[-1:])
 
     async def restore_from_before_migration(self):
         routers = self._list_nodes(Role.ROUTER, 1)
@@ -244,17 +267,18 @@ SUITES = {
         Drills.reboot_router_without_controllers_and_neighbour,
         Drills.step_running_clocks,
         Drills.boot_with_wrong_clocks,
+    ],
+    "suspends": [
+        Drills.reboot_router_three_times,
         Drills.pause_router,
+        Drills.suspend_machine,
+        Drills.suspend_machine_with_late_time_service,
     ],
     "disks": [Drills.restore_from_before_migration, Drills.restore_frozen_slice_with_drained_site],
     "random": [Drills.fail_random_machines, Drills.reboot_routers_until_leases_end],
     "partitions": [Drills.fail_nodes_in_partitions],  # in cycles of at most PARTITION_S
-    "standbys": [
-        Drills.kill_leaders,
-        Drills.pause_leader,
-        Drills.kill_leaders_with_router,
-        Drills.reboot_in_share_outages,
-    ],
+    "standbys": [Drills.kill_leaders, Drills.pause_leader, Drills.kill_leaders_with_router],
+    "outages": [Drills.reboot_in_share_outages],
 }
 CONTROLLERS_PER_SLICE = {"standbys": 3, "random": 2, "partitions": 2}
 
@@ -277,17 +301,18 @@ def list_scheduled_faults(scenario, suite):
             for start_s, site_count in PARTITION_SITE_COUNTS.items()
             for link in np.flatnonzero((link_ranks < site_count).sum(axis=0) == 1)
         )
+    if suite == "outages":
+        return (
+            build_fault(FaultKind.SHARE_OUTAGE, 0, SLICE_SHARE_OUTAGE_S),
+            *(build_fault(FaultKind.SHARE_OUTAGE, index, FULL_SHARE_OUTAGE_S) for index in slices),
+        )
     if suite != "standbys":
         return ()
     arcs = np.flatnonzero(topology.arc_tail == 0)
-    return (
-        *(
-            build_fault(FaultKind.LINK_DOWN, link, start_s + 2)
-            for arc, start_s in zip(arcs, (LEADER_KILL_S, LEADER_PAUSE_S), strict=False)
-            for link in np.flatnonzero((topology.link_arcs == arc).any(axis=1))
-        ),
-        build_fault(FaultKind.SHARE_OUTAGE, 0, SLICE_SHARE_OUTAGE_S),
-        *(build_fault(FaultKind.SHARE_OUTAGE, index, FULL_SHARE_OUTAGE_S) for index in slices),
+    return tuple(
+        build_fault(FaultKind.LINK_DOWN, link, start_s + 2)
+        for arc, start_s in zip(arcs, (LEADER_KILL_S, LEADER_PAUSE_S), strict=False)
+        for link in np.flatnonzero((topology.link_arcs == arc).any(axis=1))
     )
 
 

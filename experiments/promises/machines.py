@@ -11,10 +11,12 @@ import subprocess
 import sys
 from contextlib import contextmanager
 
+import numpy as np
 import psutil
 
 from experiments.promises.commands import GELTRUN
 from geltrun.cli.main import main as run_geltrun
+from geltrun.clock import node_clock
 from geltrun.lab.supervisor.host_faults import HostFaults
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.node.entry import NodeOptions
@@ -38,6 +40,7 @@ class Machines:
             root = self.get_root(node)
             shutil.copytree(directory.root, root, ignore=shutil.ignore_patterns("logs"))
             (root / "logs").symlink_to(directory.log_directory.resolve())
+            map_stopped_time(root, "w+")
 
     def get_root(self, node):
         return self.directory.root.parent / "machines" / str(node)
@@ -65,6 +68,11 @@ class Machines:
         asyncio.run(self.kill_nodes(list(self._processes)))
 
 
+def map_stopped_time(root, mode="r+"):
+    """Return an array of one value: the seconds that the node's boot clock has not counted."""
+    return np.memmap(root.with_suffix(".stopped"), float, mode, shape=1)
+
+
 def run_node(root, node, host_faults, program):
     arguments = ["node", str(root), str(node)]
     with root.with_suffix(".log").open("a") as log_file:
@@ -72,6 +80,8 @@ def run_node(root, node, host_faults, program):
     if program:
         os.execv(program[0], [*program, *arguments])
     host_faults.intercept_system_calls()
+    read_boot_clock, stopped_s = node_clock.read_boot_clock, map_stopped_time(root)
+    node_clock.read_boot_clock = lambda: read_boot_clock() - stopped_s.item()
     sys.exit(run_geltrun(arguments))
 
 

@@ -118,6 +118,7 @@ MUTATIONS = [
     (recovery_checks.check_recovery_times, lambda state, _: replace_status(state, kind="empty")),
     (recovery_checks.check_running_routers, stop_admitting_intermittently),
     (recovery_checks.check_node_clocks, lambda state, _: replace(state, time_s=state.time_s + 5)),
+    (recovery_checks.check_clock_steps, stop_admitting_intermittently),
     (recovery_checks.check_takeovers, lambda state, _: replace_status(state, election_id=1)),
     (recovery_checks.check_leader_changes, lead_intermittently, Role.CONTROLLER),
     (recovery_checks.check_share_outages, drop_grants),

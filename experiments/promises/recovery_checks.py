@@ -1,11 +1,19 @@
 """What recovery, standbys and expiring loans promise, in the form of ``checks``."""
 
 import math
+from functools import partial
 from itertools import pairwise
+from typing import NamedTuple
 
 import numpy as np
 
-from experiments.promises.analysis import STORE_LOSSES, compute_optimum_gbps, decode_share
+from experiments.promises.analysis import (
+    STORE_LOSSES,
+    compute_optimum_gbps,
+    decode_share,
+    find_down_links,
+)
+from experiments.promises.recording import Action
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import SHARE_UNIT_COUNT
 
@@ -13,6 +21,7 @@ MAX_RECOVERY_S = 5.0
 MISSED_MIGRATION_S = 5.0  # the further wait of a router whose disk predates a migration step
 MAX_TAKEOVER_S = 10.0
 MAX_LOAN_EXPIRY_S = 60.0
+RESTARTS = ("power_loss", "kill_process", "upgrade", *STORE_LOSSES)
 RESTRICTIONS = ("link_drain", "site_drain", "freeze")
 
 
@@ -20,14 +29,42 @@ def admits_traffic(state):
     return state.status.kind != "empty" and state.policies.rate_limit_gbps.any()
 
 
+def has_plan(state):
+    return state.status.kind == "plan" and admits_traffic(state)
+
+
+def has_shares(audit, site, state):
+    """Return whether the router admits traffic, and is on the floor of no arc that it reaches."""
+    topology, units = audit.topology, state.status.granted_units
+    is_live = topology.compute_arc_capacity(find_down_links(state)) > 0
+    is_live &= topology.find_reachable_sites([site], is_live)[topology.arc_tail]
+    is_live &= audit.deployment.share[audit.site_slice[site]] > 0.01
+    return admits_traffic(state) and (not units or decode_share(units)[is_live].all())
+
+
+class Recovery(NamedTuple):
+    """Each delay counts from ``start_s``, and at most until the router's next fault."""
+
+    site: int
+    start_s: float  # when its process was started
+    admission_s: float
+    plan_s: float
+    shares_s: float
+
+
 def list_recoveries(audit):
-    """Yield (site, first reply's time, seconds until it admitted traffic) for each restart."""
-    for site, before, after in audit.list_transitions():
-        nonce = after.reply.status.boot_nonce
-        if nonce != before.reply.status.boot_nonce:
-            calls = [call for call in audit.replies[site] if call.reply.status.boot_nonce == nonce]
-            last = next((call for call in calls if admits_traffic(call.reply)), calls[-1])
-            yield site, after.received_s, last.received_s - after.received_s
+    for site, calls in audit.replies.items():
+        faults = [each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, site)]
+        for start_s in (fault.end_s for fault in faults if fault.name in RESTARTS):
+            end_s = min((f.start_s for f in faults if f.start_s >= start_s), default=math.inf)
+            if period := [call for call in calls if start_s < call.sent_s < end_s]:
+                conditions = admits_traffic, has_plan, partial(has_shares, audit, site)
+                delays_s = (find_first_time(period, each) - start_s for each in conditions)
+                yield Recovery(site, start_s, *delays_s)
+
+
+def find_first_time(calls, condition):
+    return next((call for call in calls if condition(call.reply)), calls[-1]).received_s
 
 
 def list_leader_times(audit, slice_index):
@@ -42,17 +79,23 @@ def list_leader_times(audit, slice_index):
 
 def list_takeovers(audit):
     """Yield each leader's fault, and the seconds until its last running router had a new plan."""
-    for fault in audit.record.faults:
+    partitions = [
+        Action(fault.kind, NodeId(Role.CONTROLLER, fault.target), *audit.get_period(fault))
+        for fault in audit.scheduled_faults
+        if fault.kind == "controller_partition"
+    ]
+    for fault in audit.record.faults + partitions:
         node = fault.target
         is_outage = fault.name != "fail_writes" and fault.end_s > fault.start_s + MAX_TAKEOVER_S
         if node.role is not Role.CONTROLLER or not is_outage:
             continue
+        period = fault.start_s, fault.start_s + MAX_TAKEOVER_S
         leaders = [n for at_s, n in list_leader_times(audit, node.index) if at_s < fault.start_s]
-        if leaders[-1:] == [node] and audit.has_controller(node.index, fault.start_s, fault.end_s):
+        if leaders[-1:] == [node] and audit.has_controller(node.index, *period):
             delays_s = [
                 find_takeover_time(audit.replies[site], fault.start_s) - fault.start_s
                 for site in np.flatnonzero(audit.site_slice == node.index)
-                if not audit.has_fault([NodeId(Role.ROUTER, site)], fault.start_s, fault.end_s)
+                if not audit.has_fault([NodeId(Role.ROUTER, site)], *period)
             ]
             yield fault, max(delays_s, default=0.0)
 
@@ -69,11 +112,13 @@ def find_takeover_time(calls, start_s):
 
 
 def check_recovery_times(audit):
-    """A restarted router with its disk or a controller admits traffic within 5 s"""
-    for site, time_s, delay_s in list_recoveries(audit):
+    """5 s after its start, a router with a controller has a plan, and one with its disk admits"""
+    for site, time_s, admission_s, plan_s, _ in list_recoveries(audit):
         start_s, end_s = time_s - 2 * MAX_RECOVERY_S, time_s + MAX_RECOVERY_S
         has_disk = not audit.has_fault([NodeId(Role.ROUTER, site)], start_s, time_s, STORE_LOSSES)
-        if has_disk or audit.has_controller(audit.site_slice[site], time_s, end_s):
+        has_controller = audit.has_controller(audit.site_slice[site], time_s + 1e-3, end_s)
+        if has_disk or has_controller:
+            delay_s = plan_s if has_controller else admission_s
             has_missed_step = not has_disk and any(
                 command.name.startswith(("migrate", "circuit")) and command.start_s < time_s
                 for command in audit.record.commands
@@ -104,6 +149,15 @@ def check_node_clocks(audit):
             if admits_traffic(call.reply):
                 description = f"router-{site} is {call.reply.time_s - call.received_s:+.1f} s off"
                 yield not audit.has_wrong_clock(call), call.received_s, description
+
+
+def check_clock_steps(audit):
+    """A step of running wall clocks stops no router, takes no link down and ends no grant"""
+    for drill in audit.record.drills:
+        for site, time_s, state in audit.list_states():
+            if drill.name == "step_running_clocks" and drill.start_s < time_s < drill.end_s:
+                is_disturbed = find_down_links(state) or state.ungranted_arc_count
+                yield has_plan(state) and not is_disturbed, time_s, f"router-{site} was affected"
 
 
 def check_takeovers(audit):
