@@ -1,5 +1,7 @@
 import math
 
+import pytest
+
 from geltrun.router.liveness import (
     HELLO_INTERVAL_S,
     HOLD_TIME_S,
@@ -67,9 +69,10 @@ def send_hellos(liveness, gaps_s):
         liveness.record_message(0.0)
 
 
-def test_a_punctual_neighbour_expires_in_under_a_second():
+@pytest.mark.parametrize("hello_count", [1, 200])
+def test_a_punctual_neighbour_expires_in_under_a_second(hello_count):
     liveness = connect_neighbour(HELLO_INTERVAL_S)
-    send_hellos(liveness, [HELLO_INTERVAL_S] * 200)
+    send_hellos(liveness, [HELLO_INTERVAL_S] * hello_count)
     liveness.advance(PAUSE_DETECTION_DELAY_S, now_s=0.0)
     assert not liveness.is_alive and PAUSE_DETECTION_DELAY_S < 1
 

@@ -39,6 +39,7 @@ class Liveness:
         self._inbound_count = self._outbound_count = 0
         self._expects_hellos = self.is_overloaded = self._is_neighbour_overloaded = False
         self._silence_s, self._hold_time_s = 0.0, INITIAL_HOLD_TIME_S
+        self._peak_silence_s = 0.0  # between the hellos of this connection, with decay
 
     @property
     def is_alive(self) -> bool:
@@ -58,16 +59,15 @@ class Liveness:
             # Hellos follow the database, which a bundle without a signal does not carry.
             self._expects_hellos = False
         if inbound_change + outbound_change > 0 and self._is_connected():
-            self._silence_s, self._hold_time_s = 0.0, HOLD_TIME_S
+            self._silence_s, self._peak_silence_s, self._hold_time_s = 0.0, 0.0, HOLD_TIME_S
 
     def record_message(self, now_s: float, is_neighbour_overloaded: bool = False) -> None:
-        self._is_neighbour_overloaded = is_neighbour_overloaded
+        is_first, self._is_neighbour_overloaded = not self._expects_hellos, is_neighbour_overloaded
         self.heard_at_s, self._expects_hellos = now_s, self.hello_interval_s < math.inf
         if self._is_connected() and self._expects_hellos:
             min_hold_time_s = DETECTION_MULTIPLIER * self.get_hello_interval()
-            hold_time_s = max(
-                min_hold_time_s, HOLD_TIME_DECAY * self._hold_time_s, 2 * self._silence_s
-            )
+            self._peak_silence_s = max(HOLD_TIME_DECAY * self._peak_silence_s, self._silence_s)
+            hold_time_s = max(min_hold_time_s, 2 * self._peak_silence_s, HOLD_TIME_S * is_first)
             self._silence_s, self._hold_time_s = 0.0, min(hold_time_s, MAX_HOLD_TIME_S)
 
     def advance(self, elapsed_s: float, now_s: float) -> None:
