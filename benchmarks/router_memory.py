@@ -35,6 +35,7 @@ from geltrun.model.flows import FLOW_HEADER, NO_FLOWS, Flows, FlowUpdate
 from geltrun.model.messages import Fence, LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.node.certificates import issue_certificates
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.entry import NodeOptions
@@ -211,8 +212,9 @@ def main(argv: Sequence[str] | None = None) -> None:
         write_json(inventory, directory.inventory_path)
         names = {str(node): get_node_slice(deployment.network, node) for node in nodes}
         issue_certificates(names, directory.certificate_directory, Path(name, "authority"), 1)
-        settings = ClusterSettings(epoch_s=time.time() + START_DELAY_S).replace_cycle(10.0)
-        directory.write_manifest(RunManifest(settings, 1, is_simulated=False))
+        share_mode = ShareMode.DYNAMIC if arguments.relay else ShareMode.STATIC
+        settings = ClusterSettings(epoch_s=time.time() + START_DELAY_S, share_mode=share_mode)
+        directory.write_manifest(RunManifest(settings.replace_cycle(10.0), 1, is_simulated=False))
         options = NodeOptions(directory, inventory, nodes[0])
         class_count = CLASS_COUNT if arguments.classes else 1
         peers = {
