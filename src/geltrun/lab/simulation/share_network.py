@@ -133,8 +133,7 @@ class TransitShareSpeaker(TransitSpeaker):
 
     def receive_share_message(self, message: ShareMessage) -> None:
         if self.agent:
-            self.run_step(partial(self.agent.receive_message, message))
-            self.run_step(self._advance_agent)
+            self.run_step(partial(self._advance_agent, message=message))
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
         self._reading_gbps = reading_gbps
@@ -144,7 +143,7 @@ class TransitShareSpeaker(TransitSpeaker):
         super()._advance_protocols(now_s)
         self._advance_agent(now_s)
 
-    def _advance_agent(self, now_s: float) -> None:
+    def _advance_agent(self, now_s: float, message: ShareMessage | None = None) -> None:
         network, synchronizer = self._network, self.synchronizer
         if network.speakers.get(self._site) is not self or synchronizer.is_starting:
             return
@@ -158,6 +157,8 @@ class TransitShareSpeaker(TransitSpeaker):
         if self._reading_gbps is not None:
             self.agent.record_reading(self._reading_gbps, now_s)
             self._reading_gbps = None
+        if message:
+            self.agent.receive_message(message, now_s)
         network.send_messages(self.agent.run_protocol(now_s))
         if advertisements or _have_shares_changed(self._recorded_shares, self.agent.shares):
             units = _intern_units(self.agent.shares.granted_units)
