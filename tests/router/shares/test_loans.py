@@ -24,6 +24,7 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
         pytest.param(3119, (), id="a loan closely follows static shares"),
         pytest.param(3568, (), id="static shares follow a revocation"),
         pytest.param(3580, (), id="a floor outlasts static shares"),
+        pytest.param(30126, (), id="pauses delay a revocation on its way to an owner"),
         pytest.param(3952, (), id="a relay returns from a minority"),
     ],
 )

@@ -33,15 +33,13 @@ def test_claims_do_not_depend_on_the_block_size(monkeypatch):
 
 
 @pytest.mark.parametrize(
-    ("arcs", "change", "expected"),
-    [([99], 0.05, True), ([99], 0.03, False), (range(0, 90, 9), 0.03, True)],
-    ids=["one large change", "one small change", "small changes in many blocks"],
+    ("arcs", "change", "expected_step"),
+    [([99], 0.3, 1.0), ([99], 0.05, 0.5), ([99], 0.03, 0.0), (range(0, 90, 9), 0.03, 0.5)],
+    ids=["a huge change", "one large change", "one small change", "small changes in many blocks"],
 )
-def test_the_deadband_covers_all_blocks(monkeypatch, arcs, change, expected):
+def test_the_deadband_covers_all_blocks(monkeypatch, arcs, change, expected_step):
     monkeypatch.setattr(deadband, "list_blocks", list_small_blocks)
     published_bid = np.full((2, 2, 100), 0.5)
     bid = published_bid + np.outer([change, -change], np.isin(range(100), arcs))
-    assert (
-        deadband.exceeds_deadband(published_bid, bid, published_bid[0], np.ones(100), True)
-        is expected
-    )
+    result = deadband.apply_deadband(published_bid, bid, published_bid[0], np.ones(100), True)
+    assert result - published_bid == pytest.approx(expected_step * (bid - published_bid))

@@ -37,9 +37,9 @@ from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 from geltrun.router.shares.view import MIN_PROXY_REACH, NetworkView, ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
-GRANT_TIMEOUT_S = 3.0
+GRANT_TIMEOUT_S = 2.75
 # Lenders follow a revocation this late, so that a distant owner's policer has followed it first.
-RELEASE_DELAY_S = 1.2 * FLOODING_BOUND_S
+RELEASE_DELAY_S = 2 * FLOODING_BOUND_S
 # An operator may select static shares because the routers are overloaded, and flooding is slow.
 MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
 

@@ -14,7 +14,7 @@ from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.bidder import SliceBidder
-from geltrun.te.shares.deadband import exceeds_deadband
+from geltrun.te.shares.deadband import apply_deadband
 from geltrun.te.shares.division import raise_shares
 from geltrun.te.shares.reserve import LoadReserve
 from geltrun.te.traffic_change import has_traffic_changed
@@ -107,10 +107,9 @@ class SliceLending:
         self.is_recalling = False
         divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
-        if exceeds_deadband(
+        self.published_bid = apply_deadband(
             self.published_bid, bid, self._config.min_share, capacity_gbps, is_repair
-        ):
-            self.published_bid = bid
+        )
         claim, index = bid[:-1].sum(axis=0), self._config.slice_index
         unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)
         self._expects_shortfall = bool(

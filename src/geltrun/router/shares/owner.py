@@ -32,7 +32,7 @@ class ShareOwner:
         self._target = self._retained_share = self._min_share
         self._retained_at_s = np.full(config.network.slice_count, -math.inf)
         self._is_settled = False  # every slice lends, and the grant is the target of the inputs
-        self.issue_at_s = -math.inf  # when the grant can next change
+        self.issue_at_s = now_s if is_first_start else -math.inf  # when the grant can next change
 
     def set_config(self, config: ShareConfig) -> None:
         self._load_config(config)

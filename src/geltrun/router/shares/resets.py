@@ -3,6 +3,9 @@
 A router floods each of its resets with the link state. An owner adds to its grants a *digest* of
 the resets and operator records that it knows. A headend accepts only the digests that it has had
 since its own last reset. So the owner had heard of that reset, and nobody waits for a clock error.
+
+The test binds every headend, and so a relay's own, whose acknowledgment the relay always awaits. A
+relay therefore acknowledges no such grant in a returning router's name until it hears of the reset.
 """
 
 import math

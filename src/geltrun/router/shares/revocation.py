@@ -11,8 +11,6 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
-_POLICER_DELAY = 0.8  # of the flooding bound
-
 
 class RevocationTimer:
     def __init__(self) -> None:
@@ -26,9 +24,8 @@ class RevocationTimer:
         """Every headend has heard of it after ``delay_s``."""
         if until_s != self.until_s:
             self.until_s = until_s
-            policer_delay_s = _POLICER_DELAY * FLOODING_BOUND_S
             for steps, step_s in (
-                (self._policer_steps, policer_delay_s),
+                (self._policer_steps, FLOODING_BOUND_S),
                 (self._lease_steps, delay_s),
             ):
                 steps[:] = [(at_s, end_s) for at_s, end_s in steps if end_s > now_s]

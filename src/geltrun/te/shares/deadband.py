@@ -1,5 +1,7 @@
 """Whether new bids are worth a transfer, which makes every headend refit and controllers replan."""
 
+from functools import partial
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, list_blocks
@@ -13,16 +15,32 @@ MIN_UNMET_ARC_CLAIM = 0.04
 READING_MARGIN = 1.1  # where there is room, a claim fits only with this margin for a reading's bias
 
 
-def exceeds_deadband(
+def apply_deadband(
     published_bid: FloatArray | None,
     bid: FloatArray,
     provisioned_share: FloatArray,
     capacity_gbps: FloatArray,
     is_repair: bool,
-) -> bool:
-    """The bids are ``[row, slice, arc]``, as fractions of capacity."""
+) -> FloatArray:
+    """Return the bid to publish. All are ``[row, slice, arc]``, as fractions of capacity.
+
+    A repair's small corrections go halfway, since the moved capacity is idle during a transfer.
+    """
     if published_bid is None or published_bid.shape != bid.shape:
-        return True
+        return bid
+    is_exceeded = partial(_exceeds_deadband, published_bid, bid, provisioned_share, capacity_gbps)
+    if not is_exceeded(is_repair=is_repair):
+        return published_bid
+    return (published_bid + bid) / 2 if is_repair and not is_exceeded(is_repair=False) else bid
+
+
+def _exceeds_deadband(
+    published_bid: FloatArray,
+    bid: FloatArray,
+    provisioned_share: FloatArray,
+    capacity_gbps: FloatArray,
+    is_repair: bool,
+) -> bool:
     row_count, slice_count, arc_count = bid.shape
     excess_gbps = np.zeros(row_count - 1)
     for arcs in list_blocks(arc_count, row_count * slice_count):
