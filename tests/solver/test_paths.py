@@ -55,8 +55,6 @@ def test_candidates_are_disjoint_in_a_full_mesh_without_latency():
     [
         ({}, [[[4], [0, 2]], [[2]]]),
         ({"min_gain": 0.7}, [[[4]], [[2]]]),
-        ({"max_weight": 0.15}, [[[4]], [[2]]]),
-        ({"max_weight": np.array([1.0, 0.0])}, [[[4], [0, 2]], []]),
         ({"max_hops": 1}, [[[4]], [[2]]]),
     ],
 )

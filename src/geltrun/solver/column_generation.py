@@ -1,37 +1,12 @@
-"""Solve a flow problem over all paths, by alternating solves and searches at the arcs' prices."""
+"""Retry a solve that reached its iteration limit."""
 
 import logging
-from collections.abc import Callable
 from dataclasses import replace
 
-from geltrun.model.paths import PathSet
 from geltrun.solver.flows import solve_flows
-from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, SolverStatus
+from geltrun.solver.problem import FlowSolution, SolverSettings, SolverStatus
 
 logger = logging.getLogger(__name__)
-
-
-def generate_columns(
-    paths: PathSet,
-    build_problem: Callable[[PathSet, FlowSolution | None], FlowProblem],
-    update_paths: Callable[[FlowSolution], PathSet | None],
-    warm_start: FlowSolution | None,
-    settings: SolverSettings,
-    max_rounds: int,
-) -> FlowSolution:
-    """Return the last solution, with the iteration count of all solves.
-
-    ``build_problem`` also receives the latest solution. ``update_paths`` returns the paths of the
-    next solve, or None if no path would gain enough.
-    """
-    solution = solve_flows(build_problem(paths, warm_start), warm_start, settings)
-    iteration_count = solution.iteration_count
-    for _ in range(max_rounds):
-        if (updated := update_paths(solution)) is None:
-            break
-        solution = solve_flows(build_problem(updated, solution), solution, settings)
-        iteration_count += solution.iteration_count
-    return replace(solution, iteration_count=iteration_count)
 
 
 def finish_solve(solution: FlowSolution, settings: SolverSettings) -> FlowSolution:

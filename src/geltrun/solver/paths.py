@@ -116,15 +116,12 @@ def add_priced_paths(
     target: IntArray,
     max_hops: int | None = None,
     min_gain: float = 1e-3,
-    max_weight: FloatArray | float = np.inf,
 ) -> MergedPaths:
     """Add each demand's shortest path where it improves on the demand's paths by ``min_gain``.
 
-    ``arc_weight`` is the price plus the cost of an arc. A path must also weigh ``min_gain`` less
-    than ``max_weight``, the value of the demand's traffic. ``min_gain`` must be positive.
+    ``arc_weight`` is the price plus the cost of an arc. ``min_gain`` must be positive.
     """
-    best_weight = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight))
-    threshold = np.minimum(best_weight, max_weight) - min_gain
+    threshold = compute_demand_minimum(paths, paths.sum_along_paths(arc_weight)) - min_gain
     added = search_paths(topology, arc_weight, source, target, max_hops, threshold)[0]
     return merge_paths(paths, added, are_disjoint=True)
 

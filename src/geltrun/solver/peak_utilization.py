@@ -20,7 +20,6 @@ MAX_ITERATIONS = 30
 
 def compute_least_peak_utilization(topology: Topology, demands: Demands) -> float:
     """Unreachable pairs are ignored."""
-    demands = demands.merge_classes()
     demands, capacity_gbps = demands.merge_classes(), topology.compute_arc_capacity()
     price: FloatArray = np.ones(topology.arc_count)
     utilization, solution = 0.0, None

@@ -17,12 +17,12 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.arrays import FloatArray
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands, match_pairs
-from geltrun.solver.column_generation import generate_columns
 from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import search_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings, compute_relative_gap
 
@@ -119,111 +119,88 @@ def maximize_throughput(
     ``drained_sites`` source and sink traffic, but no path transits them.
     """
     tiers = tiers or Tiers.from_rates(demands.rate_gbps)
-    generator = _ColumnGenerator(topology, capacity_gbps, demands, tiers, max_hops, drained_sites)
-    paths = generator.find_initial_paths(warm_start)
-    flows = None if warm_start is None else warm_start.flows
+    pairs, is_self_pair = (demands.source, demands.target), demands.source == demands.target
+
+    def add_paths(
+        paths: PathSet, price: FloatArray, max_price: FloatArray
+    ) -> tuple[PathSet, float]:
+        """Also return the demands' profit on their cheapest paths."""
+        weight = np.where(capacity_gbps > 0, price, np.inf)
+        added, distance = search_paths(topology, weight, *pairs, max_hops, max_price, drained_sites)
+        profit_gbps = tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
+        return merge_paths(paths, added, are_disjoint=True).paths, profit_gbps
+
+    def exchange_paths(flows: FlowSolution, min_gain: float) -> tuple[PathSet, float, float]:
+        """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones.
+
+        Also return the bound at these prices, and how much of it is due to the missing paths.
+        """
+        paths = flows.problem.paths
+        path_price = paths.sum_along_paths(flows.price)
+        least_price = compute_demand_minimum(paths, path_price)
+        is_cheap = path_price < least_price[paths.path_demand] + REMOVAL_MARGIN
+        kept = paths.select_paths(is_cheap | (flows.flow_gbps > 0))
+        paths, profit_gbps = add_paths(kept, flows.price, least_price - min_gain)
+        bound_gbps = profit_gbps + float(np.sum(flows.price * capacity_gbps))
+        return paths, bound_gbps, profit_gbps - tiers.compute_profit(least_price)
+
+    flows = warm_start.flows if warm_start else None
+    paths = _select_used_paths(
+        warm_start, topology, capacity_gbps, demands, max_hops, drained_sites
+    )
+    max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
+    paths, _ = add_paths(paths, flows.price if flows else 0 * capacity_gbps, max_price)
     has_paths = np.diff(paths.demand_offset) > 0
     total_gbps = float(demands.rate_gbps[has_paths].sum())
     upper_bound_gbps = tiers.compute_profit(np.where(has_paths, 0.0, np.inf))
     # Gaps are relative to the total value. Scaled, they allow the same error in Gbps for any tiers.
     scale = min(total_gbps / upper_bound_gbps, 1.0) if total_gbps > 0 else 1.0
-    gap_tolerance, spread_tolerance = scale * gap_tolerance, scale * SPREAD_GAP_TOLERANCE
+    gap_tolerance *= scale
     # The solves and the paths not generated may each use a part of the tolerance.
     settings = SolverSettings(gap_tolerance / 4, ROUND_ITERATIONS)
+
     curvature = SPREAD_PRICE / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
-
-    def build_problem(paths: PathSet, _: FlowSolution | None) -> FlowProblem:
-        return replace(_build_problem(paths, capacity_gbps, tiers), curvature=curvature)
-
-    def update_spread_paths(flows: FlowSolution) -> PathSet | None:
-        nonlocal paths
-        paths, bound_gbps, gain_gbps = generator.exchange_paths(flows, SPREAD_GAP_TOLERANCE)
-        return paths if gain_gbps > spread_tolerance * bound_gbps else None
-
-    def update_paths(flows: FlowSolution) -> PathSet | None:
-        nonlocal upper_bound_gbps
-        if compute_relative_gap(flows.objective, upper_bound_gbps) <= settings.gap_tolerance:
-            return None
-        min_gain = gap_tolerance / 2 * upper_bound_gbps / total_gbps
-        updated, bound_gbps, _ = generator.exchange_paths(flows, min_gain)
-        upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
+    for _ in range(MAX_SPREAD_ROUNDS):
+        problem = replace(_build_problem(paths, capacity_gbps, tiers), curvature=curvature)
+        flows = solve_flows(problem, flows, settings)
+        paths, bound_gbps, gain_gbps = exchange_paths(flows, SPREAD_GAP_TOLERANCE)
+        if gain_gbps <= scale * SPREAD_GAP_TOLERANCE * bound_gbps:
+            break
+    for _ in range(MAX_ROUNDS):
+        flows = solve_flows(_build_problem(paths, capacity_gbps, tiers), flows, settings)
         gap = compute_relative_gap(flows.objective, upper_bound_gbps)
-        return updated if gap > gap_tolerance else None
+        if gap > settings.gap_tolerance:
+            paths, bound_gbps, _ = exchange_paths(
+                flows, gap_tolerance / 2 * upper_bound_gbps / total_gbps
+            )
+            upper_bound_gbps = min(upper_bound_gbps, bound_gbps)
+        solution = ThroughputSolution(demands, flows, upper_bound_gbps)
+        if solution.gap <= gap_tolerance:
+            break
+    return solution
 
-    flows = generate_columns(
-        paths, build_problem, update_spread_paths, flows, settings, MAX_SPREAD_ROUNDS
+
+def _select_used_paths(
+    solution: ThroughputSolution | None,
+    topology: Topology,
+    capacity_gbps: FloatArray,
+    demands: Demands,
+    max_hops: int | None,
+    drained_sites: frozenset[int],
+) -> PathSet:
+    """Return the paths with flow that are still usable, by ``demands``; a new pair has none."""
+    if solution is None:
+        return PathSet.from_lists([[]] * len(demands.source))
+    paths = solution.paths
+    is_kept = (solution.flow_gbps > 0) & (paths.compute_path_minimum(capacity_gbps) > 0)
+    is_kept &= np.diff(paths.path_offset) <= (max_hops or topology.site_count)
+    # Only the first arc may leave a drained site.
+    is_drained = np.isin(topology.arc_tail, list(drained_sites))
+    is_kept &= (
+        paths.sum_along_paths(1.0 * is_drained) == is_drained[paths.arc[paths.path_offset[:-1]]]
     )
-    curvature = np.zeros(len(capacity_gbps))
-    flows = generate_columns(paths, build_problem, update_paths, flows, settings, MAX_ROUNDS)
-    return ThroughputSolution(demands, flows, upper_bound_gbps)
-
-
-class _Exchange(NamedTuple):
-    paths: PathSet
-    bound_gbps: float  # the weak duality bound at the solution's prices
-    gain_gbps: float  # by how much it exceeds the same bound on the solution's paths
-
-
-@dataclass(frozen=True)
-class _ColumnGenerator:
-    topology: Topology
-    capacity_gbps: FloatArray
-    demands: Demands
-    tiers: Tiers
-    max_hops: int | None
-    drained_sites: frozenset[int]
-
-    @property
-    def _is_from_drained_site(self) -> BoolArray:
-        return np.isin(self.topology.arc_tail, list(self.drained_sites))
-
-    def find_initial_paths(self, warm_start: ThroughputSolution | None) -> PathSet:
-        """Return the warm start's usable paths with flow, and one for every other demand."""
-        if warm_start is None:
-            return self._search_paths(np.zeros(self.topology.arc_count), np.inf)[0]
-        paths = warm_start.paths
-        is_kept = (warm_start.flow_gbps > 0) & (paths.compute_path_minimum(self.capacity_gbps) > 0)
-        if self.max_hops is not None:
-            is_kept &= np.diff(paths.path_offset) <= self.max_hops
-        if self.drained_sites:
-            source = warm_start.demands.source[paths.path_demand]
-            drained_count = paths.sum_along_paths(self._is_from_drained_site.astype(float))
-            is_kept &= drained_count == np.isin(source, list(self.drained_sites))
-        paths = _select_pairs(paths.select_paths(is_kept), warm_start.demands, self.demands)
-        max_price = np.where(np.diff(paths.demand_offset) > 0, 0.0, np.inf)
-        return merge_paths(
-            paths, self._search_paths(warm_start.price, max_price)[0], are_disjoint=True
-        ).paths
-
-    def exchange_paths(self, flows: FlowSolution, min_gain: float) -> _Exchange:
-        """Add the paths that are cheaper by ``min_gain``, and remove expensive idle ones."""
-        paths, demands = flows.problem.paths, self.demands
-        path_price = paths.sum_along_paths(flows.price)
-        least_price = compute_demand_minimum(paths, path_price)
-        added, distance = self._search_paths(flows.price, least_price - min_gain)
-        is_cheap = path_price < least_price[paths.path_demand] + REMOVAL_MARGIN
-        kept = paths.select_paths(is_cheap | (flows.flow_gbps > 0))
-        is_self_pair = demands.source == demands.target
-        profit_gbps = self.tiers.compute_profit(np.where(is_self_pair, np.inf, distance))
-        return _Exchange(
-            merge_paths(kept, added, are_disjoint=True).paths,
-            profit_gbps + float(np.sum(flows.price * self.capacity_gbps)),
-            profit_gbps - self.tiers.compute_profit(least_price),
-        )
-
-    def _search_paths(
-        self, price: FloatArray, max_price: FloatArray | float
-    ) -> tuple[PathSet, FloatArray]:
-        weight = np.where(self.capacity_gbps > 0, price, np.inf)
-        pairs = self.demands.source, self.demands.target
-        return search_paths(
-            self.topology, weight, *pairs, self.max_hops, max_price, self.drained_sites
-        )
-
-
-def _select_pairs(paths: PathSet, old_demands: Demands, demands: Demands) -> PathSet:
-    """Return the paths of ``old_demands`` for the pairs of ``demands``; a new pair has none."""
-    old_index = match_pairs(demands.source, demands.target, old_demands)
+    paths = paths.select_paths(is_kept)
+    old_index = match_pairs(demands.source, demands.target, solution.demands)
     selected = np.where(old_index >= 0, old_index, paths.demand_count)
     padded_offset = np.pad(paths.demand_offset, (0, 1), mode="edge")
     return replace(paths, demand_offset=padded_offset).select_demands(selected)

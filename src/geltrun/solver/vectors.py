@@ -3,8 +3,6 @@
 In a kernel a vector is one register, and supports ``+``, ``-``, ``*`` and ``/``. A float operand is
 broadcast. Each function's Python body defines its result on numpy arrays, and its decorator emits
 the equivalent LLVM instructions, which LLVM maps to those of the CPU.
-
-numba's cache tracks only a kernel's own file: delete the ``*.nbi`` files after editing this one.
 """
 
 import operator

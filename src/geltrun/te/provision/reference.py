@@ -6,7 +6,7 @@ from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
-from geltrun.solver.column_generation import generate_columns
+from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import add_priced_paths, find_diverse_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.latency import compute_relative_latency
@@ -21,37 +21,34 @@ SOLVER_SETTINGS = SolverSettings(gap_tolerance=2e-3, max_iterations=80)
 
 
 def solve_reference_routing(
-    topology: Topology, forecast: Demands, paths_per_demand: int, max_segment_depth: int
+    topology: Topology, forecast: Demands, paths_per_demand: int, max_hops: int
 ) -> FlowSolution:
     """An arc below capacity has the price ``LINK_PENALTY`` times its utilization."""
     capacity_gbps = topology.compute_arc_capacity()
     arc_cost = DEFAULT_PLANNER_SETTINGS.latency_cost * compute_relative_latency(topology)
     arc_cost[capacity_gbps == 0] = np.inf
     pairs = forecast.source, forecast.target
-    paths = find_diverse_paths(topology, arc_cost, *pairs, paths_per_demand, max_segment_depth)
+    paths = find_diverse_paths(topology, arc_cost, *pairs, paths_per_demand, max_hops)
 
-    def build_problem(paths: PathSet, _: FlowSolution | None) -> FlowProblem:
+    def build_problem(paths: PathSet) -> FlowProblem:
         return FlowProblem(
             paths,
             paths.sum_along_paths(arc_cost),
             tier_gbps=forecast.rate_gbps[:, None],
             # The penalty alone must not make the longest path unprofitable.
-            tier_value=np.array([1 + LINK_PENALTY * max_segment_depth / 2]),
+            tier_value=np.array([1 + LINK_PENALTY * max_hops / 2]),
             limit_gbps=capacity_gbps,
             curvature=LINK_PENALTY / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
             background_gbps=np.zeros(topology.arc_count),
             split_penalty=SPLIT_PENALTY,
         )
 
-    def add_paths(solution: FlowSolution) -> PathSet:
-        paths, weight = solution.problem.paths, solution.price + arc_cost
-        return add_priced_paths(
-            topology, paths, weight, *pairs, max_segment_depth, MIN_PATH_GAIN
-        ).paths
-
-    return generate_columns(
-        paths, build_problem, add_paths, None, SOLVER_SETTINGS, PATH_ROUND_COUNT
-    )
+    solution = solve_flows(build_problem(paths), None, SOLVER_SETTINGS)
+    for _ in range(PATH_ROUND_COUNT):
+        weight = solution.price + arc_cost
+        paths, _ = add_priced_paths(topology, paths, weight, *pairs, max_hops, MIN_PATH_GAIN)
+        solution = solve_flows(build_problem(paths), solution, SOLVER_SETTINGS)
+    return solution
 
 
 def select_candidates(reference: FlowSolution, paths_per_demand: int) -> PathSet:
