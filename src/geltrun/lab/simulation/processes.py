@@ -18,7 +18,7 @@ from geltrun.controller.read_schedule import Read, ReadSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
 from geltrun.lab.simulation.flooding import LinkLayer, Step
-from geltrun.lab.simulation.scheduler import Action, Scheduler
+from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Action, Scheduler
 from geltrun.lab.simulation.share_network import ShareNetwork
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
@@ -39,9 +39,6 @@ from geltrun.model.shares import ShareMessage
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
 from geltrun.router.throttle import AdvertisementThrottle
-
-# A deadline that is still due after a step is retried this much later, so that time advances.
-_TIMER_RESOLUTION_S = 1e-6
 
 
 class _CrashError(BaseException):
@@ -143,7 +140,7 @@ class Process(ABC):
                 self._timer_s = math.inf
 
         scheduler = self.cluster.scheduler
-        timer_s = max(deadline_s - self._clock_offset_s, scheduler.now_s + _TIMER_RESOLUTION_S)
+        timer_s = max(deadline_s - self._clock_offset_s, scheduler.now_s + TIMER_RESOLUTION_S)
         if timer_s < self._timer_s:
             self._timer_s = timer_s
             scheduler.call_at(timer_s, partial(self.run_step, fire_timer))
@@ -291,7 +288,7 @@ class ControllerProcess(Process):
         """Pass the core the read that is due, if any."""
         cluster, read = self.cluster, self._get_next_read()
         due_at_s = cluster.settings.get_time(read.last_cycle, read.offset_s)
-        is_due = due_at_s < cluster.scheduler.now_s + _TIMER_RESOLUTION_S
+        is_due = due_at_s < cluster.scheduler.now_s + TIMER_RESOLUTION_S
         if is_due and self.node not in cluster.partitioned_controllers:
             started_s = time.perf_counter()
             feed = cluster.feeds[self.node.index]
@@ -321,7 +318,7 @@ class ControllerProcess(Process):
             now_s = self.read_clock()
             self.start_core(self._build_controller, now_s, was_leader=not self.core.is_standby)
             self.read_telemetry(now_s)
-        if self._get_read_deadline() < now_s + _TIMER_RESOLUTION_S:
+        if self._get_read_deadline() < now_s + TIMER_RESOLUTION_S:
             self.read_telemetry(now_s)
         for request in self.core.advance(now_s):
             router = self.cluster.machines[NodeId(Role.ROUTER, request.headend)]

@@ -4,6 +4,9 @@ import heapq
 import itertools
 from collections.abc import Callable
 
+# A deadline that is still due after a step is retried this much later, so that time advances.
+TIMER_RESOLUTION_S = 1e-6
+
 Action = Callable[[], object]
 
 

@@ -15,7 +15,7 @@ from geltrun.lab.emulator.readings import RouterReadings
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.flooding import HOP_PROCESSING_S, LinkLayer, TransitSpeaker
-from geltrun.lab.simulation.scheduler import Scheduler
+from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Scheduler
 from geltrun.lab.simulation.share_timeline import ShareChange
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, RouterConfig
@@ -165,7 +165,7 @@ class TransitShareSpeaker(TransitSpeaker):
             shares = replace(self.agent.shares, granted_units=units, expires_at_s=np.inf)
             network.changes.append(ShareChange(now_s, self._site, shares, advertisements))
             self._recorded_shares = shares
-        deadline_s = self.agent.get_next_deadline()
+        deadline_s = max(self.agent.get_next_deadline(), now_s + TIMER_RESOLUTION_S)
         if not now_s < self._timer_at_s <= deadline_s:
             self._timer_at_s = deadline_s
             self._scheduler.call_at(deadline_s, partial(self.run_step, self._advance_agent))
