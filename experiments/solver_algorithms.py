@@ -199,7 +199,9 @@ def solve_with(method, problem: FlowProblem, tolerance: float) -> float:
     deadline_s, iterate = time.thread_time() + TIMEOUT_S, build_arrays(problem)
     arcs, certifier = iterate.arcs, Iterate(problem, None)
     for price in method(problem, iterate):
-        certifier.limit_price = np.maximum(price - arcs.idle_price - arcs.curvature * arcs.limit, 0)
+        certifier.limit_price[:] = np.maximum(
+            price - arcs.idle_price - arcs.curvature * arcs.limit, 0
+        )
         certifier.set_flows(iterate.paths.flow)
         bounds = certifier.compute_bounds()
         gap = compute_relative_gap(bounds.lower, bounds.upper)

@@ -86,10 +86,13 @@ def compile_paths(paths: PathSet) -> CompiledPathSet:
     return CompiledPathSet(*(np.require(array, np.int32, ["C", "W"]) for array in arrays))
 
 
-def merge_paths(*path_sets: PathSet, are_disjoint: bool = False) -> MergedPaths:
+def merge_paths(
+    *path_sets: PathSet, are_disjoint: bool = False, max_count: int = 2**31
+) -> MergedPaths:
     """Return each demand's distinct paths, in the order of ``path_sets``.
 
     ``are_disjoint`` states that no path is repeated, which saves the search for repeats.
+    The last set adds no path to a demand that has ``max_count``; such a path has no valid index.
     """
     sets = [compile_paths(paths) for paths in path_sets]
     path_demand = np.concatenate([paths.path_demand for paths in sets])
@@ -97,7 +100,9 @@ def merge_paths(*path_sets: PathSet, are_disjoint: bool = False) -> MergedPaths:
     if not are_disjoint:
         first = _find_first_occurrences(_concatenate_keys(*sets) + path_demand)
     demand_offset = np.zeros(max(paths.demand_count for paths in sets) + 2, np.int32)
-    order = _sort_distinct_paths(path_demand, first, demand_offset)
+    order = _sort_distinct_paths(
+        path_demand, first, demand_offset, len(first) - sets[-1].path_count, max_count
+    )
     hop_start = list(accumulate((len(paths.arc) for paths in sets), initial=0))
     hop_end = [paths.path_offset[1:] + hop_start[row] for row, paths in enumerate(sets)]
     arc = np.concatenate([*(paths.arc for paths in sets), _PADDING])
@@ -228,13 +233,18 @@ def _match_keys(key: IntArray, pending: IntArray, table: IntArray, first: IntArr
 
 
 @compile_kernel
-def _sort_distinct_paths(path_demand: IntArray, first: IntArray, offset: IntArray) -> IntArray:
+def _sort_distinct_paths(
+    path_demand: IntArray, first: IntArray, offset: IntArray, limit_start: int, max_count: int
+) -> IntArray:
     """Return the paths that are their own ``first``, after a counting sort by demand.
 
     ``first`` becomes each path's index in the result, and ``offset[:-1]`` the demands' offsets.
     """
     for path in range(len(first)):
-        offset[np.uint32(path_demand[path] + 2)] += first[path] == path
+        row = np.uint32(path_demand[path] + 2)
+        if offset[row] >= max_count and path >= limit_start:
+            first[path] = 0
+        offset[row] += first[path] == path
     for demand in range(len(offset) - 1):
         offset[demand + 1] += offset[demand]
     order = np.empty(offset[-1] + 1, np.uint32)

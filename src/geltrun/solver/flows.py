@@ -150,15 +150,16 @@ class Iterate:
         self._arc_table[:arc_count, sweeps.LIMIT] = self._limit
         self._arc_table[:arc_count, sweeps.IDLE_PRICE] = self._idle_price + self._closed_price
         self._arc_table[arc_count:, [sweeps.LIMIT, sweeps.SCALE]] = np.inf, 1.0
-        self._arcs = sweeps.ArcArrays(state, derivative)
+        self.limit_price = INITIAL_LIMIT_PRICE * (self._limit > 0)
+        self._arcs = sweeps.ArcArrays(
+            state, derivative, self._arc_table, self.limit_price, np.ones(arc_count)
+        )
         self._load = state[:arc_count, sweeps.LOAD]
-        self._activity = np.ones(arc_count)
         self._working_set = np.empty(0, np.uint64)
         self._overload_price = EPOCH_OVERLOAD_PRICE
         self.sweep_count = 0
-        self.limit_price: FloatArray = INITIAL_LIMIT_PRICE * (self._limit > 0)
         if warm_start is not None:
-            self.limit_price = warm_start.limit_price
+            self.limit_price[:] = warm_start.limit_price
             self.set_flows(_transfer_flows(warm_start, problem))
 
     @property
@@ -185,9 +186,9 @@ class Iterate:
         for index in range(min(MAX_WARM_UP_SWEEPS, max_sweeps)):
             if self._estimate_overload_gap() <= max_gap * total_gbps:
                 break
-            price = self.limit_price
+            price = self.limit_price.copy()
             if index > 1:  # the first sweep's change is no trend
-                self.limit_price = price + MOMENTUM * (price - previous_price)
+                self.limit_price += MOMENTUM * (price - previous_price)
             previous_price = price
             overload_price = INITIAL_OVERLOAD_PRICE * OVERLOAD_PRICE_GROWTH**index
             self._sweep_demands(index, min(overload_price, EPOCH_OVERLOAD_PRICE), min_gain)
@@ -244,17 +245,13 @@ class Iterate:
 
     def _sweep_demands(self, index: int, overload_price: float, min_gain: float) -> None:
         """``index`` counts the sweeps of the warm-up or of the current epoch."""
-        sweeps.prepare_arcs(
-            self._arcs, self._arc_table, self.limit_price, self._activity, overload_price
-        )
         order = self._working_set
         if index % FULL_SWEEP_INTERVAL == 0:
             order = np.arange(len(self._demands.inverse_size), dtype=np.uint64)
         moved_count = sweeps.sweep_demands(
-            self._demands, self._blocks, self._arcs, order, min_gain, self._scratch
+            self._demands, self._blocks, self._arcs, order, overload_price, min_gain, self._scratch
         )
         self._working_set = order[:moved_count]
-        self.limit_price = np.maximum(self._arcs.state[: len(self._limit), sweeps.LIMIT_TERM], 0.0)
         self.sweep_count += 1
 
     def _estimate_overload_gap(self) -> float:

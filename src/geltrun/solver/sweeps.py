@@ -49,10 +49,11 @@ LIMIT, IDLE_PRICE, PRICE, SCALE = range(LANE_COUNT)
 
 
 class ArcArrays(NamedTuple):
-    """``[arc, lane]``, with the padding arcs. The state is linear in the load."""
-
-    state: FloatArray
+    state: FloatArray  # [arc, lane], with the padding arcs; it is linear in the load
     derivative: FloatArray  # of the state by the load
+    table: FloatArray  # [arc, lane], with the padding arcs
+    limit_price: FloatArray  # [arc]
+    activity: FloatArray  # [arc]
 
 
 class Scratch(NamedTuple):
@@ -198,16 +199,10 @@ def _step_demand(
     return True
 
 
-@compile_in_place
-def prepare_arcs(
-    arcs: ArcArrays,
-    arc_table: FloatArray,
-    limit_price: FloatArray,
-    activity: FloatArray,
-    overload_price: float,
-) -> None:
+@compile_inline
+def _prepare_arcs(arcs: ArcArrays, overload_price: float) -> None:
     """Update ``activity``, and set the arcs' state and derivative for one sweep."""
-    state, derivative = arcs
+    state, derivative, arc_table, limit_price, activity = arcs
     for arc in range(len(limit_price)):
         limit, load = arc_table[arc, LIMIT], state[arc, LOAD]
         multiplier, curvature = max(limit_price[arc], 0.0), derivative[arc, CURVATURE_TERM]
@@ -226,10 +221,12 @@ def sweep_demands(
     blocks: BlockArrays,
     arcs: ArcArrays,
     order: IntArray,
+    overload_price: float,
     min_gain: float,
     scratch: Scratch,
 ) -> int:
     """Step each demand of ``order`` in turn. Move those that changed to its start; count them."""
+    _prepare_arcs(arcs, overload_price)
     moved_count = 0
     for index in range(len(order)):
         # The hardware cannot predict a sparse order. Fetch a demand's offsets, then its blocks.
@@ -253,6 +250,8 @@ def sweep_demands(
             moved_count += _step_demand(
                 demands, demand, block_count, blocks, arcs, min_gain, scratch
             )
+    for arc in range(len(arcs.limit_price)):
+        arcs.limit_price[arc] = max(arcs.state[arc, LIMIT_TERM], 0.0)
     return moved_count
 
 

@@ -4,7 +4,13 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, build_offsets, sum_by_index
+from geltrun.model.arrays import (
+    FloatArray,
+    IntArray,
+    build_offsets,
+    compute_row_lengths,
+    sum_by_index,
+)
 from geltrun.model.packing import EPSILON_GBPS, compute_spare, limit_flows, shrink_flows
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compile_paths
@@ -62,7 +68,9 @@ def select_policy_paths(
 
     is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
     kept = allocation.paths.select_paths(is_kept)
-    paths, (kept_index, backup_index, _) = merge_paths(kept, backups, bursts)
+    paths, (kept_index, backup_index, _) = merge_paths(
+        kept, backups, bursts, max_count=MAX_PATHS_PER_POLICY
+    )
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
     class_flow_gbps[:, kept_index] = expected_gbps.compress(is_kept, axis=1)
     backup_gbps = primary_gbps / np.maximum(np.diff(backups.demand_offset), 1)
@@ -136,9 +144,10 @@ def _select_primaries(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, F
 def _limit_path_count(selection: PolicyPaths) -> PolicyPaths:
     """Keep each demand's first path, and then those with the most planned or repaired flow."""
     paths, class_flow_gbps, repair_gbps, *_ = selection
-    is_excessive = (np.diff(paths.demand_offset) > MAX_PATHS_PER_POLICY).take(paths.path_demand)
+    is_excessive = compute_row_lengths(paths.demand_offset) > MAX_PATHS_PER_POLICY
     if not is_excessive.any():
         return selection
+    is_excessive = is_excessive.take(paths.path_demand)
     ranked = paths.select_paths(is_excessive)
     importance = (class_flow_gbps.sum(axis=0) + repair_gbps)[is_excessive]
     importance[np.diff(ranked.path_demand, prepend=-1) > 0] = np.inf
