@@ -7,7 +7,7 @@ from scipy import optimize, sparse
 
 from benchmarks.standard_form import build_standard_form, compute_objective
 from geltrun.model.paths import PathSet
-from geltrun.solver.flows import solve_flows
+from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, SolverSettings, SolverStatus
 
 PRECISE = SolverSettings(gap_tolerance=1e-8, max_iterations=50_000)
@@ -131,6 +131,20 @@ def test_hand_solved_problem(name):
 def test_demand_far_below_the_gap_tolerance_is_routed():
     solution = solve_flows(build_problem([[[0]], [[0]]], [1e3, 1e-9], [2e3]))
     assert solution.flow_gbps / [1e3, 1e-9] == pytest.approx([1, 1], rel=1e-3)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_paths_added_during_a_solve_give_the_optimum_over_all_paths(seed):
+    problem = replace(generate_problem(seed, 0.1, 0.1), anchor_gbps=0.0)
+    paths, cost = problem.paths, problem.path_cost
+    is_added = np.arange(paths.path_count) % 3 > 0
+    initial = replace(problem, paths=paths.select_paths(~is_added), path_cost=cost[~is_added])
+    added = NewPaths(paths.select_paths(is_added), cost[is_added])
+    solution = solve_flows(initial, None, PRECISE, lambda *_: added, max_rounds=1)
+    assert solution.objective == pytest.approx(solve_flows(problem, None, PRECISE).objective)
+    assert compute_objective(solution.problem, solution.flow_gbps) == pytest.approx(
+        solution.objective
+    )
 
 
 def test_price_is_the_marginal_tier_value():

@@ -1,5 +1,6 @@
 import numpy as np
 import pytest
+from scipy.sparse.csgraph import dijkstra
 
 from geltrun.model.paths import PathSet
 from geltrun.solver.paths import (
@@ -9,6 +10,7 @@ from geltrun.solver.paths import (
     find_shortest_paths,
     match_paths,
     merge_paths,
+    search_paths,
 )
 from tests.solver.graphs import SOURCE, TARGET, convert_to_lists, enumerate_paths, generate_topology
 from tests.topologies import build_topology
@@ -35,6 +37,39 @@ def test_searches_agree_with_enumeration(seed, max_hops):
         assert diverse[demand][0] == path
         assert all(candidate in paths for candidate in diverse[demand])
         assert len(set(map(tuple, diverse[demand]))) == len(diverse[demand]) <= 4
+
+
+def test_search_from_many_sources_transits_no_drained_site():
+    rng, site_count, drained_sites = np.random.default_rng(0), 70, [3, 40, 69]
+    links = [(*rng.choice(site_count, 2, replace=False), 1, 1) for _ in range(150)]
+    topology = build_topology(links, site_count)
+    weight = rng.uniform(1, 2, topology.arc_count)
+    source, target = np.indices((site_count, site_count)).reshape(2, -1)
+    paths, distance = search_paths(
+        topology, weight, source, target, None, np.inf, frozenset(drained_sites)
+    )
+    for site in range(site_count):
+        matrix = np.zeros((site_count, site_count))
+        matrix[topology.arc_tail, topology.arc_head] = weight
+        matrix[[each for each in drained_sites if each != site]] = 0
+        assert distance[source == site] == pytest.approx(dijkstra(matrix, indices=site))
+    assert paths.sum_by_demand(paths.sum_along_paths(weight)) == pytest.approx(
+        np.nan_to_num(distance, posinf=0)
+    )
+
+
+@pytest.mark.parametrize("max_count", [4, 99])
+def test_merge_of_many_paths_agrees_with_lists(max_count):
+    rng = np.random.default_rng(0)
+    lists = [
+        [rng.integers(3, size=(rng.integers(6), 2)) + np.array([0, 3]) for _ in range(300)]
+        for _ in range(3)
+    ]
+    merged = merge_paths(*map(PathSet.from_lists, lists), max_count=max_count)
+    for paths, *rows in zip(convert_to_lists(merged.paths), *lists, strict=True):
+        distinct = list(dict.fromkeys(map(tuple, np.concatenate(rows))))
+        unlimited_count = len(set(map(tuple, np.concatenate(rows[:2]))))
+        assert list(map(tuple, paths)) == distinct[: max(max_count, unlimited_count)]
 
 
 def test_candidates_include_the_long_way_around_a_ring():

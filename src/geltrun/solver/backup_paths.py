@@ -10,10 +10,16 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, build_offsets, compact_indexes
+from geltrun.model.arrays import (
+    FloatArray,
+    IntArray,
+    build_offsets,
+    compact_indexes,
+    compute_row_lengths,
+)
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.solver.compilation import compile_in_place, compile_inline
+from geltrun.solver.compilation import compile_inline, compile_kernel
 from geltrun.solver.compiled_paths import CompiledPathSet, compile_paths
 from geltrun.solver.path_search import Graph, search_guided
 from geltrun.solver.paths import build_graph, search_paths
@@ -32,24 +38,15 @@ class SharedRisks(NamedTuple):
     bundle: IntArray
 
 
-class _Workspace(NamedTuple):
-    graph: Graph  # reversed: an edge has the weight of its arc's reverse
-    arc_edge: IntArray  # [arc], the edge that traverses it backward
-    distance: FloatArray  # [site]
-    priority: FloatArray  # [site]
-    scratch: IntArray  # [5, site]
-    edges: IntArray  # [site]
-
-
 @lru_cache(maxsize=2)
 def _find_shared_risks(topology: Topology) -> SharedRisks:
     rows = [[bundle] for bundle in range(topology.arc_count // 2)]
     for links in topology.group_links.values():
-        members = np.unique(topology.link_bundle[list(links)]).tolist()
+        members = sorted(set(topology.link_bundle[list(links)].tolist()))
         for bundle in members:
             rows[bundle] += members
     table = PathSet.from_lists([rows])
-    return SharedRisks(table.path_offset, table.arc)
+    return SharedRisks(table.path_offset.view(np.uint32), table.arc.view(np.uint32))
 
 
 def find_backup_paths(
@@ -65,80 +62,69 @@ def find_backup_paths(
     A demand has at most one primary. It has a finite weight and at most ``max_hops`` arcs.
     """
     primaries, site_count = compile_paths(primaries), topology.site_count
-    path_count = path_count * np.diff(primaries.demand_offset)
-    source = topology.arc_tail[primaries.arc[primaries.path_offset[:-1]]]
+    source = topology.arc_tail.take(primaries.arc.take(primaries.path_offset[:-1]))
     sources, source_row = compact_indexes(source)
-    pairs = np.repeat(sources, site_count), np.tile(np.arange(site_count), len(sources))
+    pairs = sources.repeat(site_count), np.tile(np.arange(site_count), len(sources))
     distance, hop_distance = (
         search_paths(topology, weight, *pairs, None, 0.0, drained_sites)[1].reshape(-1, site_count)
         for weight in (arc_weight, np.where(np.isfinite(arc_weight), 1.0, np.inf))
     )
     # The search enters no site that is too many hops from the source.
-    hop_distance[:, list(drained_sites)] = np.inf
-    hop_distance[np.arange(len(sources)), sources] = 0.0
-    is_reachable = np.isfinite(distance)
-    unit = distance[is_reachable].sum() / max(is_reachable.sum(), 1) or 1.0
-    graph = build_graph(topology, arc_weight[np.arange(topology.arc_count) ^ 1] / unit)
-    workspace = _Workspace(
-        graph,
-        np.argsort(graph.arc ^ 1).astype(np.uint32),
-        np.full(site_count, np.inf),
-        np.empty(site_count),
-        np.empty((5, site_count), np.uint32),
-        np.empty(site_count, np.uint32),
-    )
-    path_offset = np.zeros(path_count.sum() + 1, np.int32)
-    arc = np.empty(path_count.sum() * min(max_hops, site_count), np.int32)
-    risks = _find_shared_risks(topology)
-    _search_backup_paths(
-        workspace, risks, HEURISTIC_FACTOR / unit * distance, hop_distance, source_row,
-        primaries.path_offset, primaries.arc, path_count[primaries.path_demand].astype(np.int32),
-        int(max_hops), path_offset, arc,
+    for site in drained_sites:
+        hop_distance[sources != site, site] = np.inf
+    reachable = distance[np.isfinite(distance)]
+    unit = reachable.sum() / max(len(reachable), 1) or 1.0
+    demand_offset = build_offsets(path_count * compute_row_lengths(primaries.demand_offset))
+    path_offset, arc = _search_backup_paths(
+        build_graph(topology, arc_weight[np.arange(topology.arc_count) ^ 1] / unit),
+        _find_shared_risks(topology), HEURISTIC_FACTOR / unit * distance, hop_distance, source_row,
+        primaries.path_offset, primaries.arc, demand_offset.take(primaries.path_demand + 1),
+        min(int(max_hops), site_count),
     )  # fmt: skip
-    return CompiledPathSet(build_offsets(path_count), path_offset, arc[: path_offset[-1]])
+    return CompiledPathSet(demand_offset, path_offset, arc)
 
 
 @compile_inline
 def _penalize_primary(
-    workspace: _Workspace,
-    risks: SharedRisks,
-    primary: IntArray,
-    remaining_weight: FloatArray,
-    sign: float,
+    graph: Graph, risks: SharedRisks, primary: IntArray, remaining_weight: FloatArray, sign: float
 ) -> None:
-    graph, arc_edge = workspace.graph, workspace.arc_edge
     for hop in range(len(primary)):
         bundle = primary[hop] >> 1
         for index in range(risks.offset[bundle], risks.offset[bundle + 1]):
-            graph.weight[arc_edge[2 * risks.bundle[index]]] += sign * RISK_PENALTY
-            graph.weight[arc_edge[2 * risks.bundle[index] + 1]] += sign * RISK_PENALTY
+            graph.weight[graph.arc_edge[2 * risks.bundle[index]]] += sign * RISK_PENALTY
+            graph.weight[graph.arc_edge[2 * risks.bundle[index] + 1]] += sign * RISK_PENALTY
         if hop > 0:
-            remaining_weight[graph.head[arc_edge[primary[hop]]]] += sign * SITE_PENALTY
+            remaining_weight[graph.arc_head[primary[hop - 1]]] += sign * SITE_PENALTY
 
 
-@compile_in_place
+@compile_kernel
 def _search_backup_paths(
-    workspace: _Workspace,
+    graph: Graph,
     risks: SharedRisks,
     remaining_weight: FloatArray,
     remaining_hops: FloatArray,
     source_row: IntArray,
     primary_offset: IntArray,
     primary_arc: IntArray,
-    path_count: IntArray,
+    path_end: IntArray,
     max_hops: int,
-    path_offset: IntArray,
-    arc: IntArray,
-) -> None:
-    """Fill the last two arrays. ``source_row`` and ``path_count`` are by primary."""
-    graph, arc_edge, distance, priority, scratch, edges = workspace
-    path = end = 0
-    for index in range(len(path_count)):
+) -> tuple[IntArray, IntArray]:
+    """Return the paths' offsets and arcs. ``source_row`` and ``path_end`` are by primary.
+
+    An edge of ``graph`` has the weight of its arc's reverse.
+    """
+    site_count, path_count = len(graph.offset) - 1, path_end[-1] if len(path_end) else 0
+    distance, priority = np.empty(site_count), np.empty(site_count)
+    distance.fill(np.inf)
+    scratch, edges = np.empty((5, site_count), np.uint32), np.empty(site_count, np.uint32)
+    path_offset, arc = np.empty(path_count + 1, np.int32), np.empty(path_count * max_hops, np.int32)
+    path_offset[0] = path = end = 0
+    for index in range(len(path_end)):
         primary = primary_arc[primary_offset[index] : primary_offset[index + 1]]
-        source, target = graph.head[arc_edge[primary[0]]], graph.head[arc_edge[primary[-1] ^ 1]]
+        source, target = graph.arc_head[primary[0] ^ 1], graph.arc_head[primary[-1]]
         row, start = source_row[index], end
-        _penalize_primary(workspace, risks, primary, remaining_weight[row], 1.0)
-        for _ in range(path_count[index]):
+        _penalize_primary(graph, risks, primary, remaining_weight[row], 1.0)
+        while path < path_end[index]:
             hop_count = search_guided(
                 graph, target, source, remaining_weight[row], remaining_hops[row],
                 max_hops, distance, priority, scratch, edges,
@@ -149,5 +135,6 @@ def _search_backup_paths(
             path, end = path + 1, end + hop_count
             path_offset[path] = end
         for hop in range(start, end):
-            graph.weight[arc_edge[arc[hop]]] -= REUSE_PENALTY
-        _penalize_primary(workspace, risks, primary, remaining_weight[row], -1.0)
+            graph.weight[graph.arc_edge[arc[hop] ^ 1]] -= REUSE_PENALTY
+        _penalize_primary(graph, risks, primary, remaining_weight[row], -1.0)
+    return path_offset, arc[:end]

@@ -27,6 +27,7 @@ class Graph(NamedTuple):
     head: IntArray  # [edge]
     weight: FloatArray  # [edge]
     arc_head: IntArray  # [arc]
+    arc_edge: IntArray  # [arc]
 
 
 @compile_kernel
@@ -104,6 +105,7 @@ def search_shortest_paths(
     """Return ``distance[demand]``, and a PathSet's arrays for the paths below ``max_weight``.
 
     Unless ``last_arc[demand]`` is -1, the path continues over it, or is omitted if that is a loop.
+    The last two arrays may have one value for all demands.
     """
     distance, demand_root = np.empty(len(source)), np.empty(len(source), np.uint32)
     demand_offset = np.empty(len(source) + 1, np.int32)
@@ -125,8 +127,8 @@ def search_shortest_paths(
         for demand in range(start, end):
             site, root = np.uint32(target[demand]), demand_root[demand]
             distance[demand], hop_label = site_distance[site, root], label[site, root]
-            if distance[demand] < max_weight[demand]:
-                hop_start, last = path_offset[path_count], last_arc[demand]
+            if distance[demand] < max_weight[min(demand, len(max_weight) - 1)]:
+                hop_start, last = path_offset[path_count], last_arc[min(demand, len(last_arc) - 1)]
                 hop_end = hop_start + (hop_label >> _HOP_SHIFT)
                 if hop_end >= len(arcs):
                     arcs = _grow_array(arcs, hop_end + 1)
@@ -209,9 +211,9 @@ def search_detours(
     """Return (detour_count[demand], hop_count[detour], arcs) for the given shortest paths."""
     site_count = len(graph.offset) - 1
     # Loops fill the arrays: np.full, np.zeros and copy would each be compiled separately.
-    arc_edge, base_weight = np.empty(len(graph.arc), np.int32), np.empty(len(graph.arc))
+    base_weight = np.empty(len(graph.arc))
     for edge in range(len(graph.arc)):
-        arc_edge[graph.arc[edge]], base_weight[edge] = edge, graph.weight[edge]
+        base_weight[edge] = graph.weight[edge]
     distance, priority = np.empty(site_count), np.empty(site_count)
     for site in range(site_count):
         distance[site] = np.inf
@@ -225,7 +227,7 @@ def search_detours(
     for demand in range(len(source)):
         length[0] = shortest_offset[demand + 1] - shortest_offset[demand]
         for hop in range(length[0]):
-            found[0, hop] = arc_edge[shortest_arc[shortest_offset[demand + 1] - 1 - hop]]
+            found[0, hop] = graph.arc_edge[shortest_arc[shortest_offset[demand + 1] - 1 - hop]]
             graph.weight[found[0, hop]] *= REUSE_FACTOR
         count, repeat_count, end = 1, 0, target[demand]
         while length[0] > 0 and count <= max_detours and repeat_count <= MAX_REPEATS:

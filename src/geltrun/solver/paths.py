@@ -10,7 +10,7 @@ from functools import lru_cache
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, build_offsets
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
 from geltrun.solver.compiled_paths import CompiledPathSet, MergedPaths
@@ -59,19 +59,17 @@ def search_paths(
 
     No path transits ``drained_sites``. ``last_arc[demand]`` extends a path beyond its target.
     """
-    sites = np.concatenate([source, target])
-    if sites.min(initial=0) < 0 or sites.max(initial=-1) >= topology.site_count:
+    ends = np.array([source, target]).astype(np.uint32)
+    if len(source) and ends.max() >= topology.site_count:
         raise ValueError(f"source or target has a site outside 0 to {topology.site_count - 1}")
-    is_transit = np.ones(topology.site_count, bool)
-    is_transit[list(drained_sites)] = False
     distance, demand_offset, path_offset, arc = search_shortest_paths(
         build_graph(topology, arc_weight),
-        is_transit,
+        find_transit_sites(topology.site_count, drained_sites),
         topology.site_count if max_hops is None else int(max_hops),
-        source.astype(np.int32),
-        target.astype(np.int32),
-        np.full(len(source), last_arc, np.int32),
-        np.full(len(source), max_weight, np.float64),
+        ends[0],
+        ends[1],
+        np.array(last_arc, np.int32, ndmin=1),
+        np.array(max_weight, np.float64, ndmin=1),
     )
     return CompiledPathSet(demand_offset, path_offset, arc), distance
 
@@ -127,23 +125,26 @@ def add_priced_paths(
 
 
 def build_graph(topology: Topology, arc_weight: FloatArray) -> Graph:
-    if not np.all(arc_weight >= 0):
-        raise ValueError(f"arc_weight must be non-negative, but its minimum is {arc_weight.min()}")
-    offset, arc, head = _build_adjacency(topology)
-    return Graph(
-        offset,
-        arc,
-        head,
-        arc_weight.take(arc).astype(np.float64),
-        topology.arc_head.astype(np.int32),
-    )
+    if not (min_weight := arc_weight.min(initial=0)) >= 0:
+        raise ValueError(f"arc_weight must be non-negative, but its minimum is {min_weight}")
+    graph = _build_adjacency(topology)
+    return graph._replace(weight=arc_weight.take(graph.arc).astype(np.float64, copy=False))
 
 
 @lru_cache(maxsize=4)
-def _build_adjacency(topology: Topology) -> tuple[IntArray, IntArray, IntArray]:
-    arc = np.argsort(topology.arc_tail, kind="stable")
+def _build_adjacency(topology: Topology) -> Graph:
+    arc, arc_head = (
+        np.argsort(topology.arc_tail, kind="stable"),
+        topology.arc_head.astype(np.uint32),
+    )
     offset = build_offsets(np.bincount(topology.arc_tail, minlength=topology.site_count))
-    return offset.astype(np.uint32), arc.astype(np.int32), topology.arc_head[arc].astype(np.uint32)
+    edges = arc.astype(np.int32), arc_head[arc], np.zeros(len(arc))
+    return Graph(offset.astype(np.uint32), *edges, arc_head, np.argsort(arc).astype(np.uint32))
+
+
+@lru_cache(maxsize=4)
+def find_transit_sites(site_count: int, drained_sites: frozenset[int]) -> BoolArray:
+    return ~np.isin(np.arange(site_count), list(drained_sites))
 
 
 def _compute_distances_to_sites(topology: Topology, arc_weight: FloatArray) -> FloatArray:

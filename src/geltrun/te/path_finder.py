@@ -11,7 +11,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands
 from geltrun.solver.backup_paths import find_backup_paths
 from geltrun.solver.compiled_paths import compile_paths, merge_paths
-from geltrun.solver.paths import search_paths
+from geltrun.solver.paths import find_transit_sites, search_paths
 from geltrun.te.latency import compute_relative_latency
 
 
@@ -57,10 +57,12 @@ class PathFinder:
         demand = self._find_demands(
             topology.arc_tail.take(first_arc), topology.arc_head.take(last_arc)
         )
-        # Only the first arc may leave a drained site.
-        is_drained = self._is_from_drained_site
-        blocked_count = paths.sum_along_paths(is_drained + 2.0 * (self.capacity_gbps == 0))
-        is_usable = is_selected & (demand >= 0) & (blocked_count == is_drained.take(first_arc))
+        is_usable = is_selected & (demand >= 0)
+        if self.drained_sites or not self.capacity_gbps.all():
+            # Only the first arc may leave a drained site.
+            is_drained = self._is_from_drained_site
+            blocked_count = paths.sum_along_paths(is_drained + 2.0 * (self.capacity_gbps == 0))
+            is_usable &= blocked_count == is_drained.take(first_arc)
         index = np.flatnonzero(is_usable)
         path_count = np.bincount(demand[index], minlength=len(self.demands.source))
         return paths.gather_paths(build_offsets(path_count), index)
@@ -105,7 +107,8 @@ class PathFinder:
 
     @cached_property
     def _is_from_drained_site(self) -> BoolArray:
-        return np.isin(self.network.topology.arc_tail, list(self.drained_sites))
+        topology = self.network.topology
+        return ~find_transit_sites(topology.site_count, self.drained_sites).take(topology.arc_tail)
 
     def _close_dead_arcs(self, arc_weight: FloatArray) -> FloatArray:
         return np.where(self.capacity_gbps > 0, arc_weight, np.inf)
