@@ -4,6 +4,7 @@ Fewer than half of the routers have a wrong clock at any time: a majority would 
 """
 
 import random
+from collections.abc import Callable
 from functools import partial
 
 from checking.clock_invariant import ClockChecker
@@ -20,7 +21,10 @@ DRIFT_INTERVAL_S = 1.0
 class ClockFaults:
     """Each fault returns the action that ends it."""
 
-    def __init__(self, cluster: CheckedCluster, generator: random.Random) -> None:
+    def __init__(
+        self, cluster: CheckedCluster, generator: random.Random, draw_duration: Callable[[], float]
+    ) -> None:
+        self._draw_duration = draw_duration
         self._cluster = cluster
         self._generator = generator
         self._checker = ClockChecker(cluster)
@@ -61,18 +65,35 @@ class ClockFaults:
         return partial(self._correct_wall_clocks, nodes)
 
     def suspend_machine(self) -> Action:
-        """As under a hypervisor, no clock counts the time. The wall clock is set at the resume."""
+        """As under a hypervisor, no clock counts the time.
+
+        The wall clock is set at the resume, or later by a time daemon. That happens no later than
+        the moment at which most routers have lost their time source.
+        """
 
         def set_paused(is_paused: bool) -> None:
             for process in processes:
                 cluster.set_process_paused(process, is_paused)
 
         def resume_machine() -> None:
-            for process in filter(lambda each: each.is_paused, processes):
+            stop_s = cluster.scheduler.now_s - start_s
+            for process in filter(lambda each: each.is_paused and each.is_alive, processes):
                 self._checker.record_change(process.node, was_stopped=True)
-                process.boot_offset_s -= cluster.scheduler.now_s - start_s
-            self._correct_wall_clocks(nodes)
+                process.boot_offset_s -= stop_s
+                self._step_wall_clock(process.node, -stop_s)
+            if self._checker.has_time_sources() and self._generator.random() < 0.5:
+                cluster.extra_checks.append(set_clocks_without_time_sources)
+                cluster.scheduler.call_later(self._draw_duration(), set_clocks)
+            else:
+                set_clocks()
             set_paused(False)
+
+        def set_clocks() -> None:
+            self._correct_wall_clocks(nodes)
+
+        def set_clocks_without_time_sources() -> None:
+            if nodes and not self._checker.has_time_sources():
+                set_clocks()
 
         cluster, nodes, start_s = self._cluster, self._choose_nodes(), self._cluster.scheduler.now_s
         processes = [p for p in map(cluster.find_process, nodes) if p and not p.is_paused]

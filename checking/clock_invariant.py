@@ -8,9 +8,9 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 
 - It has no *time source*: it is connected neither to a majority of all routers with right wall
   clocks, nor to a router that has kept the time of such a majority. The routers that it reaches
-  could then be the faulty ones. A stop of its clocks also removes its time source.
-- It shared its time with a faulty router while it had no source. A running router does not stop its
-  traffic to correct an error of up to ``clock_error_s``, so the tolerance grows by that much.
+  could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
+- It was connected to a faulty router while it had no source. A right wall clock votes for any time
+  within twice ``clock_error_s`` of itself, so the tolerance grows by that much.
 - A wall clock is wrong by less than the latency of a link, which no neighbour can measure.
 - A clock drifts. The tolerance grows by the oscillator's error, and at ``SLEW_RATE`` for as long as
   most neighbours of some router have wrong wall clocks.
@@ -23,7 +23,8 @@ from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import MIN_STEP_S, SLEW_RATE
 from geltrun.model.node import NodeId, Role
 
-CORRECTION_DEADLINE_S = 1.0  # after a router has gained a time source
+# After a router has gained a time source. A source that starts first waits 1 s for its neighbours.
+CORRECTION_DEADLINE_S = 2.0
 
 
 class ClockChecker:
@@ -45,7 +46,12 @@ class ClockChecker:
         self._time_sources.discard(self._cluster.find_process(node))
         if was_stopped and node.role is Role.ROUTER:
             self._stopped_sites.add(node.index)
-            self._deadlines_s[node.index] = math.inf
+            self._deadlines_s[node.index] = self._cluster.clock_tolerances_s[node.index] = math.inf
+
+    def has_time_sources(self) -> bool:
+        """Return whether most routers run with the time of a majority."""
+        speakers = self._time_sources.intersection(self._cluster.link_layer.speakers.values())
+        return 2 * len(speakers) > self._cluster.scenario.topology.site_count
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
@@ -71,13 +77,15 @@ class ClockChecker:
                 sites.extend(neighbours.get(each, set()) - set(sites))
             right_count = len(set(sites) - faulty_sites - self._stopped_sites)
             has_majority = 2 * right_count > self._cluster.scenario.topology.site_count
-            if not has_majority and self._time_sources.isdisjoint(map(speakers.get, sites)):
+            has_source = has_majority or not self._time_sources.isdisjoint(map(speakers.get, sites))
+            has_fault = right_count < len(sites) or math.inf in map(self._deadlines_s.get, sites)
+            if (has_fault and not has_source) or site in self._stopped_sites & faulty_sites:
                 self._deadlines_s[site] = math.inf
-                if faulty_sites.union(self._stopped_sites).intersection(sites) and sites[1:]:
-                    self._election_error_s = self._cluster.settings.clock_error_s
+                if len(sites) > 1:
+                    self._election_error_s = 2 * self._cluster.settings.clock_error_s
             elif self._deadlines_s.setdefault(site, now_s) == math.inf:
                 self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
-            elif now_s >= self._deadlines_s[site]:
+            elif has_source and now_s >= self._deadlines_s[site]:
                 self._time_sources.add(speakers[site])
                 self._stopped_sites.discard(site)
 

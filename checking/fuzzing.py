@@ -85,7 +85,7 @@ class FaultSchedule:
         return cluster.run_until_recovered(MAX_RECOVERY_CYCLES)
 
     def _list_faults(self) -> dict[str, StartFault]:
-        clock_faults = ClockFaults(self.cluster, self._generator)
+        clock_faults = ClockFaults(self.cluster, self._generator, self.environment.draw_duration)
         return {
             "crash": self._crash_process,
             "mass_reboot": self._reboot_routers,

@@ -79,7 +79,6 @@ class CheckedCluster(SimulatedCluster):
         self._notes: list[tuple[float, str]] = []
         self.event_count = 0
         self.revoked_sites: set[int] = set()  # since their last plan
-        self.clock_correction_count = 0  # by more than the tolerated error
         self.clock_tolerances_s: dict[int, float] = {}  # by site; see ``clock_invariant``
         self.extra_checks: list[Action] = []  # also called after every event
         self._facts: dict[int, _RouterFacts] = defaultdict(_RouterFacts)
@@ -246,8 +245,6 @@ class CheckedCluster(SimulatedCluster):
                 self.scheduler.call_later(REPAIR_DEADLINE_S, self._checked_states.clear)
             case events.RoutersRevoked():
                 self.revoked_sites.update(event.sites)
-            case events.ClockStepped():
-                self.clock_correction_count += abs(event.step_s) > self.settings.clock_error_s
             case events.RouterStarted() | events.PlanAccepted() | events.FenceAccepted():
                 self._check_router_event(NodeId.from_name(writer), event)
 

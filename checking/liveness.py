@@ -11,7 +11,8 @@ resumption  Without controllers, a router that restarts with its disk admits tra
 
 A router is *connected* to a neighbour if both run and a link between them is up and not damped.
 No deadline holds for one cycle after a lost or late message, write, read or solve. Nor does one
-hold next to a wrong clock, unless some router there has right clocks at most of its neighbours.
+hold next to a router that has a clock fault in reach, and no time source
+(see ``clock_invariant``).
 """
 
 import math
@@ -19,7 +20,7 @@ from collections import Counter, defaultdict
 
 import numpy as np
 
-from checking.invariants import TIMER_TOLERANCE_S, CheckedCluster, InvariantError
+from checking.invariants import CheckedCluster, InvariantError
 from checking.random_environment import RandomEnvironment
 from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.session import MAX_RETRY_DELAY_S
@@ -92,13 +93,15 @@ class LivenessChecker:
         )
         speakers = list(link_layer.speakers.values())
         down_links = link_layer.failed_links.union(
-            *(each.synchronizer.suppressed_links for each in speakers)
+            *(each.synchronizer.damper.suppressed_links for each in speakers)
         )
         intent = [each.synchronizer.database.intent for each in cluster.routers.values()]
+        sites_without_time = {
+            s for s, each in cluster.clock_tolerances_s.items() if each == math.inf
+        }
         router_states = {
             "routers": ((speakers, down_links, set(environment.full_disks)), PLAN_DEADLINE_S),
-            "clocks": (list(map(self._has_right_clock, cluster.routers)), PLAN_DEADLINE_S),
-            "corrections": (cluster.clock_correction_count, PLAN_DEADLINE_S),
+            "clocks": (sites_without_time, PLAN_DEADLINE_S),
             "intent": (intent, PLAN_DEADLINE_S),
             "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + PAUSE_DETECTION_DELAY_S),
         }
@@ -182,21 +185,9 @@ class LivenessChecker:
         channel = controller.machine, router.machine
         return self._states["channels"].isdisjoint([channel, channel[::-1]])
 
-    def _has_right_clock(self, site: int) -> bool:
-        cluster = self._cluster
-        error_s = cluster.link_layer.speakers[site].read_clock() - cluster.scheduler.now_s
-        return abs(error_s) <= cluster.settings.clock_error_s + TIMER_TOLERANCE_S
-
     def _lacks_time_source(self, site: int) -> bool:
-        """Return whether a router sees a wrong clock, and no neighbour knows which one is right."""
-
-        def is_confirmed(other: int) -> bool:
-            right_count = sum(map(self._has_right_clock, self._neighbours[other]))
-            neighbour_count = len(speakers[other].synchronizer.bundles)
-            return self._has_right_clock(other) and 2 * right_count > neighbour_count
-
-        speakers, sites = self._cluster.link_layer.speakers, [site, *self._neighbours[site]]
-        return not (all(map(self._has_right_clock, sites)) or any(map(is_confirmed, sites)))
+        tolerances_s = map(self._cluster.clock_tolerances_s.get, [site, *self._neighbours[site]])
+        return math.inf in tolerances_s
 
     def _check_router(self, condition: bool, invariant: str, router: RouterProcess) -> None:
         deadline_s = max(self._router_deadline_s, self._controller_deadline_s)

@@ -1,5 +1,6 @@
 """Clock faults on a ring of ten routers, where any three in a row have a wrong local majority."""
 
+from dataclasses import replace
 from functools import cache
 
 import numpy as np
@@ -57,11 +58,12 @@ class Ring(SimulatedCluster):
             self.start_router(site)
         self.run_for(3)
 
-    def stop_clocks(self, sites, duration_s):
-        """A hypervisor stops the machine of ``sites``, and sets its wall clock at the resume."""
+    def stop_clocks(self, sites, duration_s, stops_wall_clocks=False):
+        """A hypervisor stops the machine of ``sites`` with its boot clock."""
         for site in sites:
             self.link_layer.set_paused(site, True)
         self.run_for(duration_s)
+        self.step_wall_clocks(sites, -duration_s * stops_wall_clocks)
         for site in sites:
             self.routers[site].boot_offset_s -= duration_s
             self.link_layer.set_paused(site, False)
@@ -108,6 +110,26 @@ def test_routers_without_a_majority_follow_their_wall_clocks_once_these_are_set(
     assert all(router.core.admits_traffic for router in ring.routers.values())
 
 
+def test_plans_from_an_unconfirmed_time_in_the_future_do_not_block_the_slice():
+    ring = Ring()
+    ring.stop_controller(controller := ring.controllers[0][0])
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(4), 1e5)
+    ring.start_routers(range(4))
+    for router in ring.routers.values():
+        plan = router.core._record.plan
+        lease = {"bridge_at_s": plan.bridge_at_s + 99_900, "safe_at_s": plan.safe_at_s + 99_900}
+        plan = replace(plan, version=plan.version + 1, boot_nonce=router.status.boot_nonce, **lease)
+        router.receive_request(plan, controller)
+    ring.run_for(1)
+    assert ring.routers[0].status.bridge_at_s > 1e5
+    ring.start_routers(SITES[4:])
+    ring.start_controller(controller.machine)
+    ring.run_for(5)
+    ring.assert_recovered()
+    assert {router.status.safe_at_s for router in ring.routers.values()} == {1200.0}
+
+
 def test_an_unconfirmed_time_before_the_last_write_revives_no_plan():
     ring = Ring()
     ring.run_for(610)
@@ -136,6 +158,27 @@ def test_a_response_from_before_a_stop_does_not_confirm_the_stopped_clock_for_go
         ring.link_layer.set_link_failure(0, is_failed)
         ring.run_for(0.045)
     ring.stop_clocks([0], 1.9)
+    ring.run_for(5)
+    ring.assert_recovered()
+
+
+def test_stopped_clocks_whose_wall_clocks_are_not_set_outvote_no_healthy_router():
+    ring = Ring()
+    boot_nonce = ring.routers[1].status.boot_nonce
+    ring.stop_clocks([0, 2], 100.0, stops_wall_clocks=True)
+    ring.run_for(5)
+    ring.assert_recovered()
+    assert ring.routers[1].status.boot_nonce == boot_nonce
+
+
+def test_a_machine_whose_clocks_jump_ahead_returns_to_the_confirmed_time():
+    ring = Ring()
+    for site in range(4):
+        ring.routers[site].set_paused(True)
+        ring.routers[site].boot_offset_s += 1e4
+    ring.step_wall_clocks(range(4), 1e4)
+    for site in range(4):
+        ring.routers[site].set_paused(False)
     ring.run_for(5)
     ring.assert_recovered()
 

@@ -117,7 +117,8 @@ class PeerClocks:
     def __init__(self, clock_error_s: float) -> None:
         self.tolerance_s = 2 * clock_error_s + 1e-6
         self._samples: dict[int, _Sample] = {}  # by peer
-        self._min_votes_s: dict[int, float] = {}  # by peer, plus _slewed_s at their arrival
+        # By peer: the bounds of its last vote, plus _slewed_s at its arrival.
+        self._vote_bounds_s: dict[int, tuple[float, float]] = {}
         self._slewed_s = 0.0
 
     def agrees_with(self, peer: int) -> bool:
@@ -130,12 +131,12 @@ class PeerClocks:
         if not (is_plausible or (round_trip_s <= MAX_MESSAGE_DELAY_S and math.isfinite(offset_s))):
             return False
         self._samples[peer] = _Sample(offset_s, round_trip_s)
-        self._record_vote(peer, offset_s)
+        self._record_vote(peer, offset_s, round_trip_s)
         return True
 
     def discard_peer(self, peer: int) -> None:
         self._samples.pop(peer, None)
-        self._min_votes_s.pop(peer, None)
+        self._vote_bounds_s.pop(peer, None)
 
     def record_slew(self, change_s: float) -> None:
         self._slewed_s += change_s
@@ -154,15 +155,19 @@ class PeerClocks:
         One wrong wall clock therefore moves no node clock. A node whose wall clock drifts together
         with its boot clock is held within ``MAX_DRIFT_S`` of the median vote.
         """
-        votes_s = [each - self._slewed_s for each in list(self._min_votes_s.values())]
+        votes_s = [
+            min(max(low_s, self._slewed_s), high_s) - self._slewed_s
+            for low_s, high_s in list(self._vote_bounds_s.values())
+        ]
         majority_s = _find_majority_offset(votes_s, len(votes_s))
         change_s = statistics.median([0.0, wall_offset_s, majority_s])
         median_s = statistics.median([0.0, *votes_s])
         return min(max(change_s, median_s - MAX_DRIFT_S), median_s + MAX_DRIFT_S)
 
-    def _record_vote(self, peer: int, min_vote_s: float) -> None:
+    def _record_vote(self, peer: int, min_vote_s: float, delay_s: float) -> None:
         if abs(min_vote_s) <= self.tolerance_s + MAX_WALL_OFFSET_S:
-            self._min_votes_s[peer] = min_vote_s + self._slewed_s
+            low_s = min_vote_s + self._slewed_s
+            self._vote_bounds_s[peer] = low_s, low_s + delay_s
 
 
 class _WallStep(NamedTuple):
@@ -187,7 +192,7 @@ class ClockVoting(PeerClocks):
     their votes. If there is none, it takes that median. The states::
 
         UNSET, HOLDOVER --most routers vote for it, or a neighbour has it confirmed--> CONFIRMED
-        CONFIRMED --the wall clock moves ahead, so the boot clock may have stopped--> HOLDOVER
+        CONFIRMED --the wall clock moves ahead, or the process was paused--> HOLDOVER
         any state --a correction by more than the tolerance--> UNSET
     """
 
@@ -238,16 +243,20 @@ class ClockVoting(PeerClocks):
         if abs(step_s := wall_offset_s - self._wall_step.wall_offset_s) <= MIN_STEP_S:
             return False
         if step_s > 0:
-            self.voters = frozenset()
-            self.state = self.state if self.is_provisional else ClockState.HOLDOVER
+            self.start_holdover()
         self._wall_step, self._samples = _WallStep(now_s, wall_offset_s), {}
         return True
+
+    def start_holdover(self) -> None:
+        """The boot clock may have stopped or jumped."""
+        self.state = self.state if self.is_provisional else ClockState.HOLDOVER
+        self.voters, self._samples = frozenset(), {}
 
     def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
-        self._record_vote(peer, offset_s + update.clock_vote_s)
-        self._add_voters(update.clock_voters, offset_s)
+        self._record_vote(peer, offset_s + update.clock_vote_s, self._latencies_s[peer])
+        self._add_voters(update.clock_voters, abs(offset_s) <= self._get_max_offset())
         if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
             if now_s < self._check_at_s:
                 return False
@@ -265,8 +274,8 @@ class ClockVoting(PeerClocks):
             return False
         latency_s, is_provisional = self._latencies_s.get(peer, 0.0), response.is_clock_provisional
         self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
-        self._record_vote(peer, offset_s + vote_s)
-        self._add_voters(response.clock_voters, offset_s)
+        self._record_vote(peer, offset_s + vote_s, latency_s)
+        self._add_voters(response.clock_voters, abs(offset_s) <= self._get_max_offset())
         return True
 
     def select_time(self, live_peer_count: int, is_starting: bool) -> None:
@@ -276,18 +285,13 @@ class ClockVoting(PeerClocks):
             for peer, sample in self._samples.items()
         }
         for site, vote_s in (votes_s | {self._site: self.vote_s}).items():
-            self._add_voters([site], vote_s)
+            self._add_voters([site], abs(vote_s) <= self.tolerance_s)
         voter_count = max(live_peer_count, 1) + 1  # A router's own vote is never a majority.
         median_s = _find_majority_offset([*votes_s.values(), self._wall_offset_s], voter_count)
         samples = [*self._samples.values(), _Sample(is_provisional=self.is_provisional)]
         confirmed_s = [each.estimate_offset() for each in samples if not each.is_provisional]
         offset_s = min(confirmed_s, key=lambda each: abs(each - median_s), default=median_s)
-        # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
-        stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
-        if abs(offset_s) > (VOTE_RESOLUTION_S if is_starting else self._get_max_offset()):
-            self.correction_s = offset_s
-        else:
-            self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
+        self.correction_s = self._select_step(offset_s, bool(confirmed_s), is_starting)
         # During a start, a confirmed time may still be on its way.
         has_majority = 2 * len(self.voters) > self._site_count and not is_starting
         if (confirmed_s or has_majority) and not self.correction_s:
@@ -306,12 +310,23 @@ class ClockVoting(PeerClocks):
         self._check_at_s = self._announce_at_s = -math.inf
         self.record_slew(step_s)
 
+    def _select_step(self, offset_s: float, is_confirmed: bool, is_starting: bool) -> float:
+        """A step interrupts the traffic of a running router, unless it is short and forward."""
+        if not self.is_provisional and self._wall_offset_s > offset_s / 2 and offset_s < 0:
+            return 0.0  # A stop puts clocks only behind, so the neighbours' are the wrong ones.
+        min_step_s = VOTE_RESOLUTION_S if is_starting else self._get_max_offset()
+        if abs(offset_s) > min_step_s:
+            return offset_s
+        # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
+        stop_s = min(offset_s, self._wall_offset_s)
+        return stop_s if is_confirmed and stop_s > MIN_STEP_S else 0.0
+
     def _get_max_offset(self) -> float:
         """Return the largest offset of a time that counts as this router's."""
         return self.tolerance_s / 2 if self.state is ClockState.UNSET else self.tolerance_s
 
-    def _add_voters(self, sites: Iterable[int], offset_s: float) -> None:
-        if self.is_provisional and abs(offset_s) <= self._get_max_offset():
+    def _add_voters(self, sites: Iterable[int], has_same_time: bool) -> None:
+        if self.is_provisional and has_same_time:
             self.voters = self.voters.union(sites)
 
 

@@ -2,6 +2,9 @@
 
 The record in force is durable: a request takes effect only in ``finish_request``, after its write.
 
+A router trusts nothing that it may have missed. It ``admits_traffic`` only while it is synchronized
+with its neighbours, has its deployments and its shares, and is not in quarantine.
+
 The parts, each with its invariants: ``sequencer`` (the order of requests, writes and replies),
 ``lease`` (the record), ``forwarding`` (the policies), ``synchronization`` (the neighbours),
 ``witnesses`` and ``recovery`` (whether the store is current), and ``intent`` (operator records).
@@ -12,8 +15,6 @@ import logging
 import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
-
-import numpy as np
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
@@ -30,18 +31,13 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
-from geltrun.model.plan import (
-    Allowance,
-    ForwardingKind,
-    Plan,
-    PolicyTable,
-)
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router import migration
-from geltrun.router.forwarding import Forwarding
+from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery, StoreState
@@ -84,16 +80,13 @@ class Router:
         ``is_first_start`` means before cycle 0, when there is no plan or failure to catch up on.
         """
         self.config = config
-        self._settings = settings
+        self.settings = settings
         self._log = log
         self._boot_nonce = boot_nonce
         self._now_s = now_s
         self.forwarding_config = migration.build_forwarding_config(config)
         self.shares = RouterShares(b"", self.forwarding_config.policer_share)
-        self._logged_policer_share: FloatArray = np.zeros(0)
-        self._logged_grants: tuple[ShareMode, int, bool] | None = None
-        self._logged_down_links: frozenset[int] = frozenset()
-        self._must_save = False
+        self._logged_values: dict[type[events.Event], object] = {}
         self._awaits_shares = False
         self._heartbeat_at_s = -math.inf
         topology, stored = self.forwarding_config.network.topology, self._decode_record(record)
@@ -105,22 +98,18 @@ class Router:
         self._recovery = Recovery(config.site, settings, stored, marker, now_s)
         if stored and stored.plan:
             self.synchronizer.written_at_s = stored.sequence / 1000 - 4 * settings.clock_error_s
-        self._witnesses = self.synchronizer.witnesses
+        self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
-        self.synchronizer.merge_advertisements(
-            filter(None, [*self._record.intent, self._record.generation])
-        )
-        self._database = self.synchronizer.database
         self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
-        self._follow_intent()
-        self._advance_recovery()
-        self.forwarding = Forwarding(self.config, settings, log, self._database.link_state)
-        self.forwarding.start_lease(self._record, self.admits_traffic, now_s)
+        self.forwarding = Forwarding(settings, log)
+        self.receive_advertisements(
+            filter(None, [*self._record.intent, self._record.generation]), now_s
+        )
 
     @property
     def is_caught_up(self) -> bool:
         """Whether the router relies on its clock, its link state and its deployments."""
-        return self.synchronizer.is_synchronized and self._intent.is_current
+        return self.synchronizer.is_synchronized and self._intent.is_current(self._now_s)
 
     @property
     def admits_traffic(self) -> bool:
@@ -147,13 +136,15 @@ class Router:
         """Return a write that no request waits for, if one is due."""
         if self.synchronizer.is_starting and self._recovery.state is not StoreState.VERIFIED:
             return None  # The record would get a valid marker before it has its quarantine.
-        must_save, self._must_save = self._must_save, False
+        must_save, self._recovery.must_save = self._recovery.must_save, False
         if self._intent.is_save_due(self._now_s) or must_save:
             return self._build_write(None, self._record)
         return None
 
     def finish_write(self, pending: PendingWrite, is_durable: bool, now_s: float) -> None:
         """Call this after every write, and then ``finish_request`` if it has a request."""
+        if is_durable:
+            self._log(events.RecordSaved(now_s))
         self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
 
     def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
@@ -180,10 +171,9 @@ class Router:
         if isinstance(request, Fence) and request.election_id > self._record.election_id:
             self._log(events.FenceAccepted(now_s, request.election_id))
         self._recovery.finish_write(pending.next_record)
-        self._advance_recovery()
         if isinstance(request, Plan):
-            self._start_lease(request)
-        self._merge_link_state()
+            self._log_plan(request)
+        self._update_state(now_s)
         if isinstance(request, Fence) and request.deployment_id != self.config.deployment_id:
             # The sender would read the reported allowance as a fraction of the wrong share.
             detail = f"the deployment changed to {self.config.deployment_id} during the write"
@@ -195,52 +185,41 @@ class Router:
 
     def clear_shares(self) -> None:
         """Admit nothing until the next ``set_shares``, and police at the provisioned shares."""
-        self.shares, self._awaits_shares = (
-            RouterShares(b"", self.forwarding_config.policer_share),
-            True,
-        )
+        self.shares = RouterShares(b"", self.forwarding_config.policer_share)
+        self._awaits_shares = True
 
     def set_shares(self, shares: RouterShares, now_s: float) -> None:
         if shares is not self.shares:
+            self.shares, self._awaits_shares = shares, False
             self.advance(now_s)
-            is_logged = np.array_equal(shares.policer_share, self._logged_policer_share)
-            if not is_logged or shares.has_unknown_grants != self.shares.has_unknown_grants:
-                self._log(
-                    events.SharesChanged(now_s, shares.policer_share, shares.has_unknown_grants)
-                )
-            self.shares, self._logged_policer_share = shares, shares.policer_share
-            self.forwarding.set_granted_units(shares.granted_units, shares.expires_at_s)
-        if self._awaits_shares:
-            self._awaits_shares = False
-            self._merge_link_state()
+            self._update_forwarding()
+            event = events.SharesChanged(now_s, shares.policer_share, shares.has_unknown_grants)
+            self._log_change(event, (shares.policer_share.tobytes(), shares.has_unknown_grants))
         grants = self.share_mode, shares.ungranted_arc_count, shares.is_below_provisioned
-        if grants != self._logged_grants:
-            self._logged_grants = grants
-            self._log(events.GrantsChanged(now_s, *grants))
+        self._log_change(events.GrantsChanged(now_s, *grants), grants)
 
     @property
     def share_mode(self) -> ShareMode:
-        return self._database.intent.share_mode or self._settings.share_mode
+        return self._database.intent.share_mode or self.settings.share_mode
 
     def get_share_inputs(self) -> ShareInputs:
         return ShareInputs.from_database(
-            self.config, self._settings, self._database, self.is_caught_up
+            self.config, self.settings, self._database, self.is_caught_up
         )
 
     def set_offered(self, offered_gbps: FloatArray, now_s: float) -> None:
         """Record the rate offered to each site. The policies follow after the metering delay."""
         self.advance(now_s)
-        self.forwarding.set_offered(offered_gbps)
+        self.forwarding.set_offered(offered_gbps, now_s)
 
     def set_down_links(self, own_down_links: Collection[int], now_s: float) -> None:
         """Record which of this router's links have no signal or lead to a dead neighbour."""
-        self.advance(now_s)
         self.synchronizer.set_failed_links(own_down_links)
-        self._merge_link_state()
+        self._update_state(now_s)
 
     def receive_advertisements(self, advertisements: Iterable[Advertisement], now_s: float) -> None:
-        self.advance(now_s)
-        self._merge_link_state(advertisements)
+        self.synchronizer.merge_advertisements(advertisements)
+        self._update_state(now_s)
 
     def receive_response(
         self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
@@ -248,57 +227,53 @@ class Router:
         """Take the response to an LSDB synchronization."""
         self.advance(now_s)
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
-        sequence = response.witnessed_sequence
-        if self._recovery.is_rolled_back(sequence):
+        if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
-        record = self._record
         self._recovery.record_response(neighbour, len(self.synchronizer.bundles))
-        self._must_save |= self._record is not record  # The store may hold the ended quarantine.
-        self._merge_link_state(response.advertisements)
+        self.receive_advertisements(response.advertisements, now_s)
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:
         """The clock was corrected by ``step_s``, and now reads ``now_s``."""
+        logger.warning("corrected the clock by %+.3f s", step_s)
+        self._log(events.ClockStepped(now_s, step_s))
         was_starting = self.synchronizer.is_starting
         self.synchronizer.record_correction()
         if not self.synchronizer.is_starting:
             return
         if not was_starting:  # To other nodes this is a restart.
             self._boot_nonce = (self._boot_nonce + 2**32) % 2**63
+            self._witnesses.held_replies.clear()
             if not self._recovery.is_quarantined(self._now_s):
                 self._recovery.state = StoreState.VERIFIED  # so that no quarantine is repeated
         self._now_s, self._heartbeat_at_s = now_s, -math.inf
         self._intent.record_clock_step(step_s)
         self.forwarding.record_clock_step(step_s)
         # With a clock that is far behind, a start with an empty disk looks like a first start.
-        if self.is_first_start and step_s > 0 and not self._settings.is_before_epoch(now_s):
+        if self.is_first_start and step_s > 0 and not self.settings.is_before_epoch(now_s):
             self._erase_store("the clock was behind when the store was initialized")
         self.is_first_start = False
-        self._merge_link_state()
+        self._update_state(now_s)
 
     def record_pause(self, now_s: float) -> None:
         self.synchronizer.record_pause()
-        self.forwarding.set_link_state(self._database.link_state, self.admits_traffic, now_s)
-        self.advance(now_s)
-        self._merge_link_state()
+        self._update_state(now_s)
 
     def advance(self, now_s: float) -> None:
-        self.forwarding.advance(now_s)
-        deadline_s = min(self.synchronizer.get_next_deadline(), self._get_recovery_deadline())
+        if now_s >= self.get_next_deadline():
+            self._update_state(now_s)
         self._now_s = now_s
-        if now_s >= min(deadline_s, self._intent.load_at_s, self._intent.settle_at_s):
-            self._merge_link_state()
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
         return min(
-            self.forwarding.get_next_deadline(),
+            self.forwarding.next_deadline_s,
             self.synchronizer.get_next_deadline(),
-            self._get_recovery_deadline(),
+            self._record.admits_at_s if self._recovery.is_quarantined(self._now_s) else math.inf,
             self._intent.get_next_deadline(self._now_s),
         )
 
     def get_status(self) -> RouterStatus:
-        record, plan, kind = self._record, self._record.plan, self.forwarding.kind
+        record, plan, kind = self._record, self._record.leased_plan, self.forwarding.kind
         safe_at_s = plan.safe_at_s if plan else record.empty_until_s or 0.0
         if self._recovery.is_quarantined(self._now_s):
             plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
@@ -324,7 +299,7 @@ class Router:
             self._database.topology.arc_tail[self.policies.paths.arc].tolist()
         )
         return OperationalState(
-            selection=self._intent.selection,
+            selection=self._intent.loaded,
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
             transit_sites=sending_sites - {config.site} - forwarding.get_avoided_sites(),
@@ -346,18 +321,6 @@ class Router:
         )
         return PendingWrite(request, record, encode_value(record))
 
-    def _follow_intent(self) -> bool:
-        """Return whether the configuration has changed."""
-        previous, self.config = self.config, self._intent.follow_selection(self.config, self._now_s)
-        if self.config is not previous:
-            self.forwarding_config = migration.build_forwarding_config(self.config)
-            if not self.shares.granted_units:
-                self.shares = RouterShares(b"", self.forwarding_config.policer_share)
-            self.synchronizer.set_topology(self.forwarding_config.network.topology)
-        self._intent.detect_skipped_step(self._now_s)
-        self._intent.log_changes(self._now_s)
-        return self.config is not previous
-
     def _decode_record(self, content: bytes | None) -> RouterRecord | None:
         record = decode_value(content, RouterRecord) if content else None
         if record and record.site == self.config.site:
@@ -375,23 +338,8 @@ class Router:
             )
         )
         self._recovery.discard_record(self._now_s)
-        self._must_save = True
-        self.forwarding.start_lease(self._record, self.admits_traffic, self._now_s)
-        self._intent.record_restart()
-
-    def _get_recovery_deadline(self) -> float:
-        return self._record.admits_at_s if self._recovery.is_quarantined(self._now_s) else math.inf
-
-    def _advance_recovery(self) -> None:
-        was_starting = self.synchronizer.is_starting
-        self.synchronizer.advance(self._now_s)
-        if was_starting and not self.synchronizer.is_starting:
-            empty_until_s = self._record.empty_until_s
-            self._recovery.start_quarantine(self._now_s)
-            if self._record.empty_until_s != empty_until_s:
-                self.forwarding.start_lease(self._record, False, self._now_s)
-        self._recovery.follow_generation(self._generation)
-        self._witnesses.sequence = self._record.sequence
+        self._recovery.must_save = True
+        self._logged_values.pop(events.IntentChanged, None)  # A reader resets it at a start.
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:
         """Return the record after ``request``: the current object if it changes nothing."""
@@ -404,7 +352,7 @@ class Router:
         self._check_election(request)
         if isinstance(request, Fence):
             if request.generation and request.is_announcement:
-                self._merge_link_state([request.generation])
+                self.receive_advertisements([request.generation], self._now_s)
             if request.generation != self._generation:
                 detail = f"generation is {request.generation}; expected {self._generation}"
                 raise RefusalError(Refusal.FENCED, detail)
@@ -419,8 +367,8 @@ class Router:
         is_retry = request.version == record.version
         if is_retry and compute_digest(request) == compute_digest(record.plan):
             return record
-        validate_plan(request, self.config, self._settings)
-        return record.apply_plan(request, self._settings, self._now_s)
+        validate_plan(request, self.config, self.settings)
+        return record.apply_plan(request, self.settings, self._now_s)
 
     def _check_recipient(self, request: RouterRequest) -> None:
         recipient = request.deployment_id, request.slice_index, request.headend
@@ -439,7 +387,7 @@ class Router:
         if value != election_id:
             raise RefusalError(Refusal.FENCED, f"{name} is {value}; expected {election_id}")
 
-    def _start_lease(self, plan: Plan) -> None:
+    def _log_plan(self, plan: Plan) -> None:
         self._log(
             events.PlanAccepted(
                 self._now_s,
@@ -453,7 +401,6 @@ class Router:
                 compute_digest(plan.routing.policies.paths),
             )
         )
-        self.forwarding.start_lease(self._record, self.admits_traffic, self._now_s)
 
     def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
@@ -480,13 +427,39 @@ class Router:
             safe_allowance=migration.compute_safe_allowance(config) if config.other else None,
         )
 
-    def _merge_link_state(self, advertisements: Iterable[Advertisement] = ()) -> None:
-        synchronizer = self.synchronizer
-        synchronizer.merge_advertisements(advertisements)
-        if self._follow_intent():
-            self.forwarding.set_config(self.config)
-        self._advance_recovery()
-        for link in sorted(synchronizer.down_links ^ self._logged_down_links):
-            self._log(events.LinkStatusChanged(self._now_s, link, link in self._logged_down_links))
-        self._logged_down_links = synchronizer.down_links
-        self.forwarding.set_link_state(self._database.link_state, self.admits_traffic, self._now_s)
+    def _update_state(self, now_s: float) -> None:
+        """Derive everything that depends on the inputs and the time, and log what has changed."""
+        self.forwarding.expire_policies(now_s)
+        self._now_s, synchronizer = now_s, self.synchronizer
+        was_starting, down_links = synchronizer.is_starting, synchronizer.down_links
+        self._follow_intent()
+        synchronizer.advance(now_s)
+        for link in sorted(synchronizer.down_links ^ down_links):
+            self._log(events.LinkStatusChanged(now_s, link, link in down_links))
+        if was_starting and not synchronizer.is_starting:
+            self._recovery.start_quarantine(now_s)
+        self._recovery.follow_generation(self._generation)
+        self._witnesses.sequence = self._record.sequence
+        self._update_forwarding()
+
+    def _follow_intent(self) -> None:
+        previous, self.config = self.config, self._intent.follow_selection(self.config, self._now_s)
+        if self.config is not previous:
+            self.forwarding_config = migration.build_forwarding_config(self.config)
+            if not self.shares.granted_units:
+                self.shares = RouterShares(b"", self.forwarding_config.policer_share)
+            self.synchronizer.set_topology(self.forwarding_config.network.topology)
+        link_state, intent = self._database.link_state, self._database.intent
+        flags = link_state.drained_links, link_state.drained_sites, intent.frozen_slices
+        event = events.IntentChanged(self._now_s, *(tuple(sorted(each)) for each in flags))
+        self._log_change(event, flags if any(flags) else None)
+
+    def _update_forwarding(self) -> None:
+        state = self._record, self._database.link_state, self.shares, self.admits_traffic
+        self.forwarding.update(ForwardingInputs(self.config, *state, self._now_s))
+
+    def _log_change(self, event: events.Event, value: object) -> None:
+        """Log ``event`` unless the last event of its type had the same ``value``."""
+        if value != self._logged_values.get(type(event)):
+            self._logged_values[type(event)] = value
+            self._log(event)

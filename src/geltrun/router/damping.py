@@ -25,10 +25,10 @@ class FlapDamper:
         self._stable_s = STABLE_CYCLES * cycle_s
         self._series: dict[int, _Series] = {}  # by link
         self._failed_links: frozenset[int] = frozenset()
-        self.release_at_s = math.inf  # when to call ``find_suppressed_links`` again
+        self.suppressed_links: frozenset[int] = frozenset()  # healed, but still held down
+        self.release_at_s = math.inf  # when to call ``record_failures`` again
 
-    def find_suppressed_links(self, failed_links: frozenset[int], now_s: float) -> frozenset[int]:
-        """Record ``failed_links``, and return the healed links that are still held down."""
+    def record_failures(self, failed_links: frozenset[int], now_s: float) -> None:
         series = self._series = {
             link: each
             for link, each in self._series.items()
@@ -45,7 +45,7 @@ class FlapDamper:
             if now_s < (release_at_s := self._compute_release_time(each)) < math.inf
         }
         self.release_at_s = min(release_times_s.values(), default=math.inf)
-        return frozenset(release_times_s)
+        self.suppressed_links = frozenset(release_times_s)
 
     def _compute_release_time(self, series: _Series) -> float:
         if series.failure_count <= UNDAMPED_FAILURE_COUNT:

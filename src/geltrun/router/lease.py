@@ -50,15 +50,21 @@ class RouterRecord:
     def version(self) -> int:
         return self.plan.version if self.plan else 0
 
+    @property
+    def leased_plan(self) -> Plan | None:
+        """A lease that outlasts a quarantine is void: it dates from a clock that was ahead."""
+        is_void = self.plan and -math.inf < self.quarantined_until_s < self.plan.safe_at_s
+        return None if is_void else self.plan
+
     def get_lease_state(self, now_s: float) -> tuple[ForwardingKind, float]:
         """Return the state at ``now_s``, and the time at which it ends."""
         if self.empty_until_s is not None and now_s < self.empty_until_s:
             return ForwardingKind.EMPTY, self.empty_until_s
-        if self.plan is None or now_s >= self.plan.safe_at_s:
+        if (plan := self.leased_plan) is None or now_s >= plan.safe_at_s:
             return ForwardingKind.SAFE, math.inf
-        if now_s >= self.plan.bridge_at_s:
-            return ForwardingKind.BRIDGE, self.plan.safe_at_s
-        return ForwardingKind.PLAN, self.plan.bridge_at_s
+        if now_s >= plan.bridge_at_s:
+            return ForwardingKind.BRIDGE, plan.safe_at_s
+        return ForwardingKind.PLAN, plan.bridge_at_s
 
     def is_member(self, generation: Generation | None) -> bool:
         return generation is None or generation.generation_id in self.generation_ids

@@ -12,6 +12,7 @@ vote until its next plan, or until every earlier lease has ended. So is a router
 
     UNVERIFIED --fact 2--> VERIFIED
     UNVERIFIED --a request, whose reply says that the router holds nothing--> UNVERIFIABLE
+    any state --a start with a lease that is longer than any can be--> UNVERIFIABLE
     any state --a neighbour has heard a later sequence--> LOST
     any state --a new plan--> VERIFIED
 
@@ -58,6 +59,7 @@ class Recovery:
         self._settings = settings
         self.record = self.saved_record = record or RouterRecord(site)
         self.state = _INITIAL_STATES[marker]
+        self.must_save = False  # the record has changed in a way that a restart must not undo
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
         if record is None:
@@ -78,6 +80,8 @@ class Recovery:
     def start_quarantine(self, now_s: float) -> None:
         """Count a lease from ``now_s``, unless the store is verified. Call on a confirmed clock."""
         until_s = self._settings.compute_lease_bound(now_s)
+        if self.record.leased_plan and self.record.leased_plan.safe_at_s > until_s:
+            self.state = StoreState.UNVERIFIABLE
         if self.state is StoreState.LOST:
             # A witnessed sequence above a written one would make that write appear rolled back.
             sequence = self._written_sequence or self._compute_sequence_bound(now_s)
@@ -90,13 +94,14 @@ class Recovery:
         self._responded_neighbours.add(neighbour)
         missing_count = neighbour_count - len(self._responded_neighbours)
         if self.state is StoreState.UNVERIFIED and missing_count < WITNESS_COUNT:
+            self.must_save |= self.record is not self.saved_record  # to end a saved quarantine
             self.state, self.record = StoreState.VERIFIED, self.saved_record
 
     def follow_generation(self, generation: Generation | None) -> None:
         """Take the highest generation of the router's slice."""
-        record = self.record
+        record, plan = self.record, self.record.leased_plan
         if generation and not record.is_member(generation):
-            until_s = max(generation.until_s, record.plan.safe_at_s if record.plan else -math.inf)
+            until_s = max(generation.until_s, plan.safe_at_s if plan else -math.inf)
             if until_s > record.quarantined_until_s:
                 self.record = replace(record, quarantined_until_s=until_s)
 

@@ -77,7 +77,7 @@ class RouterRuntime:
         )
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
-        self._sequencer = Sequencer(self._core, settings, log.append, node_clock)
+        self._sequencer = Sequencer(self._core, node_clock)
         self._overload = OverloadDetector()
         self._send_share_message = send_share_message
         self._synchronizer = self._core.synchronizer

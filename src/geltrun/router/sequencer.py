@@ -11,19 +11,16 @@ Share work has the lowest priority. A share message waits in an inbox, where a n
 it. An overloaded router empties the inbox less often, and as a relay it neither prices nor lends.
 """
 
-import logging
 import math
 import operator
-from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 
-from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
 from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
-from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
@@ -40,7 +37,6 @@ SendReply = Callable[[RouterReply], None]
 _get_watched_fields = operator.attrgetter(
     "kind", "advertisements", "deployment_id", "granted_units"
 )
-logger = logging.getLogger(__name__)
 
 
 class QueueFullError(RunError):
@@ -54,33 +50,15 @@ class Output:
     envelopes: list[Envelope]  # to send once the data plane has the router's state
 
 
-@dataclass(frozen=True)
-class _HeldReply:
-    reply: RouterReply
-    send_reply: SendReply
-    sequence: int  # of the record that the witnesses must confirm
-
-
 class Sequencer:
-    def __init__(
-        self,
-        router: Router,
-        settings: ClusterSettings,
-        log: events.EventSink,
-        clock: NodeClock,
-        has_share_agent: bool = True,
-    ) -> None:
+    def __init__(self, router: Router, clock: NodeClock, has_share_agent: bool = True) -> None:
         """Without a share agent, the adapter sets the router's shares."""
         self._router = router
-        self._settings = settings
-        self._log = log
+        self._synchronizer = router.synchronizer
         self._clock, clock.peers = clock, router.synchronizer.clocks
         self._pause_detector = PauseDetector()
         self._requests: dict[SendReply, RouterRequest] = {}  # oldest first
         self._write: tuple[PendingWrite, SendReply | None] | None = None
-        # While the witnesses are silent no reply is sent, and the oldest are dropped.
-        self._held_replies: deque[_HeldReply] = deque(maxlen=2 * MAX_QUEUED_REQUESTS)
-        self._overdue_at_s = math.inf
         self._pushed_status: RouterStatus | None = None
         self._has_share_agent = has_share_agent
         self.share_agent: ShareAgent | None = None  # only on a confirmed clock
@@ -92,21 +70,17 @@ class Sequencer:
 
     def observe_clock(self, cpu_s: float) -> float:
         """Return the node clock, after any correction. ``cpu_s`` is this thread's CPU time."""
-        clock, synchronizer = self._clock, self._router.synchronizer
+        clock, synchronizer = self._clock, self._synchronizer
         synchronizer.compare_wall_clock(clock.read_wall_offset(), clock.read_time())
         if step_s := synchronizer.clocks.correction_s:
             clock.correct_offset(step_s)
-            logger.warning("corrected the clock by %+.3f s", step_s)
-            self._log(events.ClockStepped(clock.read_time(), step_s))
             self._router.record_clock_step(step_s, clock.read_time())
-            if synchronizer.is_starting:
-                self._held_replies.clear()
             self._shares_ran_at_s = -math.inf
         now_s = clock.read_time()
         is_pause = self._pause_detector.detect_pause(
             clock.read_boot_clock(), cpu_s, self.is_overloaded
         )
-        if is_pause and now_s > self._settings.epoch_s:
+        if is_pause and now_s > self._router.settings.epoch_s:
             self._router.record_pause(now_s)
         self._advance_shares(now_s)
         return now_s
@@ -140,8 +114,6 @@ class Sequencer:
     def finish_write(self, is_durable: bool, now_s: float) -> None:
         assert self._write, "advance has returned a record"
         (pending, send_reply), self._write = self._write, None
-        if is_durable:
-            self._log(events.RecordSaved(now_s))
         self._router.finish_write(pending, is_durable, now_s)
         if send_reply:
             reply = self._router.finish_request(pending, is_durable, now_s)
@@ -154,7 +126,7 @@ class Sequencer:
         if self._write is None:
             self._write = self._begin_write(now_s)
             record = self._write[0].record if self._write else None
-        self._release_replies(now_s)
+        self._synchronizer.witnesses.release_replies(self._synchronizer.up_neighbours, now_s)
         self._advance_shares(now_s)
         envelopes: list[Envelope] = []
         if (agent := self.share_agent) and not defers_shares and now_s >= self.get_share_deadline():
@@ -166,12 +138,12 @@ class Sequencer:
         return Output(record, self._take_status(), envelopes)
 
     def get_next_deadline(self) -> float:
-        deadlines_s = [
-            -math.inf if self._router.synchronizer.clocks.correction_s else self._overdue_at_s
-        ]
+        if self._synchronizer.clocks.correction_s:
+            return -math.inf
+        deadlines_s = [self._router.get_next_deadline(), self._synchronizer.witnesses.overdue_at_s]
         if self.share_agent:
             deadlines_s += self.share_agent.get_safety_deadline(), self.get_share_deadline()
-        return min([self._router.get_next_deadline(), *deadlines_s])
+        return min(deadlines_s)
 
     def get_share_deadline(self) -> float:
         """Return when the work that ``defers_shares`` omits is next due."""
@@ -183,13 +155,13 @@ class Sequencer:
 
     def _start_share_agent(self, now_s: float) -> None:
         inputs, is_first_start = self._router.get_share_inputs(), self._router.is_first_start
-        self.share_agent = ShareAgent(inputs, self._settings, now_s, is_first_start)
+        self.share_agent = ShareAgent(inputs, self._router.settings, now_s, is_first_start)
         if self._reading_gbps is not None:
             self.share_agent.record_reading(self._reading_gbps, now_s)
 
     def _advance_shares(self, now_s: float) -> None:
         """This also precedes every input, so that none makes the router use an expired grant."""
-        if self._has_share_agent and self._router.synchronizer.is_starting:
+        if self._has_share_agent and self._synchronizer.is_starting:
             self.share_agent, self._share_inbox = None, {}
             self._router.clear_shares()
         elif self._has_share_agent and not self.share_agent:
@@ -204,7 +176,7 @@ class Sequencer:
         """Process the queue up to the first request that needs a write."""
         if pending := self._router.begin_unsolicited_write():
             return pending, None
-        while self._requests and self._router.synchronizer.is_synchronized:
+        while self._requests and self._synchronizer.is_synchronized:
             send_reply = next(iter(self._requests))
             outcome = self._router.begin_request(self._requests.pop(send_reply), now_s)
             if isinstance(outcome, PendingWrite):
@@ -215,29 +187,12 @@ class Sequencer:
     def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
         if reply.refusal or not reply.election_id:  # It acknowledges nothing.
             send_reply(reply)
-            return
-        sequence = self._router.synchronizer.witnesses.sequence
-        self._held_replies.append(_HeldReply(reply, send_reply, sequence))
-        timeout_s = OVERLOADED_INTERVAL_S if self.is_overloaded else CONFIRMATION_TIMEOUT_S
-        self._overdue_at_s = min(self._overdue_at_s, now_s + timeout_s)
-
-    def _release_replies(self, now_s: float) -> None:
-        witnesses, neighbours = (
-            self._router.synchronizer.witnesses,
-            self._router.synchronizer.up_neighbours,
-        )
-        while self._held_replies and witnesses.is_witnessed(
-            self._held_replies[0].sequence, neighbours
-        ):
-            held = self._held_replies.popleft()
-            held.send_reply(held.reply)
-        if self._held_replies and now_s >= self._overdue_at_s:
-            witnesses.announce_to_all()
-        if not self._held_replies or now_s >= self._overdue_at_s:
-            self._overdue_at_s = math.inf
+        else:
+            timeout_s = OVERLOADED_INTERVAL_S if self.is_overloaded else CONFIRMATION_TIMEOUT_S
+            self._synchronizer.witnesses.hold_reply(partial(send_reply, reply), now_s + timeout_s)
 
     def _take_status(self) -> RouterStatus | None:
-        if not self._router.synchronizer.is_synchronized:
+        if not self._synchronizer.is_synchronized:
             return None
         previous, status = self._pushed_status, self._router.get_status()
         if previous and _get_watched_fields(previous) == _get_watched_fields(status):

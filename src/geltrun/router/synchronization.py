@@ -9,11 +9,15 @@ an adjacency, the router does not rely on it until a synchronized neighbour has 
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
 
-The states::
+The states of the router, and of each adjacency::
 
     STARTING --the responses agree with the clock--> SYNCHRONIZED <--a response-- RESUMING
     SYNCHRONIZED --a pause of the process--> RESUMING
     SYNCHRONIZED, RESUMING --a correction of the clock--> STARTING
+
+    UP --a start, or a doubt about a clock--> PENDING --a response with the same time--> UP
+    UP, PENDING --no live link, another time, or the timeout of a start--> DOWN
+    DOWN --a response with the same time from a synchronized neighbour--> UP
 """
 
 import math
@@ -35,9 +39,15 @@ RESPONSE_TIMEOUT_S = 1.0
 
 
 class SynchronizationState(Enum):
-    STARTING = auto()  # the clock is unconfirmed
+    STARTING = auto()
     RESUMING = auto()
     SYNCHRONIZED = auto()
+
+
+class AdjacencyState(Enum):
+    UP = auto()
+    PENDING = auto()
+    DOWN = auto()
 
 
 class Synchronizer:
@@ -54,16 +64,14 @@ class Synchronizer:
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
-        self.suppressed_links: frozenset[int] = frozenset()  # those of them that flap
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
         self._site = site
-        self._damper = FlapDamper(settings.cycle_s)
+        self.damper = FlapDamper(settings.cycle_s)
         self._failed_links: frozenset[int] = frozenset()
         self._timeout_at_s = math.inf
         self._has_synchronized_response = True
-        self._pending_neighbours: set[int] = set()  # have yet to respond
-        self._interrupted_neighbours: set[int] = set()  # have yet to respond while synchronized
+        self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
         self._has_new_votes = False  # for all neighbours
         self._unflooded: dict[object, Advertisement] = {}
         if not is_first_start:
@@ -80,25 +88,26 @@ class Synchronizer:
     @property
     def blocked_links(self) -> frozenset[int]:
         """Those that carry no traffic. A starting router cannot know which bundles were down."""
-        neighbours = self._pending_neighbours if self.is_starting else ()
-        return self.down_links.union(*(self.bundles[each] for each in neighbours))
+        if self.is_starting:
+            return self.down_links | self._collect_links(AdjacencyState.PENDING)
+        return self.down_links
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called."""
         return min(
             self._get_completion_time(),
             self.clocks.get_announcement_time(),
-            self._damper.release_at_s,
+            self.damper.release_at_s,
         )
 
     def set_topology(self, topology: Topology) -> None:
         """A new bundle is down until its neighbour has responded, as after an interruption."""
         self.database.set_topology(topology)
         self.clocks.set_topology(topology)
-        previous, self.bundles = self.bundles, _find_bundles(topology, self._site)
-        self._interrupted_neighbours &= self.bundles.keys()
-        self._interrupted_neighbours |= self.bundles.keys() - previous.keys()
-        self._pending_neighbours &= self.bundles.keys()
+        self.bundles = _find_bundles(topology, self._site)
+        self._adjacencies = {
+            each: self._adjacencies.get(each, AdjacencyState.DOWN) for each in self.bundles
+        }
         self.set_failed_links(select_own_links(topology, self._site, self._failed_links))
 
     def set_failed_links(self, links: Collection[int]) -> None:
@@ -106,16 +115,17 @@ class Synchronizer:
         self._failed_links = frozenset(map(int, links))
         for neighbour in self.bundles:
             if not self._is_live(neighbour):
-                self._interrupted_neighbours.add(neighbour)
+                self._adjacencies[neighbour] = AdjacencyState.DOWN
                 self.clocks.discard_peer(neighbour)
         self._select_time()
 
     def record_pause(self) -> None:
+        self.clocks.start_holdover()
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
 
     def compare_wall_clock(self, wall_offset_s: float, now_s: float) -> None:
         if self.clocks.detect_wall_step(wall_offset_s, now_s):
-            self._pending_neighbours = set(self.bundles)
+            self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
     def record_correction(self) -> None:
         """The clock has stepped by ``clocks.correction_s``."""
@@ -123,7 +133,7 @@ class Synchronizer:
         self.clocks.record_correction()
         self._timeout_at_s += step_s
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
-            self._damper = FlapDamper(self._damper.cycle_s)
+            self.damper = FlapDamper(self.damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
         self._select_time()
 
@@ -134,10 +144,10 @@ class Synchronizer:
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
-        if self.is_starting or neighbour in self._pending_neighbours:
+        if self.is_starting or self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
         if self.clocks.record_update(neighbour, update, now_s):
-            self._pending_neighbours.add(neighbour)
+            self._adjacencies[neighbour] = AdjacencyState.PENDING
 
     def record_response(
         self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
@@ -146,64 +156,40 @@ class Synchronizer:
         has_agreed = self.clocks.agrees_with(neighbour)
         if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
-        if not self.clocks.agrees_with(neighbour):
-            if not self.is_starting:
-                self._interrupted_neighbours.add(neighbour)
-                if has_agreed:  # The others decide which clock is wrong.
-                    self._pending_neighbours = set(self.bundles)
-            self._select_time()
-            return
         self._select_time()
-        self._pending_neighbours.discard(neighbour)
-        if response.is_synchronized:
-            self._has_synchronized_response = True
-            if self._is_live(neighbour):
-                self._interrupted_neighbours.discard(neighbour)
-        if not self.is_synchronized:
-            is_complete = self._has_synchronized_response and not any(
-                map(self._is_live, self._pending_neighbours)
-            )
-            delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
-            self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
+        if self.clocks.agrees_with(neighbour):
+            self._accept_response(neighbour, response.is_synchronized, now_s)
+        elif not self.is_starting and self._is_live(neighbour):
+            self._adjacencies[neighbour] = AdjacencyState.DOWN
+            if has_agreed:  # The other neighbours decide which clock is wrong.
+                self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
 
     def advance(self, now_s: float) -> None:
-        """Finish synchronizing if that is due. From then on, keep this router's entry current."""
+        """Finish synchronizing if that is due, and prepare the updates for the neighbours."""
         was_starting = self.is_starting
         if now_s >= self._get_completion_time() and not self.clocks.correction_s:
             if was_starting:
-                self._interrupted_neighbours |= self._pending_neighbours
+                self._change_adjacencies(AdjacencyState.PENDING, AdjacencyState.DOWN)
             self.state, self._timeout_at_s = SynchronizationState.SYNCHRONIZED, math.inf
             self._select_time()
         if now_s >= self.clocks.get_announcement_time():
             self._select_time()
             self.clocks.record_announcement(now_s)
             self._has_new_votes = True
-        self.suppressed_links = self._damper.find_suppressed_links(self._failed_links, now_s)
-        bundles = (self.bundles[neighbour] for neighbour in self._interrupted_neighbours)
-        self.down_links = down_links = self._failed_links.union(self.suppressed_links, *bundles)
-        self.up_neighbours = [each for each, links in self.bundles.items() if links - down_links]
-        entry = self.database.get_link_advertisement(self._site)
-        sequence, generation_ids = entry.sequence + 1, []
-        if self.is_synchronized:
-            # With the clock in it, the sequence usually exceeds those of unreachable copies too.
-            sequence = max(sequence, int(now_s * 1000))
-        elif down_links.issubset(entry.down_links):
-            return
-        else:  # It still forwards transit traffic, so it reports failures.
-            down_links = down_links.union(entry.down_links)
-        if len(self.up_neighbours) < len(self.bundles) and self.is_synchronized:
-            generation_ids = [each.generation_id for each in self.database.generations.values()]
-        expected = LinkAdvertisement(
-            self._site, entry.sequence, tuple(sorted(down_links)), tuple(sorted(generation_ids))
+        self.damper.record_failures(self._failed_links, now_s)
+        self.down_links = self._failed_links.union(
+            self.damper.suppressed_links, self._collect_links(AdjacencyState.DOWN)
         )
-        if entry != expected or was_starting:
-            self.merge_advertisements([replace(expected, sequence=sequence)])
+        self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
+        self._advertise_links(was_starting, now_s)
 
     def list_awaited_neighbours(self) -> list[int]:
-        awaited = self._interrupted_neighbours | self._pending_neighbours
-        if not (self.is_synchronized or self._has_synchronized_response):
-            awaited = set(self.bundles)
-        return sorted(filter(self._is_live, awaited))
+        awaits_all = not (self.is_synchronized or self._has_synchronized_response)
+        return sorted(
+            neighbour
+            for neighbour, state in self._adjacencies.items()
+            if (awaits_all or state is not AdjacencyState.UP) and self._is_live(neighbour)
+        )
 
     def take_updates(self) -> dict[int, list[Advertisement]]:
         """Return the advertisements to send, by neighbour. An empty list carries sequences."""
@@ -236,7 +222,47 @@ class Synchronizer:
     def _desynchronize(self, state: SynchronizationState) -> None:
         self.state, self._has_synchronized_response = state, False
         self._timeout_at_s = math.inf if self.bundles else -math.inf
-        self._pending_neighbours = set(self.bundles if self.is_starting else ())
+        if self.is_starting:
+            self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
+
+    def _accept_response(self, neighbour: int, is_synchronized: bool, now_s: float) -> None:
+        self._has_synchronized_response |= is_synchronized
+        is_pending = self._adjacencies.get(neighbour) is AdjacencyState.PENDING
+        if is_pending or (is_synchronized and self._is_live(neighbour)):
+            self._adjacencies[neighbour] = AdjacencyState.UP
+        if not self.is_synchronized:
+            awaits_others = (
+                self.is_starting and AdjacencyState.PENDING in self._adjacencies.values()
+            )
+            is_complete = self._has_synchronized_response and not awaits_others
+            delay_s = 0.0 if is_complete else RESPONSE_TIMEOUT_S
+            self._timeout_at_s = min(self._timeout_at_s, now_s + delay_s)
+
+    def _advertise_links(self, was_starting: bool, now_s: float) -> None:
+        down_links = self.down_links
+        entry = self.database.get_link_advertisement(self._site)
+        sequence, generation_ids = entry.sequence + 1, []
+        if self.is_synchronized:
+            # With the clock in it, the sequence usually exceeds those of unreachable copies too.
+            sequence = max(sequence, int(now_s * 1000))
+        elif down_links.issubset(entry.down_links):
+            return
+        else:  # It still forwards transit traffic, so it reports failures.
+            down_links = down_links.union(entry.down_links)
+        if len(self.up_neighbours) < len(self.bundles) and self.is_synchronized:
+            generation_ids = [each.generation_id for each in self.database.generations.values()]
+        expected = LinkAdvertisement(
+            self._site, entry.sequence, tuple(sorted(down_links)), tuple(sorted(generation_ids))
+        )
+        if entry != expected or was_starting:
+            self.merge_advertisements([replace(expected, sequence=sequence)])
+
+    def _change_adjacencies(self, previous: AdjacencyState, state: AdjacencyState) -> None:
+        self._adjacencies |= {n: state for n, each in self._adjacencies.items() if each is previous}
+
+    def _collect_links(self, state: AdjacencyState) -> frozenset[int]:
+        neighbours = (n for n, each in self._adjacencies.items() if each is state)
+        return frozenset(link for neighbour in neighbours for link in self.bundles[neighbour])
 
     def _get_completion_time(self) -> float:
         """An unconfirmed time before the router's last write could revive an expired plan."""

@@ -5,7 +5,9 @@ that the sender has heard from the receiver. A router holds each reply to its co
 neighbours have confirmed its sequence in that way. ``router.recovery`` relies on them.
 """
 
-from collections.abc import Sequence
+import math
+from collections import deque
+from collections.abc import Callable, Sequence
 
 from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 
@@ -14,6 +16,7 @@ from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 WITNESS_COUNT = 2
 # After this long without their confirmations, all neighbours are told.
 CONFIRMATION_TIMEOUT_S = 0.25
+MAX_HELD_REPLIES = 32  # While the witnesses are silent, the oldest are dropped.
 
 
 class Witnesses:
@@ -27,18 +30,24 @@ class Witnesses:
         self._announced_sequences: dict[int, int] = {}
         self._overdue_sequence = 0  # announced to all neighbours
         self._neighbours_to_confirm: set[int] = set()
+        self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
+        self.overdue_at_s = math.inf  # when to call ``release_replies`` again
 
-    def is_witnessed(self, sequence: int, neighbours: Sequence[int]) -> bool:
-        """A router with fewer neighbours needs them all, so it never waits for a missing one."""
-        witness_count = sum(each >= sequence for each in self.confirmed_sequences.values())
-        return witness_count >= min(WITNESS_COUNT, len(neighbours))
+    def hold_reply(self, send_reply: Callable[[], None], overdue_at_s: float) -> None:
+        self.held_replies.append((self.sequence, send_reply))
+        self.overdue_at_s = min(self.overdue_at_s, overdue_at_s)
+
+    def release_replies(self, neighbours: Sequence[int], now_s: float) -> None:
+        while self.held_replies and self._is_witnessed(self.held_replies[0][0], neighbours):
+            self.held_replies.popleft()[1]()
+        if not self.held_replies:
+            self.overdue_at_s = math.inf
+        elif now_s >= self.overdue_at_s:
+            self._overdue_sequence, self.overdue_at_s = self.sequence, math.inf
 
     def needs_confirmation(self, neighbour: int) -> bool:
         announced_sequence = self._announced_sequences.get(neighbour, 0)
         return announced_sequence > self.confirmed_sequences.get(neighbour, 0)
-
-    def announce_to_all(self) -> None:
-        self._overdue_sequence = self.sequence
 
     def record_update(self, neighbour: int, update: LinkStateUpdate) -> None:
         for sequences, sequence in (
@@ -58,3 +67,8 @@ class Witnesses:
                 self._announced_sequences[neighbour] = self.sequence
                 receivers.add(neighbour)
         return receivers
+
+    def _is_witnessed(self, sequence: int, neighbours: Sequence[int]) -> bool:
+        """A router with fewer neighbours needs them all, so it never waits for a missing one."""
+        witness_count = sum(each >= sequence for each in self.confirmed_sequences.values())
+        return witness_count >= min(WITNESS_COUNT, len(neighbours))

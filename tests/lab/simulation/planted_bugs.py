@@ -109,7 +109,8 @@ def follow_wall_clock(monkeypatch):
 
 
 def omit_policy_expiry(monkeypatch):
-    monkeypatch.setattr(Forwarding, "expires_at_s", math.inf)
+    expires_at_s = property(lambda _: math.inf, lambda *_: None)
+    monkeypatch.setattr(Forwarding, "expires_at_s", expires_at_s, raising=False)
 
 
 def omit_revocation(monkeypatch):

@@ -243,7 +243,7 @@ def test_admitting_a_microsecond_before_the_end_of_a_lost_lease_violates_recover
     cluster.run_until(cluster.scheduler.now_s + 2)
     core = cluster.routers[SITE].core
     record = core._recovery.record
-    record = core._recovery.record = replace(record, empty_until_s=record.empty_until_s - 1e-6)
-    cluster.routers[SITE].run_step(lambda now_s: core.forwarding.start_lease(record, False, now_s))
+    core._recovery.record = replace(record, empty_until_s=record.empty_until_s - 1e-6)
+    cluster.routers[SITE].run_step(core._update_state)
     with pytest.raises(InvariantError, match="recovery"):
         cluster.run_until(80)

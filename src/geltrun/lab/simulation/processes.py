@@ -176,13 +176,7 @@ class RouterProcess(Process):
         self.slice_index = config.slice_index
         self.expires_at_s = math.inf  # true time; the data plane then stops admitting
         has_share_agent = cluster.share_network is not None
-        self.sequencer = Sequencer(
-            self.core,
-            cluster.settings,
-            machine.log,
-            self.clock,
-            has_share_agent,
-        )
+        self.sequencer = Sequencer(self.core, self.clock, has_share_agent)
 
     @property
     def status(self) -> RouterStatus:
