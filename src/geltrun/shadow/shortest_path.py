@@ -45,9 +45,14 @@ class ShortestPathRouting:
 
         ``offered_gbps`` is [class, source, target].
         """
-        flows = _MatrixFlows(self, offered_gbps)
-        arriving_gbps = settle_unpoliced_traffic(flows, self.capacity_gbps, len(offered_gbps))
-        return flows.delivered_gbps, arriving_gbps.sum(axis=0)
+
+        def forward_classes(pass_fraction: FloatArray, arriving_gbps: FloatArray) -> None:
+            arrays = offered_gbps, pass_fraction, arriving_gbps
+            delivered_gbps[:] = list(map(self.forward_matrix, *arrays))
+
+        delivered_gbps = np.zeros(len(offered_gbps))
+        load_gbps = settle_unpoliced_traffic(forward_classes, self.capacity_gbps, len(offered_gbps))
+        return delivered_gbps, load_gbps.sum(axis=0)
 
     def forward_matrix(
         self, offered_gbps: FloatArray, pass_fraction: FloatArray, arriving_gbps: FloatArray
@@ -60,17 +65,3 @@ class ShortestPathRouting:
             state_gbps = sum_by_index(self._next_state, passed_gbps, len(state_gbps))
             delivered_gbps += float(state_gbps.reshape(offered_gbps.shape).trace())
         return delivered_gbps
-
-
-class _MatrixFlows:
-    def __init__(self, routing: ShortestPathRouting, offered_gbps: FloatArray) -> None:
-        self._routing = routing
-        self._offered_gbps = offered_gbps
-        self.delivered_gbps = np.zeros(len(offered_gbps))  # [class]
-
-    def forward_traffic(
-        self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
-    ) -> float:
-        arrays = self._offered_gbps, pass_fraction, arriving_gbps
-        self.delivered_gbps[:] = list(map(self._routing.forward_matrix, *arrays))
-        return float(self.delivered_gbps.sum())

@@ -26,6 +26,7 @@ def test_random_changes_through_policing_and_overload(tmp_path, has_policer, dow
             is_rogue=np.array([rng.random() < 0.7, False]),
             is_unknown=is_unknown,
             is_share_unknown=is_unknown[TOPOLOGY.arc_tail],
+            has_restarted=rng.random(TOPOLOGY.arc_count) < 0.2,
         )
 
     tables, share, conditions = list(SAFE_TABLES), deployment.share.copy(), draw_conditions()

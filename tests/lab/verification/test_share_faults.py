@@ -125,3 +125,19 @@ def test_a_reboot_during_a_share_fault_raises_no_alarm(tmp_path, fault):
     reboot = Fault(FaultKind.ROUTER_POWER_LOSS, 0, 1, offset_s=5.0)
     verdict = check_simulated_isolation(tmp_path, build_scenario([fault, reboot], (20, 170)))
     assert verdict.status == "held", verdict
+
+
+def test_a_reboot_excuses_no_other_policing(tmp_path, monkeypatch):
+    police_at_provisioned_shares(monkeypatch)
+    reboot = Fault(FaultKind.ROUTER_POWER_LOSS, 0, 1, offset_s=200.0)
+    verdict = check_simulated_isolation(tmp_path, build_scenario([ROGUE, reboot]))
+    assert verdict.status == "violated" and "policers dropped" in verdict.detail, verdict
+
+
+@pytest.mark.parametrize("has_bug", [False, True])
+def test_a_flooded_site_is_compared_with_static_shares(tmp_path, monkeypatch, has_bug):
+    if has_bug:
+        planted_bugs.ignore_retained_shares(monkeypatch)
+    verdict = check_simulated_isolation(tmp_path, build_scenario([ROGUE] * has_bug, (90, 5000)))
+    assert verdict.status == ("violated" if has_bug else "held"), verdict
+    assert "toward the flooded site" in verdict.detail

@@ -13,7 +13,7 @@ from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import GrantsChanged, LogGap, PlanSent
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import FaultKind
+from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.clock_steps import ClockCorrections
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
@@ -38,6 +38,7 @@ class NetworkConditions:
     is_rogue: BoolArray  # [slice]
     is_unknown: BoolArray  # [site], its log lacks the records of this time
     is_share_unknown: BoolArray  # [arc], of such a site; only its capacity limits it
+    has_restarted: BoolArray  # [arc], its owner has just started, and is still revoking its loans
 
 
 @dataclass(frozen=True, eq=False)
@@ -86,6 +87,10 @@ class RunContext:
     def has_policer(self) -> bool:
         return self.settings.mode is Mode.BUDGETED
 
+    @property
+    def _exempt_s(self) -> float:
+        return FIRST_SECOND_S + self.skew_s
+
     def read_router_events(
         self, directory: RunDirectory, site: int, event_type: type[SelectedEvent], since_s: float
     ) -> Iterator[SelectedEvent]:
@@ -104,6 +109,8 @@ class RunContext:
         times_s.update(each.since_s for each in self.capacity_changes)
         for fault in self.faults:
             times_s.update((fault.start_s, fault.end_s), *self._list_exempt_intervals(fault))
+            if fault.kind in ROUTER_CRASHES:
+                times_s.add(fault.end_s + self._exempt_s)
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
     def list_unknown_boundaries(self, start_s: float, end_s: float) -> list[float]:
@@ -141,11 +148,16 @@ class RunContext:
         topology = apply_capacity_changes(self.network.topology, self.capacity_changes, time_s)
         down_links = list(unused_links)
         is_first_second = np.zeros(topology.arc_count // 2, bool)
-        is_down = np.zeros(topology.site_count, bool)
+        is_down, has_restarted = np.zeros((2, topology.site_count), bool)
         is_rogue = np.zeros(self.network.slice_count, bool)
         for fault in self.faults:
             if any(start <= time_s < end for start, end in self._list_exempt_intervals(fault)):
                 is_first_second[topology.link_bundle[fault.target]] = True
+            if (
+                fault.end_s <= time_s < fault.end_s + self._exempt_s
+                and fault.kind in ROUTER_CRASHES
+            ):
+                has_restarted[fault.target] = True
             if fault.kind is FaultKind.LINK_DOWN and fault.covers_time(time_s):
                 down_links.append(fault.target)
             elif fault.kind in ROUTER_FAULTS and fault.covers_time(time_s):
@@ -165,6 +177,7 @@ class RunContext:
             is_rogue,
             is_unknown,
             is_unknown[topology.arc_tail],
+            has_restarted[topology.arc_tail],
         )
 
     def _list_exempt_intervals(self, fault: FaultInterval) -> list[tuple[float, float]]:
@@ -172,7 +185,7 @@ class RunContext:
         if fault.kind is not FaultKind.LINK_DOWN:
             return []
         return [
-            (fault.start_s, fault.start_s + FIRST_SECOND_S + self.skew_s),
+            (fault.start_s, fault.start_s + self._exempt_s),
             (max(fault.end_s - self.skew_s, fault.start_s), fault.end_s),
         ]
 

@@ -9,7 +9,7 @@ from typing import Any
 
 import numpy as np
 
-from geltrun.lab.evaluation.baselines import Baselines
+from geltrun.lab.evaluation.baselines import BaselineRates, Baselines
 from geltrun.lab.evaluation.breakdown import LossAnalysis
 from geltrun.lab.evaluation.changes import (
     Change,
@@ -22,17 +22,21 @@ from geltrun.lab.evaluation.churn import ChurnMeter
 from geltrun.lab.evaluation.classes import measure_classes
 from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.lab.evaluation.estimates import CycleEstimates, EstimateReader
-from geltrun.lab.evaluation.measurements import MeasurementReader, compute_propagation_time
+from geltrun.lab.evaluation.measurements import (
+    CycleMeasurement,
+    MeasurementReader,
+    compute_propagation_time,
+)
 from geltrun.lab.evaluation.network_events import LossTimeline
 from geltrun.lab.evaluation.network_state import Configuration, NetworkState
 from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
+from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
-from geltrun.model.plan import ForwardingKind, PolicyTable
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import TIME_TOLERANCE_S
-from geltrun.model.topology import compute_utilization
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
 from geltrun.storage.run_directory import RunDirectory
@@ -40,17 +44,6 @@ from geltrun.storage.run_directory import RunDirectory
 STARVED_FRACTION = 0.01  # a pair that gets less of its demand in a cycle is starved
 # Routers that measure a lasting shortfall above this fraction overrule the replay.
 MEASUREMENT_TOLERANCE = 0.02
-
-
-@dataclass(frozen=True)
-class MeasuredCycle:
-    """What the routers measured in one cycle."""
-
-    max_utilization: float
-    delivered_gbps: float
-    replayed_gbps: float
-    healthy_policer_drop_gbps: float
-    max_load_difference: float | None  # from the replay at a settled instant, over the capacity
 
 
 @dataclass(eq=False)
@@ -61,9 +54,9 @@ class RangeResult:
     pair_delay_gbps_ms: FloatArray  # [pair], likewise
     peak_utilization: FloatArray  # [arc]
     cycles: dict[int, CycleSummary] = field(default_factory=dict)
-    slice_delivered_gbps: dict[int, FloatArray] = field(default_factory=dict)
+    deliveries: dict[int, Deliveries] = field(default_factory=dict)
     is_central_bounded: dict[int, bool] = field(default_factory=dict)  # and not solved
-    measured_cycles: dict[int, MeasuredCycle] = field(default_factory=dict)
+    measurements: dict[int, CycleMeasurement] = field(default_factory=dict)
     loss_gbps: dict[int, dict[str, float]] = field(default_factory=dict)  # then by cause
     timelines: dict[int, LossTimeline] = field(default_factory=dict)  # near network events
     recoveries: dict[float, FailureRecovery] = field(default_factory=dict)  # by time of failure
@@ -76,34 +69,6 @@ class RangeResult:
             if isinstance(value, dict):
                 getattr(self, name).update(value)
         return self
-
-    def update_cycle(self, cycle: int, **values: Any) -> None:
-        self.cycles[cycle] = dataclasses.replace(self.cycles[cycle], **values)
-
-
-class _ChangeObserver:
-    """Passes one cycle's changes on to the replay, and keeps what the other figures need."""
-
-    def __init__(self, stream: ChangeStream, state: NetworkState) -> None:
-        self._stream, self.state = stream, state
-        self.traced_changes: list[Change] | None = None
-        self.churn_meter: ChurnMeter | None = None
-        self.planned_sites: set[int] = set()
-        self.settled_at_s = math.inf
-        self.settled_configuration: Configuration | None = None  # if a change follows that time
-
-    def take_changes(self, until_s: float) -> Iterator[Change]:
-        for change in self._stream.take_changes(until_s):
-            if change.time_s > self.settled_at_s and not self.settled_configuration:
-                self.settled_configuration = self.state.copy_configuration()
-            if self.traced_changes is not None:
-                self.traced_changes.append(change)
-            if isinstance(change, TableChange):
-                if change.kind is ForwardingKind.PLAN:
-                    self.planned_sites.add(change.site)
-                if self.churn_meter:
-                    self.churn_meter.set_table(change.site, change.policies)
-            yield change
 
 
 @dataclass(frozen=True, eq=False)
@@ -134,54 +99,24 @@ class CycleRange:
         configuration = Configuration.from_changes(context, changes)
         changes = [each for each in changes if self.has_trace and isinstance(each, TableChange)]
         changes.append(PolicerChange(-math.inf, np.arange(arc_count), *configuration[1:]))
-        estimates = None
         if self.has_statistics:
             estimates = EstimateReader(directory, context, self.cycles, self.traffic)
         measurements = MeasurementReader(directory, context, self.cycles)
         for index, cycle in enumerate(self.cycles):
             traffic = self._get_traffic(cycle)
-            conditions = context.compute_conditions(traffic.boundary_s[0])
-            state = NetworkState(context, conditions, traffic.rows[0], configuration)
-            observer = _ChangeObserver(stream, state)
-            if self.has_trace:
-                observer.traced_changes = [] if cycle else changes
-            replay = self._replay_cycle(result, traffic, configuration.tables, observer)
-            configuration = state.copy_configuration()
+            evaluation = _CycleEvaluation(self, result, traffic, configuration)
+            evaluation.replay_changes(stream, [] if cycle else changes)
+            configuration = evaluation.configuration
             if self.has_measurements:
-                self._add_measurement(result, cycle, replay, measurements)
-            if estimates:
-                if index % self.warm_length == 0:
-                    baselines = Baselines(context)
-                self._add_statistics(result, traffic, replay, estimates, baselines, observer)
+                evaluation.add_measurement(measurements)
+            if index % self.warm_length == 0:
+                baselines = Baselines(context)
+            if self.has_statistics:
+                evaluation.add_statistics(estimates.read_cycle(traffic), baselines)
             elif self.has_baselines:
-                self._bound_central(result, traffic)
+                evaluation.bound_central()
+            result.cycles[cycle] = evaluation.summary
         return result
-
-    def _replay_cycle(
-        self,
-        result: RangeResult,
-        traffic: CycleTraffic,
-        first_tables: Sequence[PolicyTable],
-        observer: _ChangeObserver,
-    ) -> CycleReplay:
-        """Add the cycle's traffic figures and churn to ``result``, and write its trace."""
-        context, cycle = self.context, traffic.cycle
-        if self.has_statistics and self.has_baselines:
-            observer.churn_meter = ChurnMeter(first_tables, traffic.mean)
-        if cycle in self.breakdown_cycles:
-            observer.settled_at_s = context.settings.compute_settled_time(cycle)
-        min_sample_s = compute_propagation_time(context) if self.has_measurements else math.inf
-        replay = CycleReplay(context, traffic, observer.state, observer.take_changes, min_sample_s)
-        self._add_replay(result, traffic, replay)
-        if self.has_statistics:
-            meter = ChurnMeter(first_tables, traffic.mean)
-            for site, table in enumerate(observer.state.copy_configuration().tables):
-                meter.set_table(site, table)
-            total_churn = observer.churn_meter and observer.churn_meter.churn
-            result.update_cycle(cycle, churn=meter.churn, total_churn=total_churn)
-        if (changes := observer.traced_changes) is not None:
-            write_cycle_trace(self.run_directory, context, cycle, changes, self.traffic.has_classes)
-        return replay
 
     def _get_traffic(self, cycle: int) -> CycleTraffic:
         settings, traffic = self.context.settings, self.traffic
@@ -194,41 +129,135 @@ class CycleRange:
         previous, *demands = map(traffic.get_demands, rows.clip(0, traffic.row_count - 1))
         return CycleTraffic(cycle, [*start_s, end_s], demands, previous)
 
-    def _add_replay(self, result: RangeResult, traffic: CycleTraffic, replay: CycleReplay) -> None:
-        cycle, network = traffic.cycle, self.context.network
-        rate_gbps, rates = traffic.mean.rate_gbps, replay.compute_mean_rates()
-        is_servable = np.isfinite(self.pair_latency_ms)
-        pairs = np.flatnonzero(is_servable & (rate_gbps > 0))
-        satisfaction = replay.pair_delivered_gbps[pairs] / rate_gbps[pairs]
-        shortest_gbps_ms = float(replay.pair_delivered_gbps[pairs] @ self.pair_latency_ms[pairs])
-        result.pair_delivered_gbps += replay.pair_delivered_gbps
-        result.pair_delay_gbps_ms += replay.pair_delay_gbps_ms
-        result.slice_delivered_gbps[cycle] = self._sum_by_slice(replay.pair_delivered_gbps)
-        result.peak_utilization = np.maximum(result.peak_utilization, replay.peaks.utilization)
-        for time_s in self.context.list_link_failure_times(*traffic.period_s):
-            settled_at_s = max(self.context.settings.compute_settled_time(cycle), time_s)
-            result.recoveries[time_s] = compute_recovery(replay, time_s, settled_at_s)
+
+class _CycleEvaluation:
+    """Each method adds some figures of one cycle to its summary and to the range's result."""
+
+    def __init__(
+        self, job: CycleRange, result: RangeResult, traffic: CycleTraffic, first: Configuration
+    ) -> None:
+        self._job, self._result, self._traffic = job, result, traffic
+        self._context, self._cycle = job.context, traffic.cycle
+        self._is_servable = np.isfinite(job.pair_latency_ms)
+        self._is_controlled = job.context.find_controlled_slices(traffic.cycle)
+        self._settled_at_s = job.context.settings.compute_settled_time(traffic.cycle)
+        self._settled_configuration: Configuration | None = None  # if a later change replaces it
+        self._planned_sites: set[int] = set()
+        self.configuration = first
+
+    def replay_changes(self, stream: ChangeStream, traced_changes: list[Change]) -> None:
+        """Call this first. It advances ``configuration`` to the cycle's end."""
+
+        def take_changes(until_s: float) -> Iterator[Change]:
+            for change in stream.take_changes(until_s):
+                if change.time_s > self._settled_at_s and not self._settled_configuration:
+                    self._settled_configuration = state.copy_configuration()
+                if job.has_trace:
+                    traced_changes.append(change)
+                if isinstance(change, TableChange) and total_meter:
+                    total_meter.set_table(change.site, change.policies)
+                    if change.kind is ForwardingKind.PLAN:
+                        self._planned_sites.add(change.site)
+                yield change
+
+        job, context, traffic, first = self._job, self._context, self._traffic, self.configuration
+        conditions = context.compute_conditions(traffic.boundary_s[0])
+        state, total_meter = NetworkState(context, conditions, traffic.rows[0], first), None
+        if job.has_statistics and job.has_baselines:
+            total_meter = ChurnMeter(first.tables, traffic.mean)
+        min_sample_s = compute_propagation_time(context) if job.has_measurements else math.inf
+        self._replay = CycleReplay(context, traffic, state, take_changes, min_sample_s)
+        self.configuration, self.summary = state.copy_configuration(), self._summarize_replay()
+        if job.has_statistics:
+            meter = ChurnMeter(first.tables, traffic.mean)
+            for site, table in enumerate(self.configuration.tables):
+                meter.set_table(site, table)
+            self._update_summary(churn=meter.churn, total_churn=total_meter and total_meter.churn)
+        if job.has_trace:
+            has_classes = job.traffic.has_classes
+            write_cycle_trace(job.run_directory, context, self._cycle, traced_changes, has_classes)
+
+    def add_measurement(self, reader: MeasurementReader) -> None:
+        """Of the routers' measurement and the replay, the worse figure counts."""
+        result, replayed_gbps = self._result, self.summary.delivered_gbps
+        measured = reader.measure_cycle(self._replay, self._job.traffic.target)
+        result.measurements[self._cycle] = measured
+        result.peak_utilization = np.maximum(result.peak_utilization, reader.peak_utilization)
+        self._update_summary(
+            max_utilization=max(self.summary.max_utilization, measured.max_utilization),
+            measured_gbps=measured.delivered_gbps,
+        )
+        if measured.sustained_gbps < (1 - MEASUREMENT_TOLERANCE) * replayed_gbps:
+            self._update_summary(delivered_gbps=measured.delivered_gbps)
+            result.deliveries[self._cycle].slice_gbps[:] *= measured.delivered_gbps / replayed_gbps
+
+    def bound_central(self) -> None:
+        """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
+        job, context, traffic, cycle = self._job, self._context, self._traffic, self._cycle
+        connected_gbps = traffic.compute_connected_mean(context) * self._is_servable
+        pair_slice = context.network.site_slice[job.traffic.source]
+        self._add_central(sum_by_index(pair_slice, connected_gbps, context.network.slice_count))
+        if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
+            return  # The promise is judged only on complete cycles.
+        self._result.is_central_bounded[cycle] = self.summary.is_throughput_proven
+        if not self.summary.is_throughput_proven:
+            cycles, baselines = range(cycle, cycle + 1), Baselines(context, has_optimum=False)
+            reader = EstimateReader(job.run_directory, context, cycles, job.traffic)
+            rates = baselines.compute_rates(traffic, reader.read_cycle(traffic).replans)
+            self._add_central(rates.compute_mean_central())
+
+    def add_statistics(self, estimates: CycleEstimates, baselines: Baselines) -> None:
+        job, traffic, cycle, rates = self._job, self._traffic, self._cycle, None
+        self._update_summary(estimate_disagreement=estimates.disagreement)
+        for time_s in self._context.list_link_failure_times(*traffic.period_s):
+            settled_at_s = max(self._settled_at_s, time_s)
+            self._result.recoveries[time_s] = compute_recovery(self._replay, time_s, settled_at_s)
+        if job.has_baselines:
+            rates = baselines.compute_rates(traffic, estimates.replans)
+            self._add_central(rates.compute_mean_central())
+            self._update_summary(optimum_gbps=rates.compute_mean_optimum())
+            if cycle in job.timeline_cycles:
+                self._result.timelines[cycle] = LossTimeline.from_replay(self._replay, rates)
+            if cycle in job.breakdown_cycles:
+                self._result.loss_gbps[cycle] = self._attribute_loss(estimates, rates)
+        if job.traffic.has_classes:
+            classes = measure_classes(traffic.mean, self._is_servable, self._replay, rates)
+            self._update_summary(classes=classes)
+
+    def _update_summary(self, **values: Any) -> None:
+        self.summary = dataclasses.replace(self.summary, **values)
+
+    def _summarize_replay(self) -> CycleSummary:
+        network, traffic, replay = self._context.network, self._traffic, self._replay
+        rate_gbps, delivered_gbps = traffic.mean.rate_gbps, replay.pair_delivered_gbps
+        pair_totals = delivered_gbps, replay.pair_delay_gbps_ms, replay.peaks.utilization
+        deliveries = {self._cycle: Deliveries.from_pairs(network, traffic.mean, delivered_gbps)}
+        self._result.add_result(RangeResult(*pair_totals, deliveries=deliveries))
+        pairs = np.flatnonzero(self._is_servable & (rate_gbps > 0))
+        satisfaction = delivered_gbps[pairs] / rate_gbps[pairs]
+        shortest_gbps_ms = float(delivered_gbps[pairs] @ self._job.pair_latency_ms[pairs])
         gaps = {
             site: merge_gaps(site_gaps, *traffic.period_s)
-            for site, site_gaps in self.context.unknown_periods.items()
+            for site, site_gaps in self._context.unknown_periods.items()
         }
-        site_gbps = sum_by_index(self.traffic.source, rate_gbps, network.topology.site_count)
+        site_gbps = sum_by_index(traffic.mean.source, rate_gbps, network.topology.site_count)
         unknown_gigabits = sum(site_gbps[site] * sum_gaps(gaps[site]) for site in gaps)
-        max_utilization = float(replay.peaks.utilization.max(initial=0.0))
-        result.cycles[cycle] = CycleSummary(
-            cycle=cycle,
+        rates, max_utilization = replay.mean_rates, float(replay.peaks.utilization.max(initial=0.0))
+        return CycleSummary(
+            cycle=self._cycle,
             offered_gbps=float(rate_gbps.sum()),
             delivered_gbps=rates.delivered,
             max_utilization=max_utilization,
-            are_controllers_up=bool(self.context.find_controlled_slices(cycle).all()),
+            are_controllers_up=bool(self._is_controlled.all()),
             max_share_excess=replay.peaks.share_excess,
             max_total_excess=replay.peaks.total_excess,
             rogue_damage_gbps=rates.rogue_damage,
-            unservable_gbps=float(rate_gbps[~is_servable].sum()),
+            unservable_gbps=float(rate_gbps[~self._is_servable].sum()),
             rate_limited_gbps=max(float(rate_gbps[pairs].sum()) - rates.admitted, 0.0),
             dropped_gbps=max(rates.admitted - rates.delivered, 0.0),
             excess_gbps=rates.excess,
             healthy_policer_drop_gbps=rates.healthy_policer_drop,
+            restart_policer_drop_gbps=rates.restart_policer_drop,
             rogue_policer_drop_gbps=rates.rogue_policer_drop,
             max_priority_utilization=max_utilization,
             max_first_second_utilization=replay.peaks.first_second_utilization,
@@ -240,105 +269,24 @@ class CycleRange:
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
         )
 
-    def _sum_by_slice(self, pair_gbps: FloatArray) -> FloatArray:
-        network = self.context.network
-        return sum_by_index(network.site_slice[self.traffic.source], pair_gbps, network.slice_count)
-
-    def _add_central(self, result: RangeResult, cycle: int, slice_gbps: FloatArray) -> None:
-        is_up = self.context.find_controlled_slices(cycle)
-        delivered_gbps = result.slice_delivered_gbps[cycle]
+    def _add_central(self, slice_gbps: FloatArray) -> None:
+        is_up, delivered_gbps = self._is_controlled, self._result.deliveries[self._cycle].slice_gbps
         ratio = compute_ratio(delivered_gbps[is_up].sum(), slice_gbps[is_up].sum())
-        result.update_cycle(
-            cycle,
+        self._update_summary(
             central_gbps=float(slice_gbps.sum()),
             healthy_slices_vs_central=ratio if is_up.any() else None,
         )
 
-    def _bound_central(self, result: RangeResult, traffic: CycleTraffic) -> None:
-        """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
-        context, cycle = self.context, traffic.cycle
-        connected_gbps = traffic.compute_connected_mean(context) * np.isfinite(self.pair_latency_ms)
-        self._add_central(result, cycle, self._sum_by_slice(connected_gbps))
-        if cycle >= context.settings.get_cycle(context.end_s + TIME_TOLERANCE_S):
-            return  # The promise is judged only on complete cycles.
-        result.is_central_bounded[cycle] = result.cycles[cycle].is_throughput_proven
-        if not result.is_central_bounded[cycle]:
-            cycles = range(cycle, cycle + 1)
-            estimates = EstimateReader(self.run_directory, context, cycles, self.traffic)
-            baselines = Baselines(context, has_optimum=False)
-            rates = baselines.compute_rates(traffic, estimates.read_cycle(traffic).replans)
-            self._add_central(result, cycle, rates.compute_mean_central())
-
-    def _add_statistics(
-        self,
-        result: RangeResult,
-        traffic: CycleTraffic,
-        replay: CycleReplay,
-        reader: EstimateReader,
-        baselines: Baselines,
-        observer: _ChangeObserver,
-    ) -> None:
-        cycle, estimates, rates = traffic.cycle, reader.read_cycle(traffic), None
-        result.update_cycle(cycle, estimate_disagreement=estimates.disagreement)
-        if self.has_baselines:
-            rates = baselines.compute_rates(traffic, estimates.replans)
-            self._add_central(result, cycle, rates.compute_mean_central())
-            result.update_cycle(cycle, optimum_gbps=rates.compute_mean_optimum())
-            if cycle in self.timeline_cycles:
-                result.timelines[cycle] = LossTimeline.from_replay(replay, rates)
-            if cycle in self.breakdown_cycles:
-                analysis = self._prepare_analysis(traffic, estimates, observer)
-                replayed_gbps = replay.compute_mean_rates().delivered
-                summary = dataclasses.replace(result.cycles[cycle], delivered_gbps=replayed_gbps)
-                result.loss_gbps[cycle] = analysis.compute_breakdown(summary, rates)
-        if self.traffic.has_classes:
-            pairs = traffic.mean, np.isfinite(self.pair_latency_ms)
-            result.update_cycle(cycle, classes=measure_classes(*pairs, replay, rates))
-
-    def _prepare_analysis(
-        self, traffic: CycleTraffic, estimates: CycleEstimates, observer: _ChangeObserver
-    ) -> LossAnalysis:
-        settled_at_s = self.context.settings.compute_settled_time(traffic.cycle)
-        latest = estimates.settled
-        estimated_at_s = max((each.time_s for each in latest.values()), default=-np.inf)
-        observed_rows = [traffic.previous_row] * self.has_telemetry_lag + traffic.rows
+    def _attribute_loss(self, estimates: CycleEstimates, rates: BaselineRates) -> dict[str, float]:
+        traffic = self._traffic
+        estimated_at_s = max((each.time_s for each in estimates.settled.values()), default=-np.inf)
+        observed_rows = [traffic.previous_row] * self._job.has_telemetry_lag + traffic.rows
+        replayed_gbps = self._replay.mean_rates.delivered
         return LossAnalysis(
-            self.context,
-            traffic.rows[traffic.find_row(settled_at_s)],
+            self._context,
+            traffic.rows[traffic.find_row(self._settled_at_s)],
             observed_rows[traffic.find_row(estimated_at_s)],
-            latest,
-            observer.settled_configuration or observer.state.copy_configuration(),
-            sorted(observer.planned_sites),
-        )
-
-    def _add_measurement(
-        self, result: RangeResult, cycle: int, replay: CycleReplay, reader: MeasurementReader
-    ) -> None:
-        """Of the routers' measurement and the replay, the worse figure counts."""
-        summary, sample_time_s = result.cycles[cycle], replay.sample_time_s or replay.boundary_s[0]
-        measurement = reader.measure_cycle(
-            replay.boundary_s[0], replay.boundary_s[-1], sample_time_s
-        )
-        capacity_gbps = self.context.compute_conditions(sample_time_s).capacity_gbps
-        difference_gbps = np.abs(measurement.sample_load_gbps - replay.sample_load_gbps)
-        unmeasured_gbps = float(
-            replay.pair_delivered_gbps @ ~measurement.is_measured[self.traffic.target]
-        )
-        difference = float(compute_utilization(difference_gbps, capacity_gbps).max(initial=0.0))
-        measured = result.measured_cycles[cycle] = MeasuredCycle(
-            float(measurement.peak_utilization.max(initial=0.0)),
-            measurement.delivered_gbps + unmeasured_gbps,
-            summary.delivered_gbps,
-            measurement.healthy_policer_drop_gbps,
-            difference if replay.sample_time_s else None,
-        )
-        result.peak_utilization = np.maximum(result.peak_utilization, measurement.peak_utilization)
-        result.update_cycle(
-            cycle,
-            max_utilization=max(summary.max_utilization, measured.max_utilization),
-            measured_gbps=measured.delivered_gbps,
-        )
-        sustained_gbps = measurement.sustained_gbps + unmeasured_gbps
-        if sustained_gbps < (1 - MEASUREMENT_TOLERANCE) * summary.delivered_gbps:
-            result.update_cycle(cycle, delivered_gbps=measured.delivered_gbps)
-            result.slice_delivered_gbps[cycle] *= measured.delivered_gbps / summary.delivered_gbps
+            estimates.settled,
+            self._settled_configuration or self.configuration,
+            sorted(self._planned_sites),
+        ).compute_breakdown(dataclasses.replace(self.summary, delivered_gbps=replayed_gbps), rates)

@@ -5,7 +5,9 @@ the fractions upstream, so they are a fixed point, found by iteration. Router pr
 same one by exchanging rates hop by hop. Without classes, the class axis has length 1.
 """
 
-from typing import NamedTuple, Protocol
+from collections.abc import Callable
+from functools import partial
+from typing import NamedTuple
 
 import numpy as np
 
@@ -33,12 +35,6 @@ class FlowClasses(NamedTuple):
 NO_FLOW_CLASSES = FlowClasses(np.zeros(0, np.int8), np.zeros(0))
 
 
-class RoutedTraffic(Protocol):
-    def forward_traffic(
-        self, pass_fraction: FloatArray, latency_ms: FloatArray, arriving_gbps: FloatArray
-    ) -> float: ...
-
-
 class PathFlows(NamedTuple):
     """A path carries its weight times the ``unit_gbps`` of its demand."""
 
@@ -50,8 +46,8 @@ class PathFlows(NamedTuple):
 
     def forward_traffic(
         self,
-        pass_fraction: FloatArray,
         latency_ms: FloatArray,
+        pass_fraction: FloatArray,
         arriving_gbps: FloatArray,
         sign: float = 1.0,
     ) -> float:
@@ -127,19 +123,21 @@ def compute_deliveries(
         class_count = CLASS_COUNT
     output = np.zeros((ABOVE_BOUND + 1, paths.demand_count))
     flows = PathFlows(paths, flow_gbps, np.ones(paths.demand_count), classes, output)
-    settle_unpoliced_traffic(flows, capacity_gbps, class_count)
+    forward_traffic = partial(flows.forward_traffic, np.zeros_like(capacity_gbps))
+    settle_unpoliced_traffic(forward_traffic, capacity_gbps, class_count)
     return np.asarray(flows.output[DELIVERED])
 
 
 def settle_unpoliced_traffic(
-    flows: RoutedTraffic, capacity_gbps: FloatArray, class_count: int
+    forward_traffic: Callable[[FloatArray, FloatArray], object],
+    capacity_gbps: FloatArray,
+    class_count: int,
 ) -> FloatArray:
-    """Return ``arriving_gbps[class, arc]``."""
+    """Return the Gbps [class, arc] that ``forward_traffic(pass_fraction, gbps)`` adds last."""
     pass_fraction = np.ones((class_count, len(capacity_gbps)))
-    latency_ms = np.zeros_like(capacity_gbps)
     for sweep in range(MAX_SWEEP_COUNT):
         arriving_gbps = np.zeros_like(pass_fraction)
-        flows.forward_traffic(pass_fraction, latency_ms, arriving_gbps)
+        forward_traffic(pass_fraction, arriving_gbps)
         passed_gbps = limit_by_priority(arriving_gbps, capacity_gbps)
         step = compute_pass_fraction(arriving_gbps, passed_gbps) - pass_fraction
         if np.vdot(np.abs(step), arriving_gbps) <= DROP_TOLERANCE * arriving_gbps.sum():

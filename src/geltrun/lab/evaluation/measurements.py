@@ -11,7 +11,8 @@ import numpy as np
 
 from geltrun.lab.dataplane.pacing import MAX_STEP_INTERVAL_S, PROPAGATION_CYCLES
 from geltrun.lab.evaluation.conditions import FIRST_SECOND_S, RunContext
-from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.lab.evaluation.replay import CycleReplay
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros, sum_by_index
 from geltrun.model.events import LinkLoadChanged
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import compute_utilization
@@ -21,12 +22,9 @@ from geltrun.storage.run_directory import RunDirectory
 
 @dataclass(eq=False)
 class CycleMeasurement:
-    start_s: float
-    end_s: float
-    sample_time_s: float
-    sample_load_gbps: FloatArray  # [arc]
-    peak_utilization: FloatArray  # [arc], without the first second after a failure
-    is_measured: BoolArray  # [site], its log has a reading
+    replayed_gbps: float  # delivered
+    max_utilization: float = 0.0
+    max_load_difference: float | None = None  # from the replay at a settled instant, of capacity
     delivered_gbps: float = 0.0  # mean over the cycle
     # The same without the dips that are shorter than a change takes to cross the emulated links.
     sustained_gbps: float = 0.0
@@ -38,6 +36,8 @@ class MeasurementReader:
 
     def __init__(self, directory: RunDirectory, context: RunContext, cycles: range) -> None:
         self._context = context
+        # [arc], of the cycles so far, without the first second after a failure
+        self.peak_utilization = np.zeros(context.network.topology.arc_count)
         self._outages = [fault for fault in context.faults if fault.kind in ROUTER_FAULTS]
         self._rogues = [f for f in context.faults if f.kind is FaultKind.CONTROLLER_ROGUE]
         self._readings = [
@@ -45,37 +45,49 @@ class MeasurementReader:
             for site in range(context.network.topology.site_count)
         ]
 
-    def measure_cycle(self, start_s: float, end_s: float, sample_time_s: float) -> CycleMeasurement:
+    def measure_cycle(self, replay: CycleReplay, pair_target: IntArray) -> CycleMeasurement:
+        """``replay`` supplies the deliveries to the routers that have logged no reading."""
         topology = self._context.network.topology
-        arrays = np.zeros(topology.arc_count), np.zeros(topology.arc_count)
-        result = CycleMeasurement(
-            start_s, end_s, sample_time_s, *arrays, np.zeros(topology.site_count, bool)
-        )
-        for site, cycles in enumerate(self._readings):
-            if readings := next(cycles):
-                self._add_router(result, site, readings)
+        result = CycleMeasurement(replay.mean_rates.delivered)
+        site_gbps = sum_by_index(pair_target, replay.pair_delivered_gbps, topology.site_count)
+        difference_gbps = replay.sample_load_gbps.copy()
+        for site, readings in enumerate(map(next, self._readings)):
+            if readings:
+                load_gbps = self._add_router(result, replay, site, readings)
+                difference_gbps[topology.find_outgoing_arcs(site)] -= load_gbps
+            else:
+                result.delivered_gbps += float(site_gbps[site])
+                result.sustained_gbps += float(site_gbps[site])
+        if replay.sample_time_s > -math.inf:
+            capacity_gbps = self._context.compute_conditions(replay.sample_time_s).capacity_gbps
+            difference = compute_utilization(np.abs(difference_gbps), capacity_gbps)
+            result.max_load_difference = float(difference.max(initial=0.0))
         return result
 
     def _add_router(
-        self, result: CycleMeasurement, site: int, readings: list[LinkLoadChanged]
-    ) -> None:
-        """Times are on the router's own clock. Its last reading does not hold while it is down."""
-        arcs, cycle_s = (
-            self._context.network.topology.find_outgoing_arcs(site),
-            result.end_s - result.start_s,
-        )
+        self,
+        result: CycleMeasurement,
+        replay: CycleReplay,
+        site: int,
+        readings: list[LinkLoadChanged],
+    ) -> FloatArray:
+        """Return the loads of the router's arcs at the sample time.
+
+        Times are on the router's own clock. Its last reading does not hold while it is down.
+        """
+        arcs = self._context.network.topology.find_outgoing_arcs(site)
+        period_s = replay.boundary_s[0], replay.boundary_s[-1]
+        cycle_s = period_s[1] - period_s[0]
         time_s = np.maximum.accumulate([each.time_s for each in readings])
-        boundary_s = np.append(time_s, math.inf).clip(result.start_s, result.end_s)
+        boundary_s = np.append(time_s, math.inf).clip(*period_s)
         duration_s, outages = np.diff(boundary_s), [f for f in self._outages if f.target == site]
         for outage in outages:
-            duration_s = (duration_s - np.diff(boundary_s.clip(outage.start_s, outage.end_s))).clip(
-                0
-            )
+            down_s = np.diff(boundary_s.clip(outage.start_s, outage.end_s))
+            duration_s = np.maximum(duration_s - down_s, 0.0)
         delivered_gbps = np.array([each.delivered_gbps for each in readings])
-        result.is_measured[site] = True
         result.delivered_gbps += float(delivered_gbps @ duration_s) / cycle_s
         down_fraction = float(boundary_s[-1] - boundary_s[0] - duration_s.sum()) / cycle_s
-        sustained_gbps = self._average_peaks(result, time_s, delivered_gbps)
+        sustained_gbps = self._average_peaks(period_s, time_s, delivered_gbps)
         result.sustained_gbps += sustained_gbps * (1 - down_fraction)
 
         capacity_gbps, load_gbps, drop_gbps, replaced_gbps = (
@@ -95,12 +107,14 @@ class MeasurementReader:
         utilization = compute_utilization(
             load_gbps - replaced_gbps - rogue_drop_gbps, capacity_gbps
         )
-        result.peak_utilization[arcs] = np.max(utilization * (counted_s > 0), axis=0)
+        peak = np.max(utilization * (counted_s > 0), axis=0)
+        self.peak_utilization[arcs] = np.maximum(self.peak_utilization[arcs], peak)
+        result.max_utilization = float(peak.max(initial=result.max_utilization))
         healthy_gigabits = np.vdot(healthy_drop_gbps, counted_s)
         result.healthy_policer_drop_gbps += float(healthy_gigabits) / cycle_s
-        sample_count = np.searchsorted(time_s, result.sample_time_s, "right")
-        if sample_count and not any(each.covers_time(result.sample_time_s) for each in outages):
-            result.sample_load_gbps[arcs] = load_gbps[sample_count - 1]
+        sample_count = np.searchsorted(time_s, replay.sample_time_s, "right")
+        is_up = sample_count and not any(each.covers_time(replay.sample_time_s) for each in outages)
+        return load_gbps[sample_count - 1] if is_up else np.zeros(len(arcs))
 
     def _find_rogue_slices(self, time_s: FloatArray) -> FloatArray:
         """Return 1 or 0 by [time, slice]. A replaced rogue plan's flows are still in transit."""
@@ -111,12 +125,12 @@ class MeasurementReader:
         return is_rogue
 
     def _average_peaks(
-        self, cycle: CycleMeasurement, time_s: FloatArray, rate_gbps: FloatArray
+        self, period_s: tuple[float, float], time_s: FloatArray, rate_gbps: FloatArray
     ) -> float:
         """Return the mean of each propagation time's highest rate."""
         context, rates_gbps = self._context, [0.0, *rate_gbps.tolist()]
         window_count = int(context.settings.cycle_s / compute_propagation_time(context))
-        boundary_s = np.linspace(cycle.start_s, cycle.end_s, window_count + 1)
+        boundary_s = np.linspace(*period_s, window_count + 1)
         indexes = np.searchsorted(time_s, boundary_s, "right").tolist()
         return fmean(max(rates_gbps[i : j + 1]) for i, j in itertools.pairwise(indexes))
 

@@ -69,7 +69,7 @@ class LossTimeline:
     def from_replay(cls, replay: CycleReplay, baselines: BaselineRates) -> "LossTimeline":
         start_s = np.array(replay.boundary_s[:-1])
         segment = np.searchsorted(baselines.boundary_s, start_s, "right") - 1
-        delivered_gbps = np.array([rates.delivered for rates in replay.rates])
+        delivered_gbps = replay.interval_gbps["delivered"].copy()
         loss_gbps = np.array(baselines.optimum_gbps)[segment] - delivered_gbps
         return cls(start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps)
 
@@ -155,8 +155,8 @@ def _measure_event(
     duration_s = timeline.compute_overlap(time_s, end_s)
     before_s = timeline.compute_overlap(time_s - level_s, time_s)
     final_s = timeline.compute_overlap(max(end_s - level_s, time_s), end_s)
-    settled_gbps = _compute_median(timeline.delivered_gbps, final_s)
-    avoidable_gbps = np.maximum(loss_gbps - max(_compute_median(loss_gbps, before_s), 0.0), 0.0)
+    settled_gbps = _compute_quantile(timeline.delivered_gbps, final_s)
+    avoidable_gbps = np.maximum(loss_gbps - max(_compute_quantile(loss_gbps, before_s), 0.0), 0.0)
     peak_gbps = float(avoidable_gbps[duration_s > 0].max())
 
     def measure_duration(is_unfinished: BoolArray) -> float | None:
@@ -165,7 +165,7 @@ def _measure_event(
 
     # The optimum does not resolve a smaller loss.
     stopped_gbps = max((1 - STOPPED_FRACTION) * peak_gbps, GAP_TOLERANCE * settled_gbps)
-    deviation_gbps = np.abs(loss_gbps - _compute_median(loss_gbps, final_s))
+    deviation_gbps = np.abs(loss_gbps - _compute_quantile(loss_gbps, final_s))
     optimum_gbps = timeline.delivered_gbps + loss_gbps
     cycle = settings.get_cycle(time_s + 1e-5)  # a cycle's start must not round into the one before
     return NetworkEvent(
@@ -183,14 +183,11 @@ def _measure_event(
     )
 
 
-def _compute_median(value: FloatArray, weight: FloatArray) -> float:
-    return _compute_quantile(value, weight, 0.5)
-
-
-def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float) -> float:
+def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float = 0.5) -> float:
     """Return 0 if no value has a weight."""
     if not weight.any():
         return 0.0
+    value, weight = value[weight > 0], weight[weight > 0]
     return float(np.quantile(value, fraction, weights=weight, method="inverted_cdf"))
 
 

@@ -45,6 +45,7 @@ class Rates(NamedTuple):
     excess: float
     healthy_drop: float  # admitted, but dropped by any link
     healthy_policer_drop: float = 0.0
+    restart_policer_drop: float = 0.0  # the part of that on the arcs of a restarted router
     rogue_policer_drop: float = 0.0
     rogue_damage: float = 0.0
 
@@ -148,7 +149,8 @@ class NetworkState:
         self._arriving_gbps = np.zeros(shape)  # after upstream drops, of the congested slices
         self._congested_slices: set[int] = set()  # whose traffic a live link may drop
         self._was_congested = np.zeros(share.shape[1], bool)  # [arc], it may not pass everything
-        self._slice_drop_gbps = np.zeros((2, len(share)))  # by its policers, and by all live links
+        # By its policers, by those of restarted routers, and by all live links.
+        self._slice_drop_gbps = np.zeros((3, len(share)))
         self._site_gbps = np.zeros((2, len(tables)))
         self._site_admitted_gbps, self.site_drop_gbps = self._site_gbps  # by source
         self._elapsed_s = 0.0
@@ -259,8 +261,8 @@ class NetworkState:
         headend.count_deliveries(self._elapsed_s)
         is_known = headend.load is not NO_LOAD
         delivered_gbps = headend.flows.forward_traffic(
-            self._pass_fraction[slice_index] if is_known else self._live_fraction,
             self.conditions.latency_ms,
+            self._pass_fraction[slice_index] if is_known else self._live_fraction,
             self._arriving_gbps[slice_index],
             sign * is_known,
         )
@@ -299,10 +301,11 @@ class NetworkState:
             self._pass_fraction[..., arcs] = fraction
             self._forward_slices(slices.tolist())
         self._was_congested[arcs] = (fraction < 1).any((0, 1))
-        drop_gbps = arriving_gbps.sum(1) - policed_gbps, np.sum(arriving_gbps * (1 - fraction), 1)
-        self._slice_drop_gbps = (
-            np.array(drop_gbps) @ ~conditions.is_first_second[arcs] * is_congested
-        )
+        policer_gbps = arriving_gbps.sum(1) - policed_gbps
+        restart_gbps = policer_gbps * conditions.has_restarted[arcs]
+        link_gbps = np.sum(arriving_gbps * (1 - fraction), 1)
+        drop_gbps = np.array([policer_gbps, restart_gbps, link_gbps])
+        self._slice_drop_gbps = drop_gbps @ ~conditions.is_first_second[arcs] * is_congested
 
     def _apply_links(
         self, arcs: IntArray, arriving_gbps: FloatArray
@@ -324,10 +327,11 @@ class NetworkState:
         rates = Rates(admitted_gbps, admitted_gbps - drop_gbps, excess_gbps, healthy_drop_gbps)
         if not self._congested_slices:
             return rates
-        policer_drop_gbps, congestion_drop_gbps = self._slice_drop_gbps
+        policer_drop_gbps, restart_drop_gbps, congestion_drop_gbps = self._slice_drop_gbps
         is_rogue = self.conditions.is_rogue
         return rates._replace(
             healthy_policer_drop=policer_drop_gbps[~is_rogue].sum(),
+            restart_policer_drop=restart_drop_gbps[~is_rogue].sum(),
             rogue_policer_drop=policer_drop_gbps[is_rogue].sum(),
             rogue_damage=congestion_drop_gbps[~is_rogue].sum() if is_rogue.any() else 0.0,
         )

@@ -27,9 +27,8 @@ def compute_recovery(
     first = bisect_left(replay.boundary_s, failed_at_s)
     stop = bisect_right(replay.boundary_s, settled_at_s)
     elapsed_s = np.array(replay.boundary_s[first : stop + 1]) - failed_at_s
-    admitted, delivered, dropped = np.transpose(
-        [(item.admitted, item.delivered, item.healthy_drop) for item in replay.rates[first:stop]]
-    )
+    names = "admitted", "delivered", "healthy_drop"
+    admitted, delivered, dropped = (replay.interval_gbps[name][first:stop] for name in names)
     settled = delivered[-1]
     is_repaired = dropped <= REPAIRED_DROP_FRACTION * admitted
     low_intervals = np.flatnonzero(delivered < RECOVERED_FRACTION * settled)

@@ -1,5 +1,6 @@
 """Replay one cycle's true demand through every forwarding state that the routers recorded."""
 
+import array
 import itertools
 import math
 from bisect import bisect_right
@@ -76,10 +77,10 @@ class CycleReplay:
         self._cycle_s = end_s - start_s
         self._min_sample_s = min_sample_s  # the duration that an interval needs to be sampled
         self.boundary_s = [start_s]  # [interval + 1], node clock
-        self.rates: list[Rates] = []  # [interval]
+        self._rates = array.array("d")  # the Rates of each interval
         # [arc], after upstream drops, late in the longest interval, when the data plane has settled
         self.sample_load_gbps = np.zeros(context.share.shape[1])
-        self.sample_time_s: float | None = None
+        self.sample_time_s = -math.inf  # unless an interval is long enough
         # By the time of each change of conditions: [site], what links drop of each source.
         self.site_drop_gbps: dict[float, FloatArray] = {}
         self._change_times_s = set(context.list_change_times(start_s, end_s))
@@ -99,10 +100,9 @@ class CycleReplay:
         self.pair_delay_gbps_ms: FloatArray = pair_mean[DELAY]
         self.above_bound_gbps = float(pair_mean[ABOVE_BOUND:].sum())
         self.peaks = state.loads.compute_peaks()
-
-    def compute_mean_rates(self) -> Rates:
-        rates = np.fromiter(itertools.chain(*self.rates), float).reshape(len(self.rates), -1)
-        return Rates(*np.average(rates, axis=0, weights=np.diff(self.boundary_s)).tolist())
+        rates = np.reshape(self._rates, (-1, len(Rates._fields)))
+        self.interval_gbps = dict(zip(Rates._fields, rates.T, strict=True))
+        self.mean_rates = Rates(*np.average(rates, 0, np.diff(self.boundary_s)).tolist())
 
     def _record_interval(self, state: NetworkState, end_s: float) -> None:
         """Hold ``state`` until ``end_s``. Changes of one instant take effect together."""
@@ -110,7 +110,7 @@ class CycleReplay:
         if (duration_s := end_s - start_s) <= 0:
             return
         tolerance = min(DROP_TOLERANCE * self._cycle_s / duration_s, MAX_INSTANT_DROP_TOLERANCE)
-        self.rates.append(state.advance_time(duration_s, tolerance))
+        self._rates.extend(state.advance_time(duration_s, tolerance))
         self.boundary_s.append(end_s)
         if start_s in self._change_times_s:
             self.site_drop_gbps[start_s] = state.site_drop_gbps.copy()

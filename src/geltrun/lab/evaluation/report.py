@@ -234,15 +234,15 @@ class _Evaluation:
     def read_references(
         self, run_directory: RunDirectory, history: History, result: RangeResult
     ) -> References:
-        fault_free, static_gbps = self._read_fault_free(history), {}
+        fault_free, static_deliveries = self._read_fault_free(history), {}
         if (directory := run_directory.static_reference).manifest_path.exists():
             options = EvaluationOptions(has_baselines=False, has_statistics=False)
-            static_gbps = (
+            static_deliveries = (
                 dataclasses.replace(self, options=options)
                 .evaluate_cycles(directory, self.read_history(directory), list(result.cycles))
-                .slice_delivered_gbps
+                .deliveries
             )
-        return References(fault_free, result.slice_delivered_gbps, static_gbps)
+        return References(fault_free, result.deliveries, static_deliveries)
 
     def _read_fault_free(self, history: History) -> History | None:
         if (directory := self.options.reference) is None:

@@ -15,11 +15,7 @@ from geltrun.lab.evaluation.classes import add_cycle_totals
 from geltrun.lab.evaluation.control_plane import Percentiles, RolloutSummary
 from geltrun.lab.evaluation.cycle_range import RangeResult
 from geltrun.lab.evaluation.network_events import NetworkEvent
-from geltrun.lab.verification.traffic import (
-    CycleSummary,
-    compute_ratio,
-    find_worst_cycle,
-)
+from geltrun.lab.verification.traffic import CycleSummary, compute_ratio, find_worst_cycle
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_NAMES, get_class_name
 from geltrun.model.events import PlanRefused, RolloutFinished
@@ -149,7 +145,7 @@ class RunSummary:
         )
 
     def _summarize_measurements(self) -> schema.MeasuredTraffic | None:
-        cycles = self.result.measured_cycles.values()
+        cycles = self.result.measurements.values()
         if not cycles:
             return None
         replayed_gbps = sum(cycle.replayed_gbps for cycle in cycles)
@@ -258,14 +254,8 @@ def _compare_throughput(
 
 
 def _find_worst_vs_optimum(cycles: list[CycleSummary]) -> float | None:
-    return min(
-        (
-            compute_ratio(cycle.delivered_gbps, cycle.optimum_gbps)
-            for cycle in cycles
-            if cycle.optimum_gbps is not None
-        ),
-        default=None,
-    )
+    ratios = (cycle.throughput_vs_optimum for cycle in cycles)
+    return min((ratio for ratio in ratios if ratio is not None), default=None)
 
 
 def _average_known(values: list[float | None]) -> float | None:

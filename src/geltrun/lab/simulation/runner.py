@@ -14,10 +14,11 @@ from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.lab.simulation.scenario_faults import ScenarioFaults
 from geltrun.lab.simulation.share_timeline import ShareTimeline
+from geltrun.lab.verification.isolation import needs_static_reference
 from geltrun.model.deployment import Deployment
 from geltrun.model.events import EventSink
 from geltrun.model.node import Role
-from geltrun.model.scenario import SHARE_FAULTS, Scenario
+from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.storage.event_log import EventLogWriter
@@ -50,15 +51,15 @@ def simulate_scenario(
     """Write the manifest and the logs. ``worker_count`` (default: all cores) changes no event.
 
     If the scenario has controller faults, ``with_reference`` also simulates it without them, into
-    ``run_directory.reference``, for the check of isolation. If it has share faults, it is also
-    simulated with static shares.
+    ``run_directory.reference``, for the check of isolation. If it has share faults or a
+    flood, it is also simulated with static shares.
     """
     runs = [(scenario, settings, run_directory)]
     other_faults = tuple(f for f in scenario.faults if f.kind.role is not Role.CONTROLLER)
     if with_reference and other_faults != scenario.faults:
         runs.append((replace(scenario, faults=other_faults), settings, run_directory.reference))
     static = replace(settings, share_mode=ShareMode.STATIC)
-    if with_reference and static != settings and SHARE_FAULTS & {f.kind for f in other_faults}:
+    if with_reference and static != settings and needs_static_reference(scenario, deployment):
         runs.append((scenario, static, run_directory.static_reference))
     jobs = []
     for run_scenario, run_settings, directory in runs:

@@ -2,18 +2,22 @@
 
 import bisect
 import itertools
+from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
 from geltrun.lab.verification.fallback import is_fallback
 from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE, CycleSummary, compute_ratio
 from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.events import GrantsChanged, RolloutFinished
-from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, FaultKind
+from geltrun.model.scenario import SHARE_FAULTS, FaultKind, Scenario
 from geltrun.model.shares import ShareMode
+from geltrun.model.traffic import Demands
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import ForwardingState
@@ -26,14 +30,27 @@ MIN_OUTAGE_VS_STATIC = 0.97
 MAX_UNGRANTED_LEASES = 1.4
 
 
+class Deliveries(NamedTuple):
+    """The mean Gbps of one cycle."""
+
+    slice_gbps: FloatArray  # [slice]
+    flooded_gbps: dict[tuple[int, int], float]  # by slice and by each site that another one floods
+
+    @classmethod
+    def from_pairs(cls, network: Network, demands: Demands, pair_gbps: FloatArray) -> "Deliveries":
+        gbps = _sum_by_slice_and_target(network, demands.build_demands(pair_gbps))
+        keys = _list_flooded_pairs(network, demands)
+        return cls(gbps.sum(axis=1), {key: gbps[key] for key in keys})
+
+
 @dataclass(frozen=True)
 class References:
     """What other runs of the same scenario and deployment show."""
 
     fault_free: History | None = None  # without the controller faults
-    # By cycle, then [slice]: in this run, and in one with static shares if there is one.
-    delivered_gbps: Mapping[int, FloatArray] = field(default_factory=dict)
-    static_gbps: Mapping[int, FloatArray] = field(default_factory=dict)
+    # By cycle: in this run, and in one with static shares if there is one.
+    deliveries: Mapping[int, Deliveries] = field(default_factory=dict)
+    static_deliveries: Mapping[int, Deliveries] = field(default_factory=dict)
 
 
 NO_REFERENCES = References()
@@ -45,11 +62,49 @@ def check_isolation(
     verdicts = [
         _check_controller_faults(history, cycles, references.fault_free),
         _check_share_faults(history, cycles, references),
+        _check_floods(history, references),
     ]
     for status in PromiseStatus.VIOLATED, PromiseStatus.HELD:
         if details := [each.detail for each in verdicts if each.status is status]:
             return Verdict(status, "; ".join(details))
     return verdicts[0]
+
+
+def needs_static_reference(scenario: Scenario, deployment: Deployment) -> bool:
+    rows = map(scenario.traffic.get_demands, range(scenario.traffic.row_count))
+    has_share_fault = any(fault.kind in SHARE_FAULTS for fault in scenario.faults)
+    return has_share_fault or any(_list_flooded_pairs(deployment.network, row) for row in rows)
+
+
+def _list_flooded_pairs(network: Network, demands: Demands) -> list[tuple[int, int]]:
+    """Return each (slice, site) where only other slices offer more than the site's links carry."""
+    topology = network.topology
+    capacity_gbps = topology.compute_arc_capacity()
+    site_gbps = sum_by_index(topology.arc_head, capacity_gbps, topology.site_count)
+    is_flood = (_sum_by_slice_and_target(network, demands) > site_gbps) & (site_gbps > 0)
+    return [(index, site) for index, site in np.argwhere(is_flood.any(axis=0) & ~is_flood).tolist()]
+
+
+def _sum_by_slice_and_target(network: Network, demands: Demands) -> FloatArray:
+    gbps = np.zeros((network.slice_count, network.topology.site_count))
+    index = network.site_slice[demands.source], demands.target
+    np.add.at(gbps, index, demands.rate_gbps * (demands.source != demands.target))
+    return gbps
+
+
+def _check_floods(history: History, references: References) -> Verdict:
+    delivered_gbps, static_gbps = Counter[tuple[int, int]](), Counter[tuple[int, int]]()
+    for cycle, static in references.static_deliveries.items():
+        delivered_gbps.update(references.deliveries[cycle].flooded_gbps)
+        static_gbps.update(static.flooded_gbps)
+    if not (ratios := {key: delivered_gbps[key] / static_gbps[key] for key in +static_gbps}):
+        return Verdict(PromiseStatus.NOT_EXERCISED, "no site was flooded")
+    (index, site), ratio = min(ratios.items(), key=lambda item: item[1])
+    evidence = (
+        f"toward the flooded site {history.network.topology.site_names[site]!r}, "
+        f"the worst other slice ({index}) carried {ratio:.1%} of what static shares do"
+    )
+    return build_verdict([evidence] if ratio < MIN_VS_STATIC else [], evidence, True)
 
 
 def _check_share_faults(
@@ -67,13 +122,15 @@ def _check_share_faults(
     ]
     if not cycles or settings.share_mode is ShareMode.STATIC:
         return Verdict(PromiseStatus.NOT_EXERCISED, "no share protocol failed")
-    violations = [*_check_links(history, cycles), *_check_loan_expiry(history)]
+    violations = [*_check_links(cycles), *_check_loan_expiry(history)]
     evidence = f"in {len(cycles)} cycles with a share fault, no healthy slice was policed"
-    if not references.static_gbps:
+    if any(each.restart_policer_drop_gbps for each in cycles):
+        evidence += " after a restarted router's first second"
+    if not references.static_deliveries:
         return build_verdict(violations, f"{evidence} (no static reference run)", True)
     delivered_gbps, static_gbps = (
-        np.sum([rates[each.cycle] for each in cycles], axis=0)
-        for rates in (references.delivered_gbps, references.static_gbps)
+        np.sum([deliveries[each.cycle].slice_gbps for each in cycles], axis=0)
+        for deliveries in (references.deliveries, references.static_deliveries)
     )
     ratios = []
     for index, ratio in enumerate(map(compute_ratio, delivered_gbps, static_gbps)):
@@ -87,14 +144,9 @@ def _check_share_faults(
     return build_verdict(violations, evidence, True)
 
 
-def _check_links(history: History, cycles: Sequence[CycleSummary]) -> Iterator[str]:
-    """A restarted router does not know its loans, so it polices them for up to one lease."""
-    settings = history.manifest.settings
-    starts_s = [fault.end_s for fault in history.faults if fault.kind in ROUTER_CRASHES]
+def _check_links(cycles: Sequence[CycleSummary]) -> Iterator[str]:
     for each in cycles:
-        start_s, end_s = map(settings.get_cycle_start, (each.cycle, each.cycle + 1))
-        has_restart = any(start_s - settings.share_lease_s < at_s < end_s for at_s in starts_s)
-        drop_gbps = 0.0 if has_restart else each.healthy_policer_drop_gbps
+        drop_gbps = each.healthy_policer_drop_gbps - each.restart_policer_drop_gbps
         suffix = f"under a share fault in cycle {each.cycle}"
         if each.is_overloaded or each.max_total_excess > UTILIZATION_TOLERANCE:
             yield f"healthy slices exceeded a link's shares or capacity {suffix}"

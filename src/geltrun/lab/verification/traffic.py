@@ -41,6 +41,7 @@ class CycleSummary:
     dropped_gbps: float = 0.0
     excess_gbps: float = 0.0
     healthy_policer_drop_gbps: float = 0.0
+    restart_policer_drop_gbps: float = 0.0  # the part of that in a restarted router's first second
     rogue_policer_drop_gbps: float = 0.0
     max_priority_utilization: float = 0.0
     max_first_second_utilization: float = 0.0
@@ -102,14 +103,8 @@ def compute_ratio(value: float, reference: float) -> float:
 
 def find_worst_cycle(cycles: Sequence[CycleSummary]) -> tuple[float, int] | None:
     """Return the lowest throughput over central, and its cycle."""
-    return min(
-        (
-            (cycle.throughput_vs_central, cycle.cycle)
-            for cycle in cycles
-            if cycle.throughput_vs_central is not None
-        ),
-        default=None,
-    )
+    ratios = ((each.throughput_vs_central, each.cycle) for each in cycles)
+    return min(((ratio, cycle) for ratio, cycle in ratios if ratio is not None), default=None)
 
 
 def check_overload(cycles: Sequence[CycleSummary], duration_s: float = math.inf) -> Verdict:
