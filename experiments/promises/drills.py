@@ -207,28 +207,24 @@ class Drills:
         ]
 
     @asynccontextmanager
-    async def _record_fault(self, name, nodes):
-        start_s = time.time()
-        yield
-        self._record.faults += [Action(name, node, start_s, time.time()) for node in nodes]
-
-    @asynccontextmanager
     async def _power_off(self, nodes, name="power_loss"):
-        async with self._record_fault(name, nodes):
-            await self._machines.kill_nodes(nodes)
-            for node in nodes:
-                if node.role is Role.ROUTER:
-                    self._machines.get_host_faults(node).discard_unsynced_writes()
-            yield
+        start_s = time.time()
+        await self._machines.kill_nodes(nodes)
         for node in nodes:
+            if node.role is Role.ROUTER:
+                self._machines.get_host_faults(node).discard_unsynced_writes()
+        yield
+        for node in nodes:
+            self._record.faults.append(Action(name, node, start_s, time.time()))
             await asyncio.to_thread(self._machines.start_node, node)
 
     @asynccontextmanager
     async def _pause_node(self, node):
-        async with self._record_fault("pause_process", [node]):
-            self._machines.get_process(node).suspend()
-            yield
-            self._machines.get_process(node).resume()
+        start_s = time.time()
+        self._machines.get_process(node).suspend()
+        yield
+        self._machines.get_process(node).resume()
+        self._record.faults.append(Action("pause_process", node, start_s, time.time()))
 
     @asynccontextmanager
     async def _step_clocks(self, nodes, step_s):
