@@ -340,6 +340,7 @@ def main():
     parser.add_argument("suite", choices=SUITES)
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--operate", action="store_true", help="drain, freeze and migrate")
+    parser.add_argument("--no-shifts", action="store_true", help="so that only faults lose traffic")
     parser.add_argument("--seed", type=int, default=211)
     parser.add_argument("--cycle-seconds", type=int, choices=(20, 30, 60, 300), default=300)
     arguments = parser.parse_args()
@@ -347,7 +348,8 @@ def main():
     cycle_s = arguments.cycle_seconds
     scenario = build_scenario(arguments.seed, RUN_S // cycle_s, float(cycle_s))
     scenario = replace(scenario, faults=list_scheduled_faults(scenario, arguments.suite))
-    write_workload(divide_cycles(scenario, cycle_s // ROW_S), arguments.output_directory)
+    scenario = divide_cycles(scenario, cycle_s // ROW_S)
+    write_workload(scenario, arguments.output_directory, has_shifts=not arguments.no_shifts)
     record = Record(is_passive=False)
     instance_count = CONTROLLERS_PER_SLICE.get(arguments.suite, 1)
     with configure_machines(arguments.output_directory, instance_count) as machines:

@@ -25,6 +25,8 @@ from geltrun.storage.deployment import read_network
 from geltrun.storage.run_directory import RunDirectory
 
 START_DELAY_S = 40
+# Each child imports the main module again, which would otherwise delay its start by seconds.
+PRELOADED_MODULES = ["experiments.promise_audit", __name__, "geltrun.lab.supervisor.preload"]
 
 
 class Machines:
@@ -34,7 +36,7 @@ class Machines:
         self.nodes = self._inventory.list_nodes(self.network)
         os.environ.update(OPENBLAS_NUM_THREADS="1", OMP_NUM_THREADS="1")  # as the command does
         self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload(["geltrun.lab.supervisor.preload", __name__])
+        self._context.set_forkserver_preload(PRELOADED_MODULES)
         directory.log_directory.mkdir(exist_ok=True)
         for node in self.nodes:
             root = self.get_root(node)

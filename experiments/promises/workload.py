@@ -38,7 +38,7 @@ def build_scenario(seed, cycle_count, cycle_s):
     return replace(scenario, traffic=traffic, faults=tuple(faults))
 
 
-def write_workload(scenario, directory, program=GELTRUN):
+def write_workload(scenario, directory, program=GELTRUN, has_shifts=True):
     """Write ``scenario`` with shifts between slices, ``deployment``, and ``shifted-deployment``."""
 
     def provision_scenario(scenario, name, *options):
@@ -52,6 +52,7 @@ def write_workload(scenario, directory, program=GELTRUN):
     history = replace(history, rate_gbps=history.rate_gbps * site_factor[history.source])
     shifted = replace(scenario, history=history)
     provision_scenario(shifted, "shifted-deployment", "--from", directory / "deployment")
-    period_cycles = SHIFT_PERIOD_S / scenario.cycle_s
-    scenario = add_shift(scenario, site_factor[scenario.traffic.source], period_cycles)
+    if has_shifts:
+        period_cycles = SHIFT_PERIOD_S / scenario.cycle_s
+        scenario = add_shift(scenario, site_factor[scenario.traffic.source], period_cycles)
     write_scenario(scenario, directory / "scenario")
