@@ -1,9 +1,7 @@
 """Routers without controllers on a sparse network, whose loans are checked after every event.
 
 A router *uses* an arc if it admits traffic and has a path to the arc's head over links that are
-up: physically, at both ends, and in its own link state. The protocol assumes that a revocation
-floods within one second. So if a break that some end has not detected has blocked one, that link
-counts, and policers are checked, only from one second after its return.
+up: physically, at both ends, and in its own link state.
 
 division     On each arc, the largest shares of each slice's users sum to at most 1.
 policer      An arc's policer passes the share of each of its users.
@@ -32,7 +30,6 @@ from geltrun.lab.simulation.flooding import LinkLayer
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.intent import SHARE_MODE_KEY
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_share
@@ -57,34 +54,22 @@ class SlowDetectionLinkLayer(LinkLayer):
         self._generator = generator
         self.slow_probability = np.full(topology.site_count, generator.choice([0.0, 0.3, 0.6]))
         self._detected_at_s: dict[tuple[int, int], float] = {}  # by site and neighbour
-        self._flooded_at_s: dict[tuple[int, int], float] = {}  # after an undetected break
 
     @property
-    def is_revocation_late(self) -> bool:
-        return max(self._flooded_at_s.values(), default=0.0) > self._scheduler.now_s
-
-    def find_flooded_arcs(self) -> BoolArray:
-        flooded_at_s = np.array([self._flooded_at_s.get(ends, 0.0) for ends in self._arc_ends])
-        return (flooded_at_s <= self._scheduler.now_s) & self.find_adjacent_arcs()
+    def last_detected_at_s(self) -> float:
+        return max(self._detected_at_s.values(), default=0.0)
 
     def _update_adjacency(self, site: int, neighbour: int) -> None:
         generator, was_up = self._generator, (site, neighbour) in self._adjacencies
         super()._update_adjacency(site, neighbour)
         now_s, directions = self._scheduler.now_s, [(site, neighbour), (neighbour, site)]
-        is_undetected = any(self._detected_at_s.get(ends, 0.0) > now_s for ends in directions)
         for ends in directions:
             if ends in self._adjacencies:
-                self._detected_at_s.pop(ends, None)
-                if is_undetected and self._get_revocation(site) != self._get_revocation(neighbour):
-                    self._flooded_at_s[ends] = now_s + FLOODING_BOUND_S
+                self._detected_at_s[ends] = min(self._detected_at_s.get(ends, 0.0), now_s)
             elif was_up and generator.random() < self.slow_probability[ends[0]]:
                 delay_s = MAX_HOLD_TIME_S * generator.choice([1.0, generator.random()])
                 self._detected_at_s[ends] = now_s + delay_s
                 self._scheduler.call_later(delay_s, partial(self._report_down_links, ends[0]))
-
-    def _get_revocation(self, site: int) -> tuple[object, ...]:
-        database = self.speakers[site].synchronizer.database
-        return database.revoked_until_s, database.advertisements.get(SHARE_MODE_KEY)
 
     def _report_down_links(self, site: int) -> None:
         down_links = []
@@ -154,7 +139,7 @@ class LoanCluster(SimulatedCluster):
 
     def _check_shares(self) -> None:
         topology, site_slice = self.topology, self.deployment.network.site_slice
-        is_up = self.link_layer.find_flooded_arcs()
+        is_up = np.array(self.link_layer.find_adjacent_arcs())
         for router in self.routers.values():
             is_up[topology.link_arcs[list(router.synchronizer.blocked_links)]] = False
         used, provisioned = np.zeros((2, topology.site_count, topology.arc_count))
@@ -170,8 +155,7 @@ class LoanCluster(SimulatedCluster):
         is_paused = np.isin(range(topology.site_count), list(self.link_layer.paused_at_s))
         is_paused |= self._inputs_changed_at_s == self.scheduler.now_s
         for site, owner in self.routers.items():
-            is_late = is_paused[site] or self.link_layer.is_revocation_late
-            if owner.core.is_caught_up and not is_late:
+            if owner.core.is_caught_up and not is_paused[site]:
                 shares, limit = owner.core.shares, np.ones_like(used)
                 limit[:, topology.find_outgoing_arcs(site)] = shares.policer_share[site_slice]
                 is_exempt = is_paused[:, None] | shares.has_unknown_grants
@@ -180,6 +164,8 @@ class LoanCluster(SimulatedCluster):
 
         has_expired = self._outage_since_s + MAX_EXPIRY_S < self.scheduler.now_s
         is_settled = ~is_paused & (self._inputs_changed_at_s + MAX_FLOOR_S < self.scheduler.now_s)
+        # A release waits for the routers behind a break, until that is detected or repaired.
+        is_settled &= self.link_layer.last_detected_at_s + FLOODING_BOUND_S < self.scheduler.now_s
         is_due = has_expired[site_slice, None] | has_expired[site_slice[topology.arc_tail]]
         is_due[topology.arc_tail, np.arange(topology.arc_count)] = False
         expected = provisioned * is_due * is_settled[:, None]

@@ -4,7 +4,7 @@ import pytest
 
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import LinkAdvertisement, LoanRevocation
+from geltrun.model.messages import LinkAdvertisement
 from geltrun.router.throttle import MERGE_BURST_COUNT, MERGE_INTERVAL_S, AdvertisementThrottle
 from tests.topologies import build_topology
 
@@ -36,11 +36,10 @@ def test_a_storm_is_merged_in_batches_and_nothing_is_lost():
     "urgent",
     [
         LinkAdvertisement(0, 1, (0,)),
-        LoanRevocation(130.0),
         IntentRecord(SHARE_MODE_KEY, Version(1)),
     ],
 )
-def test_a_partial_failure_a_revocation_or_a_command_is_never_delayed(urgent):
+def test_a_partial_failure_or_a_command_is_never_delayed(urgent):
     throttle, *_ = start_storm()
     throttle.add_advertisements([LinkAdvertisement(1, 1, (0, 1, 99))])
     assert not throttle.take_batch(100.01)

@@ -40,6 +40,7 @@ class LinkStateDatabase:
         self.generations: dict[int, Generation] = {}  # by slice
         self._down_links: dict[int, list[int]] = {}  # by origin
         self.reset_at_s: dict[int, float] = {}  # by origin; replaced when it changes
+        self.revocations: dict[int, LoanRevocation] = {}  # likewise
 
     def set_topology(self, topology: Topology) -> None:
         self.topology = topology
@@ -56,6 +57,8 @@ class LinkStateDatabase:
                     self.generations[advertisement.slice_index] = advertisement
         if resets := {each.origin: each.time_s for each in merged if isinstance(each, GrantReset)}:
             self.reset_at_s = self.reset_at_s | resets
+        if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
+            self.revocations = self.revocations | revocations
         if any(isinstance(each, IntentRecord) for each in merged):
             entries = self.advertisements.values()
             self.intent_records = tuple(sorted(e for e in entries if isinstance(e, IntentRecord)))
@@ -63,11 +66,6 @@ class LinkStateDatabase:
         if merged:
             self._update_link_state(merged)
         return merged
-
-    @property
-    def revoked_until_s(self) -> float:
-        entry = self.advertisements.get(LoanRevocation.key)
-        return entry.until_s if isinstance(entry, LoanRevocation) else -math.inf
 
     def get_link_advertisement(self, origin: int) -> LinkAdvertisement:
         entry = self.advertisements.get(origin)
@@ -80,7 +78,8 @@ class LinkStateDatabase:
         if isinstance(advertisement, IntentRecord):
             is_valid = advertisement.is_valid
         elif isinstance(advertisement, LoanRevocation):
-            is_valid = math.isfinite(advertisement.until_s)
+            is_valid = 0 <= advertisement.origin < MAX_SITE_COUNT
+            is_valid &= advertisement.released_until_s <= advertisement.until_s
         elif isinstance(advertisement, GrantReset):
             origin, time_s = advertisement.origin, advertisement.time_s
             is_valid = 0 <= origin < MAX_SITE_COUNT and abs(time_s) < MAX_TIME_S

@@ -3,7 +3,6 @@
 import math
 from dataclasses import dataclass
 from enum import StrEnum
-from typing import ClassVar
 
 from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.model.intent import IntentRecord
@@ -43,8 +42,14 @@ class Generation:
 class LoanRevocation:
     """Ends every loan of shares that relies on a lease until ``until_s`` or earlier."""
 
-    until_s: float
-    key: ClassVar[str] = "loan_revocation"
+    origin: int  # has returned its own
+    mode_version: tuple[int, ...] = ()  # of the record of the share mode that the origin knows
+    until_s: float = -math.inf
+    released_until_s: float = -math.inf  # such leases on the origin's arcs have ended
+
+    @property
+    def key(self) -> tuple[str, int]:
+        return "loan_revocation", self.origin
 
 
 @dataclass(frozen=True)

@@ -167,8 +167,8 @@ class Sequencer:
         elif self._has_share_agent and not self.share_agent:
             self._start_share_agent(now_s)
         if agent := self.share_agent:
-            if advertisements := agent.take_advertisements(now_s):
-                self._router.receive_advertisements(advertisements, now_s)
+            if agent.advertisements:
+                self._router.receive_advertisements(agent.advertisements, now_s)
             agent.update_inputs(self._router.get_share_inputs(), now_s)
             self._router.set_shares(agent.shares, now_s)
 

@@ -14,7 +14,7 @@ import numpy as np
 
 from geltrun.model.intent import IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
-from geltrun.model.messages import Advertisement, LinkAdvertisement, LoanRevocation
+from geltrun.model.messages import Advertisement, LinkAdvertisement
 from geltrun.model.topology import Topology
 
 # A token bucket: this many merges are immediate, and then there is one per interval.
@@ -55,7 +55,7 @@ class AdvertisementThrottle:
 
     def _has_deadline(self, advertisement: Advertisement) -> bool:
         if not isinstance(advertisement, LinkAdvertisement):
-            return isinstance(advertisement, LoanRevocation | IntentRecord)
+            return isinstance(advertisement, IntentRecord)
         failed_links = find_partial_failures(self._database.topology, advertisement.down_links)
         return not failed_links <= self._database.link_state.down_links
 

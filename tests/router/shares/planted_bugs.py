@@ -5,13 +5,13 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.router.shares import agent, owner, revocation, view
+from geltrun.router.shares import agent, owner, view
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
 from geltrun.router.shares.reservations import ShareReservations
 from geltrun.router.shares.resets import ResetHistory
-from geltrun.router.shares.revocation import RevocationTimer
+from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import ShareTiming
 
 
@@ -90,9 +90,12 @@ def omit_reset_after_isolation(monkeypatch):
 
 
 def release_leases_at_once(monkeypatch):
-    change_arguments(
-        monkeypatch, RevocationTimer, "set_revocation", lambda end, _, at: (end, 0, at)
-    )
+    def await_nobody(state, entries, is_reachable, now_s):
+        is_own = np.arange(len(is_reachable)) == state.advertisement.origin
+        merge_advertisements(state, entries, is_own, now_s)
+
+    merge_advertisements = RevocationState.merge_advertisements
+    monkeypatch.setattr(RevocationState, "merge_advertisements", await_nobody)
 
 
 def acknowledge_from_a_minority(monkeypatch):
@@ -107,12 +110,18 @@ def omit_flooding_time_of_an_isolation(monkeypatch):
     monkeypatch.setattr(view, "FLOODING_BOUND_S", 0.0)
 
 
-def release_leases_as_a_partition_heals(monkeypatch):
-    monkeypatch.setattr(revocation, "FLOODING_BOUND_S", 0.0)
+def release_leases_before_their_owners(monkeypatch):
+    def release_all(state, *arguments):
+        merge_advertisements(state, *arguments)
+        state.released_until_s[:] = state.advertisement.released_until_s
+
+    merge_advertisements = RevocationState.merge_advertisements
+    monkeypatch.setattr(RevocationState, "merge_advertisements", release_all)
 
 
 def police_a_revocation_at_once(monkeypatch):
-    monkeypatch.setattr(RevocationTimer, "get_policed_until", lambda timer, _: timer.until_s)
+    policed_until_s = property(lambda state: state.advertisement.until_s, lambda *_: None)
+    monkeypatch.setattr(RevocationState, "policed_until_s", policed_until_s, raising=False)
 
 
 def omit_clock_error_of_a_reset(monkeypatch):

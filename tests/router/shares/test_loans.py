@@ -41,7 +41,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
         (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
         (planted_bugs.omit_reset_after_isolation, 12, PARTITIONS, "division|policer"),
         (planted_bugs.release_leases_at_once, 2, PARTITIONS, "division"),
-        (planted_bugs.release_leases_as_a_partition_heals, 18, PARTITIONS, "policer"),
+        (planted_bugs.release_leases_before_their_owners, 18, PARTITIONS, "policer"),
         (planted_bugs.police_a_revocation_at_once, 2, PARTITIONS, "policer"),
         (planted_bugs.omit_deployment_hash, 0, ["migration"], "division"),
         (planted_bugs.omit_revocations, 12, OUTAGE, "provisioned"),

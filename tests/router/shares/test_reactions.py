@@ -176,9 +176,23 @@ def test_in_an_outage_loans_expire_to_the_provisioned_shares_and_resume_after_it
 def test_a_router_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor():
     ring = start_loan(lambda *_: True)
     restart_router(ring, 1)
-    ring.run_until(LOAN_AT_S + 4)
+    ring.run_until(LOAN_AT_S + 2.5)
     assert not ring.get_granted_share(1).any()
-    ring.run_until(LOAN_AT_S + 6.5)
+    ring.run_until(LOAN_AT_S + 3.5)
+    assert all(has_provisioned_shares(ring, site) for site in range(6))
+
+
+def test_a_revocation_waits_for_a_borrower_that_hears_of_it_late():
+    ring = start_loan(lambda *_: True)
+    borrower, owner = ring.cluster.routers[2], ring.cluster.routers[0]
+    policer_share = owner.core.shares.policer_share
+    borrower.set_paused(True)  # Its neighbours do not notice.
+    restart_router(ring, 5)
+    ring.run_until(LOAN_AT_S + 10)
+    assert not ring.get_granted_share(5).any()
+    assert owner.core.shares.policer_share is policer_share
+    borrower.set_paused(False)
+    ring.run_until(LOAN_AT_S + 11)
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 
@@ -192,7 +206,7 @@ def test_a_restarted_router_has_grants_within_five_seconds_and_revokes_nothing(s
     restart_router(ring, site)
     ring.run_until(158)
     assert ring.cluster.routers[site].core.shares.ungranted_arc_count == 0
-    assert ring.cluster.routers[1].synchronizer.database.revoked_until_s == -np.inf
+    assert not ring.cluster.routers[1].synchronizer.database.revocations
 
 
 def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():

@@ -150,7 +150,7 @@ class TransitShareSpeaker(TransitSpeaker):
         self.agent = self.agent or ShareAgent(
             self._build_inputs(), network.settings, now_s, self._is_first_start
         )
-        if advertisements := self.agent.take_advertisements(now_s):
+        if advertisements := self.agent.advertisements:
             synchronizer.merge_advertisements(advertisements)
             self._link_layer.send_updates(self._site, self)
         self.agent.update_inputs(self._build_inputs(), now_s)

@@ -141,7 +141,12 @@ def decode_advertisements(
         *map(_decode_link_advertisement, message.advertisements),
         *decode_intent(message.intent),
         *(decode_fields(each, Generation) for each in message.generations),
-        *(LoanRevocation(each.until_s) for each in message.loan_revocations),
+        *(
+            LoanRevocation(
+                each.origin, tuple(each.mode_version), each.until_s, each.released_until_s
+            )
+            for each in message.loan_revocations
+        ),
         *(GrantReset(each.origin, each.time_s) for each in message.grant_resets),
     )
 

@@ -1,13 +1,13 @@
 """One router's part of the share protocol: readings, messages and time in; shares and messages out.
 
-After each input, and at ``get_next_deadline()``, the caller floods ``take_advertisements`` and
+After each input, and at ``get_next_deadline()``, the caller floods ``advertisements`` and
 calls ``update_inputs``. It calls ``run_protocol`` then too, or later if it is short of time. It
 applies ``shares`` before it sends the messages, which acknowledge them. The clock must not step.
 """
 
 import math
 from collections.abc import Mapping
-from typing import NamedTuple
+from typing import NamedTuple, cast
 
 import numpy as np
 
@@ -32,16 +32,12 @@ from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory
-from geltrun.router.shares.revocation import RevocationTimer
-from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
+from geltrun.router.shares.revocation import RevocationState
+from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import MIN_PROXY_REACH, NetworkView, ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
 GRANT_TIMEOUT_S = 2.75
-# Lenders follow a revocation this late, so that a distant owner's policer has followed it first.
-RELEASE_DELAY_S = 2 * FLOODING_BOUND_S
-# An operator may select static shares because the routers are overloaded, and flooding is slow.
-MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
 
 
 class ShareInputs(NamedTuple):
@@ -49,9 +45,9 @@ class ShareInputs(NamedTuple):
     selections: tuple[LoadedDeployments, ...]
     link_state: LinkState
     mode: ShareMode
-    mode_record: Advertisement | None  # None if no operator has selected a mode
+    mode_record: IntentRecord | None  # None if no operator has selected a mode
     frozen_slices: frozenset[int]
-    revoked_until_s: float
+    revocations: Mapping[int, LoanRevocation]
     reset_at_s: Mapping[int, float]
     intent_records: tuple[IntentRecord, ...]
     is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
@@ -64,15 +60,14 @@ class ShareInputs(NamedTuple):
         database: LinkStateDatabase,
         is_synchronized: bool,
     ) -> "ShareInputs":
-        mode = database.intent.share_mode or settings.share_mode
         return cls(
             config,
             database.intent.selections,
             database.link_state,
-            mode,
-            database.advertisements.get(SHARE_MODE_KEY),
+            database.intent.share_mode or settings.share_mode,
+            cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
             database.intent.frozen_slices,
-            math.inf if mode is ShareMode.STATIC else database.revoked_until_s,
+            database.revocations,
             database.reset_at_s,
             database.intent_records,
             is_synchronized,
@@ -94,15 +89,16 @@ class ShareAgent:
         self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
-        self._revocation = RevocationTimer()
-        self._revocation.set_revocation(inputs.revoked_until_s, RELEASE_DELAY_S, now_s)
+        self._revocation = RevocationState(config.site, timing, inputs.mode_record, now_s)
         self._down_at_s: dict[int, float] = {}  # by link
         self._view = self._build_view(now_s)
         self._revoke_at_s = math.inf
+        self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
         if not is_first_start:
             self._restart(now_s)
+        self._update_revocation(now_s)
         self._update_shares(now_s)
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -147,25 +143,19 @@ class ShareAgent:
         self._ran_at_s = now_s
         if inputs != self._inputs:
             self._apply_inputs(inputs, now_s)
+        if now_s >= min(self._revoke_at_s, self._revocation.get_next_deadline()):
+            self._update_revocation(now_s)
         self._update_shares(now_s)
-
-    def take_advertisements(self, now_s: float) -> list[Advertisement]:
-        """Return a new reset, or a revocation if the grants that end the floor are overdue."""
-        if self._resets.is_unflooded:
-            return [self._resets.own_reset]
-        if now_s < self._revoke_at_s:
-            return []
-        self._revoke_at_s, floor_end_s = math.inf, self._held.floor_end_s
-        is_needed = self.shares.ungranted_arc_count and floor_end_s > self._revocation.until_s
-        return [LoanRevocation(floor_end_s)] if is_needed else []
 
     def get_next_deadline(self) -> float:
         return min(self.get_safety_deadline(), self.get_protocol_deadline())
 
     def get_safety_deadline(self) -> float:
-        if self._resets.is_unflooded:
+        if self.advertisements:
             return self._ran_at_s
-        return min(self._shares_change_at_s, self._revoke_at_s)
+        return min(
+            self._shares_change_at_s, self._revoke_at_s, self._revocation.get_next_deadline()
+        )
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         previous, previous_view, self._inputs = self._inputs, self._view, inputs
@@ -184,7 +174,9 @@ class ShareAgent:
             self._update_view(now_s)
         if inputs.reset_at_s is not previous.reset_at_s:
             self._follow_resets(previous.reset_at_s, now_s)
-        if inputs._replace(link_state=previous.link_state) != previous:
+        if previous != inputs._replace(
+            link_state=previous.link_state, revocations=previous.revocations
+        ):
             self._reports.is_urgent = True
             self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
             if self._resets.is_superseded:
@@ -195,12 +187,25 @@ class ShareAgent:
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
-        delay_s = RELEASE_DELAY_S
         if inputs.mode_record != previous.mode_record:
-            self._revocation.record_mode_change(self._timing, now_s)
-            self._relay, delay_s = None, MODE_CHANGE_DELAY_S
-            self._revoke_at_s = min(self._revoke_at_s, now_s)  # A floor may remain.
-        self._revocation.set_revocation(inputs.revoked_until_s, delay_s, now_s)
+            self._revocation.set_mode(inputs.mode_record, now_s)
+            self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
+        self._update_revocation(now_s)
+
+    def _update_revocation(self, now_s: float) -> None:
+        """Revoke all loans if the grants that would end this router's floor are overdue."""
+        revocation, entries, site = self._revocation, self._inputs.revocations, self._config.site
+        if now_s >= self._revoke_at_s:
+            self._revoke_at_s = math.inf
+            is_ungranted = self._held.find_ungranted_owners(now_s) & self._view.is_reachable
+            is_dynamic = self._inputs.mode is ShareMode.DYNAMIC
+            if is_dynamic and is_ungranted.any() and self._held.floor_end_s > now_s:
+                revocation.revoke_loans(self._held.floor_end_s)
+        revocation.merge_advertisements(entries, self._view.is_reachable, now_s)
+        self._shares_change_at_s = now_s
+        self.advertisements = [self._resets.own_reset] if self._resets.is_unflooded else []
+        if revocation.advertisement != entries.get(site, LoanRevocation(site)):
+            self.advertisements.append(revocation.advertisement)
 
     def _update_view(self, now_s: float) -> None:
         previous, self._view = self._view, self._build_view(now_s)
@@ -226,7 +231,6 @@ class ShareAgent:
         view = build_view(self._config, link_state, self._down_at_s)
         if view.is_reachable.mean() < MIN_PROXY_REACH:
             self._down_at_s = {}  # The majority may hear of these failures only after the heal.
-        self._revocation.set_reachable(view.is_reachable, now_s)
         return view
 
     def _restart(self, now_s: float) -> None:
@@ -246,10 +250,10 @@ class ShareAgent:
             return
         held, revocation, margin_s = self._held, self._revocation, self._timing.clock_margin_s
         units, expires_at_s, changes_at_s = held.compute_units(
-            now_s, revocation.get_revoked_until(), revocation.compute_released_until(now_s)
+            now_s, revocation.revoked_until_s, revocation.released_until_s
         )
         # A lender's clock may be ahead, and a borrower returns its loan early.
-        policed_at_s = max(now_s + margin_s, revocation.get_policed_until(now_s))
+        policed_at_s = max(now_s + margin_s, revocation.policed_until_s)
         granted_units, ungranted = units.tobytes(), (0, False)
         if self._inputs.mode is ShareMode.DYNAMIC:
             ungranted = self._count_ungranted_arcs(units, now_s)
@@ -265,8 +269,7 @@ class ShareAgent:
             self.shares = RouterShares(*values)
         policer_at_s = self._owner.reservations.find_next_change(policed_at_s) - margin_s
         self._shares_change_at_s = max(
-            min(changes_at_s, policer_at_s, revocation.find_next_change(now_s)),
-            math.nextafter(now_s, math.inf),
+            min(changes_at_s, policer_at_s), math.nextafter(now_s, math.inf)
         )
 
     def _count_ungranted_arcs(self, units: IntArray, now_s: float) -> tuple[int, bool]:
@@ -300,7 +303,7 @@ class ShareAgent:
         if now_s >= self._get_issue_time():
             is_renewal, self._shares_change_at_s = now_s >= reports.renew_at_s, now_s
             reports.is_urgent |= self._owner.issue_grant(
-                self._view, inputs.frozen_slices, self._revocation.get_revoked_until(), now_s
+                self._view, inputs.frozen_slices, self._revocation.revoked_until_s, now_s
             )
         envelopes: list[Envelope] = []
         if relay := self._get_active_relay():

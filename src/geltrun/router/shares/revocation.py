@@ -1,72 +1,89 @@
-"""When the latest revocation (see ``grants``) takes effect at one router.
+"""How far a revocation (see ``grants``) has taken effect.
 
 Revocations travel with link state, so they work while the share protocol does not. Static shares
-are a revocation without an end. Borrowers obey at once, then the policers, and last the lenders.
+are a revocation without an end. Each step waits for the advertisements of the previous one:
+
+1. A router that hears of a revocation returns its loans, and advertises that.
+2. Once all reachable routers have done so, an owner moves its policers, and advertises a *release*.
+3. The lenders on that owner's arcs then use their provisioned shares.
 """
 
 import math
+from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.intent import IntentRecord
+from geltrun.model.messages import LoanRevocation
+from geltrun.model.shares import ShareMode
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
+# Version 0.3.0 advertises neither step. So this long after static shares were selected, a router
+# that has never advertised one counts as having taken both.
+MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
 
-class RevocationTimer:
-    def __init__(self) -> None:
-        self.until_s = self._unheard_until_s = -math.inf
-        # (when, until_s) of each revocation, for the policers and for the leases.
-        self._policer_steps: list[tuple[float, float]] = []
-        self._lease_steps: list[tuple[float, float]] = []
-        self._flooded_at_s: FloatArray = np.zeros(0)  # [site]; inf while it is unreachable
 
-    def set_revocation(self, until_s: float, delay_s: float, now_s: float) -> None:
-        """Every headend has heard of it after ``delay_s``."""
-        if until_s != self.until_s:
-            self.until_s = until_s
-            for steps, step_s in (
-                (self._policer_steps, FLOODING_BOUND_S),
-                (self._lease_steps, delay_s),
-            ):
-                steps[:] = [(at_s, end_s) for at_s, end_s in steps if end_s > now_s]
-                steps.append((now_s + step_s, until_s))
+class RevocationState:
+    def __init__(
+        self, site: int, timing: ShareTiming, mode_record: IntentRecord | None, now_s: float
+    ) -> None:
+        self._timing = timing
+        self.advertisement = _build_advertisement(site, mode_record)
+        self._timeout_at_s = now_s + FLOODING_BOUND_S
+        self._unheard_until_s = self.policed_until_s = -math.inf
+        self.released_until_s: FloatArray = np.zeros(0)  # [owner]
 
-    def record_mode_change(self, timing: ShareTiming, now_s: float) -> None:
+    @property
+    def revoked_until_s(self) -> float:
+        return max(self.advertisement.until_s, self._unheard_until_s)
+
+    def get_next_deadline(self) -> float:
+        """Return when ``merge_advertisements`` must be called, even without a change."""
+        is_waiting = self.advertisement.until_s == math.inf and self._timeout_at_s > -math.inf
+        return self._timeout_at_s if is_waiting else math.inf
+
+    def revoke_loans(self, until_s: float) -> None:
+        """Whole seconds let routers that start together share one revocation."""
+        until_s = max(self.advertisement.until_s, float(np.ceil(until_s)))
+        self.advertisement = replace(self.advertisement, until_s=until_s)
+
+    def set_mode(self, mode_record: IntentRecord | None, now_s: float) -> None:
         """Static shares may have ended any lease so far, even unheard by this router."""
-        end_s = math.nextafter(now_s + timing.lease_s, 0.0)
-        self._unheard_until_s = end_s + FLOODING_BOUND_S + timing.clock_margin_s
-        self.until_s = -math.inf
-        for steps, max_s in (
-            (self._policer_steps, self._unheard_until_s),
-            (self._lease_steps, end_s),
-        ):
-            steps[:] = [(at_s, max_s if end == math.inf else end) for at_s, end in steps]
+        end_s = math.nextafter(now_s + self._timing.lease_s, 0.0)
+        self.advertisement = _build_advertisement(self.advertisement.origin, mode_record)
+        self._timeout_at_s = now_s + MODE_CHANGE_DELAY_S
+        self._unheard_until_s = end_s + FLOODING_BOUND_S + self._timing.clock_margin_s
+        self.policed_until_s = min(self.policed_until_s, self._unheard_until_s)
+        self.released_until_s = self.released_until_s.clip(max=end_s)
 
-    def set_reachable(self, is_reachable: BoolArray, now_s: float) -> None:
-        """The users of an owner's arcs may hear of a revocation only when it becomes reachable."""
-        was_reachable = resize_with_zeros(self._flooded_at_s < math.inf, len(is_reachable))
-        known_s = resize_with_zeros(self._flooded_at_s, len(is_reachable))
-        flooded_at_s = np.where(was_reachable, known_s, now_s + FLOODING_BOUND_S)
-        self._flooded_at_s = np.where(is_reachable, flooded_at_s, math.inf)
-
-    def get_revoked_until(self) -> float:
-        return max(self.until_s, self._unheard_until_s)
-
-    def get_policed_until(self, now_s: float) -> float:
-        return _find_latest(self._policer_steps, now_s)
-
-    def compute_released_until(self, now_s: float) -> FloatArray:
-        """Return, by owner, the revocation that all users of its arcs have heard of."""
-        until_s = _find_latest(self._lease_steps, now_s)
-        return np.where(self._flooded_at_s <= now_s, until_s, -math.inf)
-
-    def find_next_change(self, now_s: float) -> float:
-        if self.get_revoked_until() <= now_s:
-            return math.inf
-        steps_s = [at_s for at_s, _ in self._policer_steps + self._lease_steps]
-        times_s = np.append(self._flooded_at_s, steps_s)
-        return float(times_s[times_s > now_s].min(initial=math.inf))
+    def merge_advertisements(
+        self, entries: Mapping[int, LoanRevocation], is_reachable: BoolArray, now_s: float
+    ) -> None:
+        if now_s >= self.get_next_deadline():
+            self._timeout_at_s = -math.inf
+        own, site_count = self.advertisement, len(is_reachable)
+        default_s = math.inf if self._timeout_at_s == -math.inf else -math.inf
+        revoked_s, released_s = times_s = np.full((2, site_count), default_s)
+        for site, entry in entries.items():
+            if site < site_count:
+                is_current = entry.mode_version == own.mode_version
+                times_s[:, site] = (
+                    (entry.until_s, entry.released_until_s) if is_current else -np.inf
+                )
+        revoked_s[own.origin] = max(revoked_s.max(), own.until_s)
+        released_s[own.origin] = max(released_s[own.origin], revoked_s[is_reachable].min())
+        self.advertisement = LoanRevocation(
+            own.origin, own.mode_version, *times_s[:, own.origin].tolist()
+        )
+        self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
+        known_s = resize_with_zeros(self.released_until_s, site_count)
+        self.released_until_s = np.maximum(known_s, released_s)
 
 
-def _find_latest(steps: list[tuple[float, float]], now_s: float) -> float:
-    return max((until_s for at_s, until_s in steps if at_s <= now_s), default=-math.inf)
+def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRevocation:
+    if mode_record is None:
+        return LoanRevocation(site)
+    is_static = mode_record.share_mode is ShareMode.STATIC
+    return LoanRevocation(site, mode_record.version, math.inf if is_static else -math.inf)
