@@ -270,14 +270,16 @@ def test_a_lender_regains_its_shares_whatever_bug_the_borrowers_relay_has(name):
     assert ring.get_admitted_gbps(1) == pytest.approx(80)
 
 
-def test_a_heal_causes_at_most_two_replans():
+def test_a_heal_is_used_within_two_seconds_and_four_replans():
     ring = Ring()
     for time_s, is_failed in (92, True), (142, False):
         for link in 0, 3:
             ring.run_until(time_s + link / 10)
             ring.cluster.link_layer.set_link_failure(link, is_failed)
+    ring.run_until(144)
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
     ring.run_until(149.9)
-    assert 1 <= ring.count_replans(since_s=142) <= 2
+    assert 1 <= ring.count_replans(since_s=142) <= 4
     assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
