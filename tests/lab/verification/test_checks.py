@@ -110,6 +110,13 @@ def test_a_restart_must_recover_the_acknowledged_plan(
     assert check_durability(build_history(run)).status == expected_status
 
 
+def test_a_slow_clock_may_date_a_disk_loss_before_the_run(run):
+    run.install_plan(0, -3, 40)
+    run.log_fault(FaultKind.ROUTER_DISK_LOSS, 0, 0.4, 0.5)
+    run.log_router(0, events.RouterStarted(-0.5, False, 0, ""))
+    assert check_durability(build_history(run)).status == "held"
+
+
 def test_erasing_an_old_store_does_not_excuse_the_lost_plan(run):
     run.install_plan(0, 50, 40)
     run.log_router(0, events.RouterStarted(60, True, 1, "d1"))

@@ -149,7 +149,7 @@ class NetworkState:
         self._arriving_gbps = np.zeros(shape)  # after upstream drops, of the congested slices
         self._congested_slices: set[int] = set()  # whose traffic a live link may drop
         self._was_congested = np.zeros(share.shape[1], bool)  # [arc], it may not pass everything
-        # By its policers, by those of restarted routers, and by all live links.
+        # By its policers, by those of restarted routers, and by all other live links.
         self._slice_drop_gbps = np.zeros((3, len(share)))
         self._site_gbps = np.zeros((2, len(tables)))
         self._site_admitted_gbps, self.site_drop_gbps = self._site_gbps  # by source
@@ -303,7 +303,7 @@ class NetworkState:
         self._was_congested[arcs] = (fraction < 1).any((0, 1))
         policer_gbps = arriving_gbps.sum(1) - policed_gbps
         restart_gbps = policer_gbps * conditions.has_restarted[arcs]
-        link_gbps = np.sum(arriving_gbps * (1 - fraction), 1)
+        link_gbps = np.sum(arriving_gbps * (1 - fraction), 1) * ~conditions.has_restarted[arcs]
         drop_gbps = np.array([policer_gbps, restart_gbps, link_gbps])
         self._slice_drop_gbps = drop_gbps @ ~conditions.is_first_second[arcs] * is_congested
 

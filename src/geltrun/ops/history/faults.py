@@ -102,7 +102,7 @@ def find_faults(
             outages = find_slice_outages(known + restarts, logs.list_controllers(index))
             log = logs.get_controller_log(index)
             faults += _infer_inactivity(log, index, outages, settings, end_s)
-    faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s]
+    faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s - skew_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
 
