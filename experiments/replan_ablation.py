@@ -47,7 +47,7 @@ VARIANTS = {
     "default": ({}, {}),
     "fixed deadbands": ({}, {f"{SCHEDULER}.PlanningScheduler._estimate_gain": compare_inputs}),
     "plan from the first read": ({}, {f"{SCHEDULER}.MAX_DEFERRED_FRACTION": 0.0}),
-    "weak proximal term": ({"steady_churn_factor": 1.0}, {}),
+    "weak proximal term": ({"steady_churn_penalty": 0.0}, {}),
     "no proximal term": ({"churn_penalty": 0.0}, {}),
     "no memory of idle pairs": ({}, {"te.pairs._IDLE_FRACTION": 0.0}),
     "new backup paths in every plan": ({}, {"te.policy_paths._BACKUP_LIFETIME": 1}),

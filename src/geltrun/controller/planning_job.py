@@ -2,16 +2,27 @@
 
 import copy
 import logging
+import math
 from collections.abc import Mapping
 from dataclasses import dataclass
-from typing import Protocol
+from typing import NamedTuple, Protocol
+
+import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import Routing
 from geltrun.model.traffic import DemandEstimate
+from geltrun.te.installed_routings import InstalledRoutings
 from geltrun.te.planner import PlanningError, SliceRouting
+from geltrun.te.replan_gain import MIN_SERVED_FRACTION
+
+# A partial replan tries these fractions of the routers in turn, and then all of them.
+PARTIAL_FRACTIONS = (0.18, 0.4)
+MIN_PARTIAL_SITE_COUNT = 2
+_SHARE_TOLERANCE = 1e-6  # a smaller part of an arc's share is left over only by rounding
 
 logger = logging.getLogger(__name__)
 
@@ -48,6 +59,13 @@ class PlanningResult:
     planner: RoutingPlanner  # after the solve
 
 
+class PartialReplan(NamedTuple):
+    """Lets a job keep the routings of most routers, which then get no plan."""
+
+    routings: Mapping[int, Routing]  # the last ones, by site; the first are replaced first
+    max_loss_fraction: float  # of the slice's traffic, that the result may still lose
+
+
 @dataclass(frozen=True, eq=False)
 class PlanningJob:
     inputs: PlanningInputs
@@ -55,9 +73,11 @@ class PlanningJob:
     triggered_at_s: float
     planner: RoutingPlanner
     estimate: DemandEstimate
+    matrix_gbps: FloatArray  # its rates, by source
     capacity_gbps: FloatArray  # [arc], times the slice's current share over its provisioned one
     available_share: FloatArray  # [arc]
     sites: list[int]
+    partial: PartialReplan | None
 
     @property
     def cycle(self) -> int:
@@ -65,9 +85,8 @@ class PlanningJob:
 
     def run(self) -> PlanningResult:
         """Solve. This touches no state of the core, so any thread may call it."""
-        planner = copy.copy(self.planner)
         try:
-            solution = self._compute_routings(planner)
+            planner, solution = self._compute_routings()
             routings, diagnostics = solution.routings, solution.diagnostics
         except PlanningError as error:
             logger.error("planning of cycle %d failed: %s", self.cycle, error)
@@ -76,11 +95,37 @@ class PlanningJob:
             self.inputs, self.trigger, self.triggered_at_s, routings, diagnostics, planner
         )
 
-    def _compute_routings(self, planner: RoutingPlanner) -> SliceRouting:
+    def _compute_routings(self) -> tuple[RoutingPlanner, SliceRouting]:
         if (frozen := self.inputs.frozen_routings) is not None:
             routings = {site: frozen[site] for site in self.sites if site in frozen}
-            return SliceRouting(routings, {"is_frozen": 1.0})
-        drained_sites = self.inputs.link_state.drained_sites
-        return planner.compute_routings(
-            self.estimate, self.capacity_gbps, self.available_share, self.sites, drained_sites
+            return self.planner, SliceRouting(routings, {"is_frozen": 1.0})
+        if partial := self.partial:
+            for fraction in PARTIAL_FRACTIONS:
+                count = max(math.ceil(fraction * len(self.sites)), MIN_PARTIAL_SITE_COUNT)
+                planner, solution = self._plan_around(dict(list(partial.routings.items())[count:]))
+                if self._predict_loss(solution.routings) <= partial.max_loss_fraction:
+                    return planner, solution
+        return self._plan_around({})
+
+    def _plan_around(self, kept: dict[int, Routing]) -> tuple[RoutingPlanner, SliceRouting]:
+        """Plan the other sites inside the share that the ``kept`` routings leave."""
+        planner, share = copy.copy(self.planner), self.available_share.copy()
+        for routing in kept.values():
+            share[routing.allowance.arc] -= routing.allowance.fraction
+        share[share < _SHARE_TOLERANCE * self.available_share] = 0.0
+        sites = [site for site in self.sites if site not in kept]
+        solution = planner.compute_routings(
+            self.estimate, self.capacity_gbps, share, sites, self.inputs.link_state.drained_sites
         )
+        return planner, SliceRouting(
+            dict(sorted((kept | solution.routings).items())), solution.diagnostics
+        )
+
+    def _predict_loss(self, routings: Mapping[int, Routing]) -> float:
+        """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""
+        installed = InstalledRoutings(routings, len(self.capacity_gbps))
+        rate_gbps = installed.select_rates(self.matrix_gbps)
+        loss_gbps = installed.predict_loss(rate_gbps, self.capacity_gbps)
+        if np.any(rate_gbps - loss_gbps < MIN_SERVED_FRACTION * rate_gbps):
+            return 1.0
+        return float(loss_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS))

@@ -19,12 +19,14 @@ from geltrun.model.packing import (
     compute_width,
     limit_flows,
     serve_floors,
+    shrink_flows,
 )
 from geltrun.model.paths import PathSet
 from geltrun.solver.column_generation import finish_solve
 from geltrun.solver.compiled_paths import compute_demand_minimum, match_paths, merge_paths
 from geltrun.solver.flows import NewPaths, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
+from geltrun.te.anchor import Anchor
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility
 from geltrun.te.pairs import SliceTraffic
@@ -41,6 +43,7 @@ _BOUNDED_SEARCH_FACTOR = 30.0
 _MIN_WIDTH = 0.5  # of its rate; a pair whose paths are all narrower gets a wide path too
 _MAX_PENALTY_FACTOR = 1000.0
 _MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
+_ANCHORED_HEADROOM = 0.5  # of the headroom that fits; more of it would displace unserved traffic
 
 
 @dataclass(frozen=True, eq=False)
@@ -51,6 +54,7 @@ class Allocation:
     finder: PathFinder
     traffic: SliceTraffic
     is_steady: bool  # the graph is that of the previous allocation, and the budget nearly so
+    anchor: Anchor | None
 
     @property
     def budget_gbps(self) -> FloatArray:
@@ -75,8 +79,9 @@ def allocate_flows(
     curvature: FloatArray,
     previous: Allocation | None,
     settings: PlannerSettings,
+    anchor: Anchor | None = None,
 ) -> Allocation:
-    """``previous`` is the warm start, and the anchor of the churn penalty."""
+    """``previous`` is the warm start, and without ``anchor`` the anchor of the churn penalty."""
     is_steady = False
     if previous is not None and finder.has_same_graph(previous.finder):
         finder.reuse_shortest_paths(previous.finder)
@@ -87,24 +92,28 @@ def allocate_flows(
     old = previous.solutions if previous and is_warm else (None, None)
     # Moving an idle pair costs as much as moving the traffic with which it may resume.
     penalty = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
-    penalty *= settings.churn_penalty * (settings.steady_churn_factor if is_steady else 1.0)
+    penalty *= _compute_churn_penalty(finder, budget_gbps, previous, anchor, settings)
     common = finder, settings, curvature, deviation, penalty
     if not traffic.has_classes:
         solution, flow_gbps = _Classless(
-            *common, old[0], budget_gbps, traffic.class_gbps[0]
+            *common, anchor, old[0], budget_gbps, traffic.class_gbps[0]
         ).solve()
         return Allocation(
-            solution.problem.paths, flow_gbps[None], (solution,), finder, traffic, is_steady
+            solution.problem.paths, flow_gbps[None], (solution,), finder, traffic, is_steady, anchor
         )
 
     interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
-    first, first_gbps = _Interactive(*common, old[0], budget_gbps, interactive_gbps, price).solve()
+    first_anchor = anchor and anchor.select_paths(anchor.is_interactive)
+    first, first_gbps = _Interactive(
+        *common, first_anchor, old[0], budget_gbps, interactive_gbps, price
+    ).solve()
     first_paths = first.problem.paths
     # The pair's lower classes use the headroom, and the headend takes it back for a burst.
     headroom_gbps = np.maximum(first_paths.sum_by_demand(first_gbps) - interactive_gbps, 0.0)
     second, second_gbps = _LowerClasses(
         *common,
+        anchor and anchor.select_paths(~anchor.is_interactive),
         old[1],
         compute_spare(first_paths, first_gbps, budget_gbps),
         np.maximum(default_gbps + bulk_gbps - headroom_gbps, 0.0),
@@ -114,7 +123,26 @@ def allocate_flows(
     first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
     second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
     class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
-    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic, is_steady)
+    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic, is_steady, anchor)
+
+
+def _compute_churn_penalty(
+    finder: PathFinder,
+    budget_gbps: FloatArray,
+    previous: Allocation | None,
+    anchor: Anchor | None,
+    settings: PlannerSettings,
+) -> float:
+    """It is high while the anchor loses little and the network is nearly unchanged."""
+    if previous is None or anchor is None or finder.drained_sites != previous.finder.drained_sites:
+        return settings.churn_penalty
+    old_gbps, new_gbps = previous.finder.capacity_gbps, finder.capacity_gbps
+    change_gbps = np.abs(1 - old_gbps / (new_gbps + EPSILON_GBPS)) @ budget_gbps
+    is_same_graph = np.array_equal(old_gbps > 0, new_gbps > 0)
+    if not is_same_graph or change_gbps > 2 * _MAX_STEADY_CHANGE * budget_gbps.sum():
+        return settings.churn_penalty
+    factor = 1 + (anchor.lost_fraction / settings.steady_loss_fraction)
+    return max(settings.steady_churn_penalty / factor, settings.churn_penalty)
 
 
 def _divide_classes(
@@ -143,6 +171,7 @@ class _Stage(ABC):
     curvature: FloatArray  # [arc]
     log_deviation: FloatArray  # [pair]
     split_penalty: FloatArray  # [pair]
+    anchor: Anchor | None
     previous: FlowSolution | None
     budget_gbps: FloatArray  # [arc]
     rate_gbps: FloatArray  # [pair]
@@ -151,11 +180,15 @@ class _Stage(ABC):
         """Return the solution, and its flows after every pair has received its floor."""
         paths, previous, settings = self.finder.shortest_paths, self.previous, self.settings
         if previous is not None:
-            paths = merge_paths(paths, self._select_retained_paths(previous)).paths
+            anchored = [self.finder.select_usable_paths(self.anchor.paths)] if self.anchor else []
+            paths = merge_paths(paths, self._select_retained_paths(previous), *anchored).paths
         paths = self._add_wide_paths(paths)
         round_count = settings.cold_path_rounds if previous is None else settings.path_rounds
         solver = self._get_solver_settings()
         problem = self._build_problem(paths)
+        if previous is not None:
+            flow_gbps = self._compute_anchor_flows(problem, previous)
+            problem = replace(problem, anchor_gbps=flow_gbps)
         solution = solve_flows(problem, previous, solver, self._find_new_paths, round_count)
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
@@ -198,7 +231,7 @@ class _Stage(ABC):
         return merge_paths(paths, wide).paths
 
     def _build_problem(self, paths: PathSet) -> FlowProblem:
-        problem = FlowProblem(
+        return FlowProblem(
             paths,
             self._compute_path_cost(paths),
             *self._build_utility(paths),
@@ -207,10 +240,17 @@ class _Stage(ABC):
             np.zeros(len(self.budget_gbps)),
             self.split_penalty,
         )
-        if (previous := self.previous) is None:
-            return problem
-        split = take_matches(previous.split, match_paths(paths, previous.problem.paths), 0.0)
-        return replace(problem, anchor_gbps=split * problem.demand_gbps.take(paths.path_demand))
+
+    def _compute_anchor_flows(self, problem: FlowProblem, previous: FlowSolution) -> FloatArray:
+        paths = problem.paths
+        if self.anchor is None:
+            split = take_matches(previous.split, match_paths(paths, previous.problem.paths), 0.0)
+            return split * problem.demand_gbps.take(paths.path_demand)
+        flow_gbps = limit_flows(paths, self.anchor.sum_flows(paths), self.rate_gbps)
+        growth = np.maximum(problem.demand_gbps / (self.rate_gbps + EPSILON_GBPS) - 1, 0.0)
+        spare_gbps = compute_spare(paths, flow_gbps, self.budget_gbps)
+        headroom_gbps = shrink_flows(paths, flow_gbps * growth.take(paths.path_demand), spare_gbps)
+        return flow_gbps + _ANCHORED_HEADROOM * headroom_gbps
 
     def _find_new_paths(self, problem: FlowProblem, price: FloatArray) -> NewPaths | None:
         price, settings = np.where(self.budget_gbps > 0, price, np.inf), self.settings
@@ -233,8 +273,8 @@ class _Classless(_Stage):
         protected_gbps = compute_protected_rate(
             self.rate_gbps, compute_width(paths, self.budget_gbps)
         )
-        value = self.settings.protected_value
-        return build_utility(self.rate_gbps, self.log_deviation, protected_gbps, value)
+        value, headroom = self.settings.protected_value, self.settings.headroom_deviations
+        return build_utility(self.rate_gbps, self.log_deviation, protected_gbps, value, headroom)
 
 
 @dataclass(frozen=True, eq=False)
@@ -244,9 +284,8 @@ class _LowerClasses(_Stage):
     def _build_utility(self, paths: PathSet) -> Utility:
         bulk_gbps, value = self.rate_gbps - self.default_gbps, self.settings.default_value
         floor_gbps = compute_floor(bulk_gbps, compute_width(paths, self.budget_gbps))
-        return build_utility(
-            self.rate_gbps, self.log_deviation, self.default_gbps + floor_gbps, value
-        )
+        priority_gbps, headroom = self.default_gbps + floor_gbps, self.settings.headroom_deviations
+        return build_utility(self.rate_gbps, self.log_deviation, priority_gbps, value, headroom)
 
     def _get_solver_settings(self) -> SolverSettings:
         """The gap is relative to an objective that ``default_value`` inflates."""

@@ -29,6 +29,7 @@ from geltrun.te.sampled_program import Division
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 2
 _RESUME_DEVIATION = 0.6  # of an idle pair, as a fraction of its last active rate
+_RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
 
 
 def build_routings(
@@ -93,7 +94,7 @@ def _divide_budget(
     selection: PolicyPaths,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its load, parts for backups and headroom, and an even rest.
+    """Return each entry's Gbps: its load, a margin, parts for backups and bursts, and the rest.
 
     The backups' parts can exceed the budget of a full arc. The caller then scales that arc.
     """
@@ -109,6 +110,12 @@ def _divide_budget(
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
     variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
+    error_gbps = flow_gbps * traffic.log_deviation.take(entry_paths.path_demand)
+    error_gbps = np.sqrt(entry_paths.compute_arc_load(error_gbps**2, len(entry_arc)))
+    margin_gbps = settings.margin_deviations * sum_by_arc(error_gbps)
+    margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
+    entry_gbps += divide_by_claim(margin_gbps, error_gbps)
+    spare_gbps -= margin_gbps
     # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.
     backup_gbps = np.maximum(
         settings.backup_fraction * spare_gbps, settings.min_backup_fraction * budget_gbps
@@ -120,6 +127,11 @@ def _divide_budget(
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
     entry_gbps += divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
+    # A headend serves floors first, so an idle pair can resume on any allowance of this size.
+    resumed_gbps = flow_gbps * traffic.resume_factor.take(entry_paths.path_demand)
+    resumed_gbps = entry_paths.compute_arc_load(resumed_gbps, len(entry_arc))
+    floor_gbps = _RESUME_FLOOR * np.minimum(resumed_gbps, 2 * budget_gbps[entry_arc])
+    entry_gbps = np.maximum(entry_gbps, floor_gbps)
     if traffic.has_classes and settings.interactive_backup_fraction:
         fraction = traffic.class_gbps[0] / traffic.demands.rate_gbps
         repair_gbps = repair_gbps * fraction[entry_paths.path_demand]

@@ -42,11 +42,11 @@ def complete_estimate(
     estimate: DemandEstimate,
     sites: Sequence[int],
     network: Network,
-    previous: SliceTraffic | None = None,
+    last_active_gbps: FloatArray | float = 0.0,
 ) -> SliceTraffic:
     """Return a positive rate for every class of every pair from ``sites`` to another site.
 
-    ``previous`` gives the rates at which idle pairs may resume.
+    ``last_active_gbps[pair]`` gives the rates at which idle pairs may resume.
     """
     site_count, sources = network.topology.site_count, np.sort(np.array(sites, np.int32))
     site_row = np.full(site_count, -1)
@@ -70,8 +70,6 @@ def complete_estimate(
     # A pair's deviation rests on few samples, so it is shrunk toward the traffic-weighted mean.
     deviation = np.sqrt(deviation * np.sum(deviation * rate_gbps / rate_gbps.sum()))
     demands = Demands(sources[row], target.astype(np.int32), rate_gbps)
-    active_gbps = rate_gbps
-    if previous is not None and np.array_equal(previous.demands.source, demands.source):
-        is_idle = rate_gbps < _IDLE_FRACTION * previous.active_gbps
-        active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * previous.active_gbps, rate_gbps)
+    is_idle = rate_gbps < _IDLE_FRACTION * last_active_gbps
+    active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * last_active_gbps, rate_gbps)
     return SliceTraffic(demands, class_gbps, deviation, active_gbps)

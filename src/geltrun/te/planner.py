@@ -23,13 +23,13 @@ from geltrun.te.plan_check import PlanningError, verify_paths
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 from geltrun.te.policies import build_policy_tables
 from geltrun.te.policy_paths import PolicyPaths
-from geltrun.te.slice_routing import SliceRouting, route_slice
+from geltrun.te.slice_routing import HeadendState, SliceRouting, route_slice
 
 __all__ = ["Planner", "PlanningError", "SliceRouting"]
 
 
 class Planner:
-    """Its only state is the last solution of each solve, so equal inputs give equal plans."""
+    """Its only state is its last solutions and routings, so equal inputs give equal plans."""
 
     def __init__(
         self,
@@ -46,6 +46,7 @@ class Planner:
         self._network_solution: FlowSolution | None = None
         self._path_inputs: tuple[ArrayLike, ...] = ()  # that determined its paths
         self._selection: PolicyPaths | None = None
+        self._headends: dict[int, HeadendState] = {}
 
     def compute_routings(
         self,
@@ -80,9 +81,10 @@ class Planner:
             sites,
             drained_sites=drained_sites,
             previous=self._selection,
+            headends=self._headends,
             settings=self._settings,
         )
-        self._selection = result.selection
+        self._selection, self._headends = result.selection, self._headends | result.headends
         return result
 
     def solve_network(

@@ -13,13 +13,15 @@ class PlannerSettings:
     # The objective.
     latency_cost: float = 0.05  # of a path with the mean latency between sites
     link_penalty: float = 0.02  # the marginal cost of squared utilization on a full regularized arc
-    budget_penalty: float = 0.015  # the same on every arc; it spreads the headroom for bursts
-    churn_penalty: float = 0.1  # on the squared distance from the last plan's splits
+    budget_penalty: float = 0.025  # the same on every arc; it spreads the headroom for bursts
+    churn_penalty: float = 0.1  # on the squared distance from the headends' present splits
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
-    steady_churn_factor: float = 4.0  # scales churn_penalty while the budget changes little
+    steady_churn_penalty: float = 4.0  # replaces churn_penalty while those splits lose nothing
+    steady_loss_fraction: float = 0.004  # the loss at which that has halved
     protected_value: float = 3.0  # of the protected part of each demand
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
+    headroom_deviations: float = 3.0  # the most headroom that a pair is planned with
 
     # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
     default_value: float = 16.0
@@ -44,6 +46,8 @@ class PlannerSettings:
 
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
     variance_exponent: float = 0.6
+    margin_deviations: float = 3.0  # of its planned load; served first, so that noise moves nothing
+    margin_fraction: float = 0.7  # the most of the spare budget that this takes
     max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
     backup_fraction: float = 0.15  # of the spare budget; divided by the backups' traffic
     min_backup_fraction: float = 0.003  # of the budget, so that a full arc's backups have a part

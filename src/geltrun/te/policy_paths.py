@@ -11,7 +11,13 @@ from geltrun.model.arrays import (
     compute_row_lengths,
     sum_by_index,
 )
-from geltrun.model.packing import EPSILON_GBPS, compute_spare, limit_flows, shrink_flows
+from geltrun.model.packing import (
+    EPSILON_GBPS,
+    USABLE_FRACTION,
+    compute_spare,
+    limit_flows,
+    shrink_flows,
+)
 from geltrun.model.paths import PathSet
 from geltrun.solver.compiled_paths import compile_paths
 from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
@@ -109,12 +115,16 @@ def _compute_expected_flows(
 ) -> FloatArray:
     """Return ``flow_gbps[class, path]`` without headroom and without needless detours.
 
-    Flow above the estimate returns to the spare budget, because a headend pools its headroom. Flow
-    above ``max_stretch`` then moves to its pair's lowest-latency path, if that has room for
-    all such flow. A partial move would fill the path, which would overflow at the next change.
+    Flow above the estimate returns to the spare budget, because a headend pools its headroom. The
+    anchor's flows return last, so that moving only headroom changes no split. Flow above
+    ``max_stretch`` then moves to its pair's lowest-latency path, if that has room for all such
+    flow. A partial move would fill the path, which would overflow at the next change.
     """
     paths, total_gbps = allocation.paths, allocation.class_flow_gbps.sum(axis=0)
-    flow_gbps = limit_flows(paths, total_gbps, finder.demands.rate_gbps)
+    anchor, rate_gbps = allocation.anchor, finder.demands.rate_gbps
+    flow_gbps = np.minimum(total_gbps, anchor.sum_flows(paths) if anchor else 0.0)
+    missing_gbps = np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps) / USABLE_FRACTION, 0.0)
+    flow_gbps += limit_flows(paths, total_gbps - flow_gbps, missing_gbps)
     class_flow_gbps: FloatArray = allocation.class_flow_gbps * (
         flow_gbps / (total_gbps + EPSILON_GBPS)
     )

@@ -1,7 +1,8 @@
 """Route one slice's demands inside its budget, for the most expected delivered traffic."""
 
-from collections.abc import Sequence
-from dataclasses import dataclass
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import numpy as np
 
@@ -12,6 +13,7 @@ from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.problem import SolverStatus
 from geltrun.te.allocation import allocate_flows
 from geltrun.te.allowances import build_routings
+from geltrun.te.anchor import predict_anchor
 from geltrun.te.objective import compute_slice_curvature
 from geltrun.te.pairs import complete_estimate
 from geltrun.te.path_finder import PathFinder
@@ -20,11 +22,19 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 from geltrun.te.policy_paths import PolicyPaths, select_policy_paths
 
 
+class HeadendState(NamedTuple):
+    """What a headend's next plan needs of its last one."""
+
+    routing: Routing
+    active_gbps: FloatArray  # its part of ``SliceTraffic.active_gbps``
+
+
 @dataclass(frozen=True, eq=False)
 class SliceRouting:
     routings: dict[int, Routing]  # by site
     diagnostics: dict[str, float]
     selection: PolicyPaths | None = None  # has the arc prices; the next call's ``previous``
+    headends: dict[int, HeadendState] = field(default_factory=dict)  # by site
 
 
 def route_slice(
@@ -37,6 +47,7 @@ def route_slice(
     *,
     drained_sites: frozenset[int] = frozenset(),
     previous: PolicyPaths | None = None,
+    headends: Mapping[int, HeadendState] | None = None,
     expected_share: FloatArray | None = None,
     settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
 ) -> SliceRouting:
@@ -46,12 +57,18 @@ def route_slice(
     best at ``expected_share``, which by default is ``share``.
     """
     old = previous.allocation if previous else None
-    earlier = old.traffic if old else complete_estimate(model.build_estimate(), sites, network)
-    traffic = complete_estimate(estimate, sites, network, earlier)
+    if headends and sites and headends.keys() >= set(sites):
+        routings = {site: headends[site].routing for site in sorted(sites)}
+        active_gbps = np.concatenate([headends[site].active_gbps for site in routings])
+        traffic = complete_estimate(estimate, sites, network, active_gbps)
+        anchor = predict_anchor(routings, traffic, capacity_gbps)
+    else:
+        active_gbps = complete_estimate(model.build_estimate(), sites, network).active_gbps
+        traffic, anchor = complete_estimate(estimate, sites, network, active_gbps), None
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)
-    allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings)
+    allocation = allocate_flows(finder, traffic, budget_gbps, curvature, old, settings, anchor)
     selection = select_policy_paths(allocation, previous, settings)
     routings = build_routings(sites, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
@@ -65,6 +82,8 @@ def route_slice(
         "slice_iteration_count": sum(solution.iteration_count for solution in solutions),
         "is_converged": all(solution.status is SolverStatus.SOLVED for solution in solutions),
     }
+    rows = traffic.active_gbps.reshape(len(sites), network.topology.site_count - 1)
+    states = {site: HeadendState(routings[site], rows[row]) for row, site in enumerate(routings)}
     return SliceRouting(
-        routings, {name: float(value) for name, value in diagnostics.items()}, selection
+        routings, {name: float(value) for name, value in diagnostics.items()}, selection, states
     )

@@ -1,0 +1,56 @@
+"""The anchor of the churn penalty: the flows that the headends carry before they get a new plan.
+
+A headend refits its policies within a second of a change. A plan that started from the last plan's
+splits would move that traffic a second time. See journal/proximal-term.md.
+"""
+
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Routing
+from geltrun.solver.compiled_paths import match_paths
+from geltrun.te.installed_routings import InstalledRoutings
+from geltrun.te.pairs import SliceTraffic
+
+_MIN_SPLIT = 0.02  # a smaller flow is not worth keeping its path for
+
+
+class Anchor(NamedTuple):
+    paths: PathSet  # by policy, so the classes of a pair may repeat a path
+    flow_gbps: FloatArray  # [path]
+    is_interactive: BoolArray  # [path]
+    lost_fraction: float  # of all traffic
+
+    def select_paths(self, is_selected: BoolArray) -> "Anchor":
+        arrays = self.flow_gbps[is_selected], self.is_interactive[is_selected]
+        return Anchor(self.paths.select_paths(is_selected), *arrays, self.lost_fraction)
+
+    def sum_flows(self, paths: PathSet) -> FloatArray:
+        """Return the flow on each of ``paths``."""
+        match = match_paths(self.paths, paths)
+        return sum_by_index(match + 1, self.flow_gbps, paths.path_count + 1)[1:]
+
+
+def predict_anchor(
+    routings: Mapping[int, Routing], traffic: SliceTraffic, capacity_gbps: FloatArray
+) -> Anchor:
+    """``routings`` has exactly the sources of ``traffic``, in ascending order."""
+    installed = InstalledRoutings(routings, len(capacity_gbps))
+    pair_gbps = traffic.class_gbps if traffic.has_classes else traffic.class_gbps[0]
+    rows = zip(routings, np.split(pair_gbps, len(routings), axis=-1), strict=True)
+    rate_gbps = installed.select_rates({site: np.insert(row, site, 0, -1) for site, row in rows})
+    paths, flow_gbps = installed.paths, installed.predict_flows(rate_gbps, capacity_gbps)
+    served_gbps = paths.sum_by_demand(flow_gbps)
+    flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
+    factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)
+    return Anchor(
+        paths,
+        flow_gbps * factor.take(paths.path_demand),
+        installed.is_interactive.take(paths.path_demand),
+        max(1 - served_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS), 0.0),
+    ).select_paths(flow_gbps > 0)

@@ -1,0 +1,69 @@
+"""Predict how the headends apply their routings to other rates and budgets, without a solve.
+
+A headend uses its planned splits first, then spare allowance on the same paths, and then its other
+paths. That is a cheap approximation of ``router.headend``.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, build_offsets, compact_indexes
+from geltrun.model.classes import TrafficClass
+from geltrun.model.packing import fill_flows, shrink_flows
+from geltrun.model.plan import Routing
+from geltrun.solver.compiled_paths import CompiledPathSet
+
+_FILL_ROUNDS = 2
+
+
+class InstalledRoutings:
+    """All headends' policies as one set of paths. Each (headend, arc) is a separate *entry*.
+
+    ``rate_gbps`` is ``[policy]``, and ``capacity_gbps`` is ``[arc]`` or ``[headend, arc]``.
+    """
+
+    def __init__(self, routings: Mapping[int, Routing], arc_count: int) -> None:
+        self._tables = {site: routing.policies for site, routing in routings.items()}
+        tables = self._tables.values()
+        offsets = (
+            build_offsets(np.concatenate([np.diff(table.paths.demand_offset) for table in tables])),
+            build_offsets(np.concatenate([np.diff(table.paths.path_offset) for table in tables])),
+        )
+        self.paths = CompiledPathSet(*offsets, np.concatenate([each.paths.arc for each in tables]))
+        self._entry_key, hop_entry = compact_indexes(
+            np.concatenate([table.paths.arc + row * arc_count for row, table in enumerate(tables)])
+        )
+        self._entry_paths = CompiledPathSet(*offsets, hop_entry.astype(np.int32))
+        self.fraction = np.array([each.allowance.to_dense(arc_count) for each in routings.values()])
+        self._split = np.concatenate([table.compute_splits() for table in tables])
+        policy_class = np.concatenate([table.policy_class for table in tables])
+        self.is_interactive = policy_class == TrafficClass.INTERACTIVE
+        self.policy_site = np.repeat(list(routings), [len(table.endpoint) for table in tables])
+
+    def select_rates(self, matrix_gbps: FloatArray | Mapping[int, FloatArray]) -> FloatArray:
+        """Return each policy's part of ``matrix_gbps[headend]``."""
+        return np.concatenate(
+            [table.select_rates(matrix_gbps[site]) for site, table in self._tables.items()]
+        )
+
+    def predict_flows(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+        """Return them by path."""
+        paths, budget_gbps = self._entry_paths, self._compute_budget(capacity_gbps)
+        planned_gbps = rate_gbps.take(paths.path_demand) * self._split
+        flow_gbps = shrink_flows(paths, planned_gbps, budget_gbps)
+        flow_gbps = fill_flows(paths, flow_gbps, rate_gbps, budget_gbps, 1, self._split > 0)
+        return fill_flows(paths, flow_gbps, rate_gbps, budget_gbps, _FILL_ROUNDS)
+
+    def predict_loss(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
+        """Return it by policy. Interactive traffic that leaves its planned paths counts as lost."""
+        paths, flow_gbps = self._entry_paths, self.predict_flows(rate_gbps, capacity_gbps)
+        if self.is_interactive.any():
+            planned_gbps = (rate_gbps * self.is_interactive).take(paths.path_demand) * self._split
+            budget_gbps = self._compute_budget(capacity_gbps)
+            flow_gbps -= planned_gbps - shrink_flows(paths, planned_gbps, budget_gbps)
+        return np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps), 0.0)
+
+    def _compute_budget(self, capacity_gbps: FloatArray) -> FloatArray:
+        budget_gbps: FloatArray = (self.fraction * capacity_gbps).take(self._entry_key)
+        return budget_gbps
