@@ -150,11 +150,15 @@ def test_a_cluster_of_one_slice_forwards_like_its_part_of_the_whole():
     ("kind", "end_cycle"),
     [(FaultKind.ROUTER_RESTART, 0), (FaultKind.ROUTER_POWER_LOSS, 1), (FaultKind.ROUTER_PAUSE, 1)],
 )
-def test_replayed_grants_return_like_those_of_whole_routers(kind, end_cycle, demo, tmp_path):
+def test_replayed_grants_return_like_those_of_whole_routers(
+    kind, end_cycle, demo, tmp_path, monkeypatch
+):
     def count_ungranted_arcs(events):
         changes = (event for event in events if isinstance(event, GrantsChanged))
         return {round(each.time_s, 4): each.ungranted_arc_count for each in changes}
 
+    # Rounding decides whether a throttle's batch includes an update that arrives at its deadline.
+    monkeypatch.setattr("geltrun.router.throttle.MERGE_BURST_COUNT", 10_000)
     faults = [Fault(kind, site, 0, end_cycle, offset_s=44.0) for site in range(4)]
     scenario, deployment = demo
     # A controller's revocation of a router is flooded only in the simulation of its own slice.

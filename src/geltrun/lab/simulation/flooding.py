@@ -214,7 +214,7 @@ class TransitSpeaker:
         self.synchronizer = synchronizer
         self._site = site
         self._throttle = AdvertisementThrottle(synchronizer.database)
-        self._timer_s = self._paused_at_s = math.inf
+        self._timer_s = math.inf
         self._paused_steps: list[Step] | None = None
         self._link_layer = link_layer
         self._scheduler = scheduler
@@ -229,15 +229,16 @@ class TransitSpeaker:
             self._paused_steps.append(step)
 
     def set_paused(self, is_paused: bool) -> None:
-        steps, self._paused_steps = self._paused_steps or [], [] if is_paused else None
-        if is_paused:
-            self._paused_at_s = self.read_clock()
-        elif self.read_clock() > self._paused_at_s + MIN_PAUSE_S:
-            self.synchronizer.record_pause()
-            self._advance_protocols(self.read_clock())
-            self._send_updates()
+        def record_pause(now_s: float) -> None:
+            if now_s > paused_at_s + MIN_PAUSE_S:
+                self.synchronizer.record_pause()
+                self._advance_protocols(now_s)
+                self._send_updates()
+
+        steps, paused_at_s = self._paused_steps or [], self.read_clock()
+        self._paused_steps = [record_pause] if is_paused else None
         for step in steps:
-            self.run_step(step)
+            self._scheduler.call_later(0.0, partial(self.run_step, step))
 
     def set_down_links(self, own_down_links: list[int]) -> None:
         self.run_step(lambda _: self.synchronizer.set_failed_links(own_down_links))
