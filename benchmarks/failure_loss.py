@@ -16,12 +16,7 @@ from dataclasses import dataclass, replace
 import numpy as np
 from tabulate import tabulate
 
-from benchmarks.fault_events import (
-    FAULT_KINDS,
-    describe_losses,
-    find_boundary_links,
-    find_nearest_sites,
-)
+from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_sites
 from benchmarks.fault_runs import add_run_arguments, measure_runs
 from benchmarks.workloads import CUT_OFFSET_S, build_workload
 from geltrun.lab.evaluation.network_events import NetworkEvent
@@ -110,14 +105,20 @@ def build_runs(scenario: Scenario, arguments: argparse.Namespace) -> dict[str, R
     return runs
 
 
-def describe_times(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
-    """Times count from the neighbours' detection, if any."""
+def describe_events(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
+    """``phase`` is "start" or "end". Times count from the neighbours' detection, if any."""
     detection_s = DETECTION_DELAY_S
     if (kind, phase) == ("pause", "start"):
         detection_s = PAUSE_DETECTION_DELAY_S
     times_s = [math.inf if e.near_optimum_s is None else e.near_optimum_s for e in events]
     quantiles_s = np.quantile(times_s, [0.5, 0.99], method="inverted_cdf") - detection_s
+    avoidable_gigabits = [event.avoidable_gigabits for event in events]
     return {
+        "fault": kind,
+        "at its": phase,
+        "count": len(events),
+        "mean Gb": f"{np.mean(avoidable_gigabits):,.0f}",
+        "worst Gb": f"{max(avoidable_gigabits):,.0f}",
         "s to 99%: p50, p99": ", ".join(
             f"{max(each, 0.0):.2f}" if each < math.inf else "never" for each in quantiles_s
         ),
@@ -144,9 +145,7 @@ def main(argv: Sequence[str] | None = None) -> None:
             print(name, target, phase, figures, file=sys.stderr)
             cases[run.controllers, run.kind, phase].append(event)
     rows = [
-        {"controllers": controllers}
-        | describe_losses(kind, phase, events)
-        | describe_times(kind, phase, events)
+        {"controllers": controllers} | describe_events(kind, phase, events)
         for (controllers, kind, phase), events in cases.items()
     ]
     print(tabulate(rows, "keys", "github", disable_numparse=True))

@@ -14,12 +14,7 @@ from dataclasses import replace
 
 from tabulate import tabulate
 
-from benchmarks.fault_events import (
-    FAULT_KINDS,
-    describe_losses,
-    find_boundary_links,
-    find_nearest_sites,
-)
+from benchmarks.fault_events import FAULT_KINDS, find_boundary_links, find_nearest_sites
 from benchmarks.fault_runs import RunResult, add_run_arguments, measure_runs
 from benchmarks.workloads import build_workload, select_cycles
 from geltrun.model.node import Role
@@ -93,7 +88,7 @@ def print_results(results: dict[DayPart, RunResult]) -> None:
         ratios.update(enumerate(result.cycle_ratios, part.first_cycle))
         for event in result.events:
             kind, phase = part.find_event(event.cycle, event.offset_s)
-            cases[kind, phase].append(event)
+            cases[kind, phase].append(result.cycle_ratios[event.cycle])
             description = f"{kind} {phase} at {event.offset_s:.0f} s"
             cycle_events[part.first_cycle + event.cycle].append(description)
     summary = {
@@ -107,10 +102,10 @@ def print_results(results: dict[DayPart, RunResult]) -> None:
         for c in sorted(ratios, key=ratios.get)[:5]
     ]
     kinds = [
-        describe_losses(kind, phase, cases[kind, phase])
+        {"fault": kind, "at its": phase, "count": len(each), "worst cycle": f"{min(each):.2%}"}
         for kind in KINDS
         for phase in ("start", "end")
-        if cases[kind, phase]
+        if (each := cases[kind, phase])
     ]
     for rows in [summary], safety, worst_cycles, kinds:
         print(tabulate(rows, "keys", "github", disable_numparse=True), "\n")

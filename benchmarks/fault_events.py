@@ -1,10 +1,9 @@
-"""The kinds of fault that the benchmarks inject, and the summary of what their events cost."""
+"""The kinds of fault that the benchmarks inject, and their targets."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection
 
 import numpy as np
 
-from geltrun.lab.evaluation.network_events import NetworkEvent
 from geltrun.model.scenario import FaultKind
 from geltrun.model.topology import Topology
 
@@ -34,15 +33,3 @@ def find_nearest_sites(topology: Topology, site: int, site_count: int) -> tuple[
 def find_boundary_links(topology: Topology, sites: Collection[int]) -> tuple[int, ...]:
     is_crossing = np.isin(topology.link_source, sites) != np.isin(topology.link_target, sites)
     return tuple(np.flatnonzero(is_crossing).tolist())
-
-
-def describe_losses(kind: str, phase: str, events: Sequence[NetworkEvent]) -> dict[str, object]:
-    """``phase`` is "start" or "end"."""
-    avoidable_gigabits = [event.avoidable_gigabits for event in events]
-    return {
-        "fault": kind,
-        "at its": phase,
-        "count": len(events),
-        "mean Gb": f"{np.mean(avoidable_gigabits):,.0f}",
-        "worst Gb": f"{max(avoidable_gigabits):,.0f}",
-    }
