@@ -65,9 +65,7 @@ def measure_runs(
 
 
 def write_result(design: Design, scenario: Scenario, deployment: Path, result_path: Path) -> None:
-    options = EvaluationOptions(
-        breakdown_cycle_count=0, worker_count=design.worker_count, has_statistics=False
-    )
+    options = EvaluationOptions(breakdown_cycle_count=0, worker_count=design.worker_count)
     with design.simulate_scenario(scenario, deployment) as directory:
         report = compute_report(directory, write_trace=False, options=options)
     ratios = [cycle.delivered_gbps / cycle.optimum_gbps for cycle in report.cycles]
