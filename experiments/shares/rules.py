@@ -27,7 +27,7 @@ from geltrun.te.shares.settings import ShareRuleSettings
 
 DIVISION = "geltrun.router.shares.owner.divide_arcs"
 PRICES = "geltrun.router.shares.rounds.Prices"
-READ_TIME = "geltrun.controller.core.Controller.get_next_read_time"
+READ_INTERVAL = "geltrun.controller.read_schedule.MIN_READ_INTERVAL_S"
 
 
 def build_solving_patches() -> dict[str, object]:
@@ -85,8 +85,8 @@ VARIANTS = {
     "default": dict,
     "whole-network solve": build_solving_patches,
     "static": dict,
-    "static, no reads inside a cycle": lambda: {READ_TIME: lambda _: np.inf},
-    "no reads inside a cycle": lambda: {READ_TIME: lambda _: np.inf},
+    "static, no reads inside a cycle": lambda: {READ_INTERVAL: np.inf},
+    "no reads inside a cycle": lambda: {READ_INTERVAL: np.inf},
     "no prices": partial(replace_prices, max_log_excess=0.0, link_penalty=0.0),
     "no penalty": partial(replace_prices, link_penalty=0.0),
     "no pruning": partial(replace_prices, min_penalized_utilization=0.0, max_dominant_share=2.0),

@@ -1,4 +1,4 @@
-"""Both adapters read inside a cycle when the core asks, at most once in 10 scenario seconds."""
+"""Both adapters read at the start of a cycle, and at a fixed interval inside it."""
 
 import asyncio
 import math
@@ -31,22 +31,18 @@ class ReadingController(Controller):
     def receive_telemetry(self, samples, now_s):
         self.read_times_s.append(samples[-1].read_time_s[0])
 
-    def get_next_read_time(self):
-        requested_s = {1: 100, 2: 101, 3: 295}.get(len(self.read_times_s), math.inf)
-        return self._settings.get_time(0, requested_s)
 
-
-def test_the_simulation_reads_on_request():
+def test_the_simulation_reads_every_10_s():
     settings = ClusterSettings()
     cluster = SimulatedCluster(
         SCENARIO, DEPLOYMENT, settings, [0], lambda _: [].append, build_controller=ReadingController
     )
     cluster.start_nodes()
-    cluster.scheduler.run_until(590)
-    assert cluster.controllers[0][0].core.read_times_s == pytest.approx([0, 100, 110, 300])
+    cluster.scheduler.run_until(595)
+    assert cluster.controllers[0][0].core.read_times_s == pytest.approx(range(0, 600, 10))
 
 
-def test_the_process_reads_on_request():
+def test_the_process_reads_every_half_second_of_a_short_cycle():
     settings = ClusterSettings(epoch_s=time.time() + 0.2, cycle_s=3, clock_error_s=0.1)
     feed = TelemetryFeed(SCENARIO, DEPLOYMENT.network.site_slice, 0)
     config = DEPLOYMENT.build_controller_config(0)
@@ -59,6 +55,6 @@ def test_the_process_reads_on_request():
 
     runtime = ControllerRuntime(core, settings, {}, SimpleNamespace(read=read_feed), [].append)
     with suppress(TimeoutError):
-        asyncio.run(asyncio.wait_for(runtime.run(), 4))
-    assert core.read_times_s == pytest.approx([0, 100, 110, 300], abs=40)
+        asyncio.run(asyncio.wait_for(runtime.run(), 4.5))
+    assert core.read_times_s[:7] == pytest.approx(range(0, 301, 50), abs=40)
     assert np.diff(core.read_times_s).min() > 9.999

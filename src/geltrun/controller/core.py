@@ -41,7 +41,7 @@ from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterSt
 from geltrun.model.node import Instance
 from geltrun.model.plan import ForwardingKind, Plan
 from geltrun.model.settings import ClusterSettings, Mode
-from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate, Telemetry
+from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.te.planner import Planner
 
 # Replies are acted on together: after the last one, or once none has arrived for this long. So a
@@ -69,7 +69,7 @@ class Controller:
         self._log = log
         self._now_s = now_s
         self._estimator = Estimator(config, settings.interval_s)
-        self._estimated_cycle, self._read_at_s = -1, now_s
+        self._estimated_cycle = -1
         self._logged_estimate: DemandEstimate | None = None
         self._link_state = ReportedLinkState(config.network.topology)
         self._monitor = RouterMonitor(config, settings, instance)
@@ -130,7 +130,7 @@ class Controller:
             estimate = self._estimator.compute_estimate(cycle)
             if cycle > self._estimated_cycle:
                 self._log_estimate(estimate, now_s)
-            self._estimated_cycle, self._read_at_s = cycle, now_s
+            self._estimated_cycle = cycle
             self._scheduler.set_estimate(estimate, now_s)
 
     def receive_reply(self, reply: RouterReply, now_s: float) -> None:
@@ -205,12 +205,6 @@ class Controller:
         """Return when to call ``advance`` and ``start_planning``."""
         start_s = self._scheduler.get_start_time(self._now_s)
         return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
-
-    def get_next_read_time(self) -> float:
-        """Return when the adapter is to read the feed. It also reads at each cycle's start."""
-        interval_s = MIN_READ_INTERVAL_S * self._settings.reaction_scale
-        start_s = self._settings.get_cycle_start(self._estimated_cycle)
-        return start_s + (round((self._read_at_s - start_s) / interval_s) + 1) * interval_s
 
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)

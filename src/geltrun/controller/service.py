@@ -6,13 +6,15 @@ import secrets
 from contextlib import AsyncExitStack, suppress
 
 import grpc
+import numpy as np
 
 from geltrun.clock import node_clock
 from geltrun.controller.core import BuildController, Controller
 from geltrun.controller.election import NONCE_BITS
+from geltrun.controller.estimator import Estimator
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.planning_job import PlanningJob
-from geltrun.controller.read_schedule import Read, ReadSchedule
+from geltrun.controller.read_schedule import ReadSchedule
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerIdle, EventSink
@@ -22,7 +24,7 @@ from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.plan import Plan
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.traffic import DemandEstimate, Telemetry
+from geltrun.model.traffic import CounterReads, Telemetry
 from geltrun.node.context import NodeContext
 from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
@@ -43,6 +45,7 @@ FETCH_INTERVAL_S = 1.0  # while no mirror has the routers' deployment
 MAX_SLEEP_S = 0.5
 # The feed holds an early request until the cycle starts, which saves half a round trip.
 READ_LEAD_S = 1.0
+_CALL_ERRORS = grpc.aio.AioRpcError, InputError
 
 logger = logging.getLogger(__name__)
 
@@ -56,11 +59,8 @@ async def serve_controller(
 ) -> None:
     """Run the controller of ``context.node`` until the task is cancelled."""
     catalog, node = DeploymentCatalog(context.deployment_directory), context.node
-
-    def read_config(deployment_id: str) -> ControllerConfig:
-        return read_controller_config(catalog.get_directory(deployment_id), node.index)
-
-    config = read_config(catalog.read_selection(node).active_id)
+    deployment_id = catalog.read_selection(node).active_id
+    config = read_controller_config(catalog.get_directory(deployment_id), node.index)
     operations = OperationsService(context)
     async with context.serve(operations.add_to_server):
         while True:
@@ -68,7 +68,7 @@ async def serve_controller(
                 context.reload_inventory(), config, build_controller, operations
             )
             try:
-                config = read_config(deployment_id)
+                config = read_controller_config(catalog.get_directory(deployment_id), node.index)
                 catalog.write_selection(node, LoadedDeployments(deployment_id))
             except (InputError, OSError) as error:
                 logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
@@ -138,8 +138,6 @@ class ControllerRuntime:
             routers, settings.compute_lease_bound(node_clock.read_time()), identifiers
         )
         self._has_input = asyncio.Event()
-        self._has_advanced = asyncio.Event()
-        self._read_schedule = ReadSchedule(settings)
         self._requests_in_flight: set[RouterRequest] = set()
         self._last_read_cycle = self._last_plan_cycle = -1
 
@@ -171,22 +169,30 @@ class ControllerRuntime:
                     raise _RestartError
                 if job := self._core.start_planning(node_clock.read_time()):
                     tasks.create_task(self._run_planning_job(job))
-                self._has_advanced.set()
-                await _wait_for_event(self._has_input, self._core.get_next_deadline())
+                sleep_s = min(self._core.get_next_deadline() - node_clock.read_time(), MAX_SLEEP_S)
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(sleep_s):
+                        await self._has_input.wait()
 
     async def _read_telemetry(self) -> None:
         samples: list[Telemetry] = []
-        is_catching_up = False
+        schedule, is_catching_up = ReadSchedule(self._settings), False
         while True:
-            read = await self._wait_for_read()
+            read = schedule.get_next_read(node_clock.read_time())
+            send_at_s = self._settings.get_time(read.last_cycle, read.offset_s)
+            delay_s = send_at_s - (0 if read.offset_s else READ_LEAD_S) - node_clock.read_time()
+            if delay_s > 0:
+                await asyncio.sleep(min(delay_s, MAX_SLEEP_S))
+                continue
             try:
                 samples += await self._feed.read(
                     read.first_cycle, read.last_cycle, TELEMETRY_TIMEOUT_S, read.offset_s
                 )
-            except (grpc.aio.AioRpcError, InputError) as error:
-                await _delay_retry(f"telemetry read of cycle {read.last_cycle}", error)
+            except _CALL_ERRORS as error:
+                _log_failure(f"telemetry read of cycle {read.last_cycle}", error)
+                await asyncio.sleep(RETRY_DELAY_S)
                 continue
-            self._read_schedule.record_read(read)
+            schedule.record_read(read, node_clock.read_time())
             self._last_read_cycle = read.last_cycle
             # After a pause the reply is outdated. Planning from it would waste a rollout.
             is_outdated = self._settings.get_cycle(node_clock.read_time()) > read.last_cycle
@@ -214,19 +220,6 @@ class ControllerRuntime:
                 has_reads = self._last_read_cycle >= cycle
                 self._log(ControllerIdle(node_clock.read_time(), cycle, has_reads, has_routers))
 
-    async def _wait_for_read(self) -> Read:
-        while True:
-            self._has_advanced.clear()
-            read = self._read_schedule.get_next_read(
-                self._core.get_next_read_time(), node_clock.read_time()
-            )
-            send_at_s = self._settings.get_time(read.last_cycle, read.offset_s)
-            if not read.offset_s:
-                send_at_s = max(send_at_s - READ_LEAD_S, self._read_schedule.get_request_deadline())
-            if send_at_s <= node_clock.read_time():
-                return read
-            await _wait_for_event(self._has_advanced, send_at_s)
-
     async def _watch_router(self, site: int) -> None:
         while True:
             try:
@@ -234,9 +227,9 @@ class ControllerRuntime:
                     _check_sender(site, status.site)
                     self._core.receive_status(status, node_clock.read_time())
                     self._has_input.set()
-                await asyncio.sleep(RETRY_DELAY_S)
-            except (grpc.aio.AioRpcError, InputError) as error:
-                await _delay_retry(f"status stream of router-{site}", error)
+            except _CALL_ERRORS as error:
+                _log_failure(f"status stream of router-{site}", error)
+            await asyncio.sleep(RETRY_DELAY_S)
 
     async def _send_request(self, request: RouterRequest) -> None:
         if isinstance(request, Plan):
@@ -248,7 +241,7 @@ class ControllerRuntime:
             self._has_input.set()
             if isinstance(request, Plan) and not reply.refusal:
                 self._announcer.record_acknowledged(request, request.election_id >> NONCE_BITS)
-        except (grpc.aio.AioRpcError, InputError) as error:
+        except _CALL_ERRORS as error:
             _log_failure(f"request to router-{request.headend}", error)
         finally:
             self._requests_in_flight.remove(request)
@@ -261,20 +254,17 @@ class ControllerRuntime:
 
 def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
     """Plan the forecast and discard the result, so that cycle 0 does not wait for numba."""
-    model, network = config.planning_model, config.network
+    pairs, network = config.planning_model.forecast, config.network
+    estimator = Estimator(config, settings.interval_s)
+    counters = np.zeros(len(pairs.source), np.uint64), np.zeros(len(pairs.source))
+    estimator.update(CounterReads(0, pairs.source, pairs.target, *counters, pairs.traffic_class))
     with suppress(PlanningError):
         Planner(config, settings.mode).compute_routings(
-            DemandEstimate(0, model.forecast, model.log_deviation),
+            estimator.compute_estimate(0),
             network.topology.compute_arc_capacity(),
             config.share,
             network.find_slice_sites(config.slice_index),
         )
-
-
-async def _wait_for_event(event: asyncio.Event, deadline_s: float) -> None:
-    with suppress(TimeoutError):
-        async with asyncio.timeout(min(deadline_s - node_clock.read_time(), MAX_SLEEP_S)):
-            await event.wait()
 
 
 def _check_sender(site: int, reported_site: int) -> None:
@@ -285,8 +275,3 @@ def _check_sender(site: int, reported_site: int) -> None:
 def _log_failure(operation: str, error: Exception) -> None:
     reason = error.details() if isinstance(error, grpc.aio.AioRpcError) else error
     logger.warning("%s failed: %s", operation, reason)
-
-
-async def _delay_retry(operation: str, error: Exception) -> None:
-    _log_failure(operation, error)
-    await asyncio.sleep(RETRY_DELAY_S)

@@ -288,15 +288,12 @@ class ControllerProcess(Process):
             feed = cluster.feeds[self.node.index]
             samples = feed.read(read.first_cycle, read.last_cycle, read.offset_s)
             self._wall_s -= time.perf_counter() - started_s  # the feed is the replayer's work
-            self._read_schedule.record_read(read)
+            self._read_schedule.record_read(read, now_s)
             self.core.receive_telemetry(samples, now_s)
 
     def _get_next_read(self) -> Read:
-        requested_at_s = self.core.get_next_read_time()  # the feed waits for it on its own clock
         # The nanosecond keeps a rounding error at a cycle's start from selecting the previous one.
-        return self._read_schedule.get_next_read(
-            requested_at_s, self.cluster.scheduler.now_s + 1e-9
-        )
+        return self._read_schedule.get_next_read(self.cluster.scheduler.now_s + 1e-9)
 
     def _get_read_deadline(self) -> float:
         """Return when a read inside the cycle is due. The cluster schedules each cycle's own."""
