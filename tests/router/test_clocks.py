@@ -88,7 +88,7 @@ def test_a_region_that_restarts_with_one_error_takes_the_confirmed_time(site_cou
     ring.assert_recovered()
 
 
-@pytest.mark.parametrize("error_s", [-1000.0, -1.5, 1.5, 1000.0])
+@pytest.mark.parametrize("error_s", [-1000.0, -2.5, 2.5, 1000.0])
 def test_the_first_region_to_start_after_a_blackout_does_not_decide_the_time(error_s):
     ring = Ring()
     ring.stop_routers(SITES)
@@ -97,6 +97,15 @@ def test_the_first_region_to_start_after_a_blackout_does_not_decide_the_time(err
     for site in SITES[4:]:
         ring.start_routers([site])
     ring.assert_recovered()
+
+
+def test_a_running_router_does_not_stop_for_a_tolerated_difference_of_unconfirmed_clocks():
+    ring = Ring([-0.9, 0.9, -0.9])
+    ring.stop_routers(SITES)
+    ring.start_routers([0, 1])
+    boot_nonce = ring.routers[1].status.boot_nonce
+    ring.start_routers([2])
+    assert ring.routers[1].status.boot_nonce == boot_nonce
 
 
 def test_routers_without_a_majority_follow_their_wall_clocks_once_these_are_set():

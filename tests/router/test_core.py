@@ -1,9 +1,12 @@
+import time
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
+from geltrun.clock import _BootClock
+from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest, encode_value
 from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE
@@ -15,6 +18,7 @@ from geltrun.model.shares import ShareMode
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import PendingWrite, Router, build_initial_record
 from geltrun.router.lease import RouterRecord
+from geltrun.router.sequencer import Sequencer
 from tests.intent_writes import build_write
 
 CONFIG = build_contended_network(2, False)[1].build_router_config(2)
@@ -356,3 +360,23 @@ def test_bundle_to_a_starting_neighbour_with_another_time_is_down():
     router.receive_response(1, response, 0.01, 100.0)
     router.advance(101.0)
     assert router.admits_traffic and router.synchronizer.down_links == {3}
+
+
+@pytest.mark.parametrize("is_suspend", [False, True], ids=["SIGSTOP", "suspend"])
+def test_router_admits_nothing_after_a_pause_or_a_suspend(monkeypatch, is_suspend):
+    """In a suspend, only the wall clock and ``CLOCK_BOOTTIME`` advance."""
+
+    def read_clock(clock_id=time.CLOCK_MONOTONIC):
+        return min(true_s, 1.0) if is_suspend and clock_id != time.CLOCK_BOOTTIME else true_s
+
+    true_s, router, admitted_gbps = 0.0, start_planned_router(), []
+    with monkeypatch.context() as patch:
+        patch.setattr(time, "clock_gettime", read_clock)
+        patch.setattr(time, "monotonic", read_clock)
+        clock = NodeClock(_BootClock().read_time, lambda: true_s)
+        sequencer = Sequencer(router, clock, has_share_agent=False)
+        for true_s in 1.0, 21.0:
+            assert sequencer.observe_clock(cpu_s=0.5) == true_s
+            admitted_gbps.append(router.policies.rate_limit_gbps.sum())
+    receive_response(router, 0, LinkStateUpdate(), 21.1)
+    assert admitted_gbps[1] == 0 < admitted_gbps[0] == router.policies.rate_limit_gbps.sum()

@@ -64,6 +64,13 @@ def test_routers_that_reboot_together_resume_their_plans_and_votes(cluster, down
     assert (cluster.routers[SITE].status.kind, is_admitting(cluster)) == ("plan", True)
 
 
+def test_repeated_reboots_do_not_count_as_link_flaps(cluster):
+    for _ in range(6):
+        cluster.crash_process(cluster.routers[SITE], delay_s=1.0)
+        run_for(cluster, 1.3)
+        assert is_admitting(cluster)
+
+
 @pytest.mark.parametrize("down_site", HUBS)
 def test_either_witness_exposes_a_restored_disk_image(cluster, down_site):
     cluster.stop_router(down_site)

@@ -256,7 +256,7 @@ class ClockVoting(PeerClocks):
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
         self._record_vote(peer, offset_s + update.clock_vote_s, self._latencies_s[peer])
-        self._add_voters(update.clock_voters, abs(offset_s) <= self._get_max_offset())
+        self._merge_voters(update.clock_voters, offset_s)
         if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
             if now_s < self._check_at_s:
                 return False
@@ -275,7 +275,7 @@ class ClockVoting(PeerClocks):
         latency_s, is_provisional = self._latencies_s.get(peer, 0.0), response.is_clock_provisional
         self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
         self._record_vote(peer, offset_s + vote_s, latency_s)
-        self._add_voters(response.clock_voters, abs(offset_s) <= self._get_max_offset())
+        self._merge_voters(response.clock_voters, offset_s)
         return True
 
     def select_time(self, live_peer_count: int, is_starting: bool) -> None:
@@ -284,23 +284,29 @@ class ClockVoting(PeerClocks):
             peer: sample.estimate_offset(sample.vote_offset_s)
             for peer, sample in self._samples.items()
         }
-        for site, vote_s in (votes_s | {self._site: self.vote_s}).items():
-            self._add_voters([site], abs(vote_s) <= self.tolerance_s)
+        direct_votes_s = votes_s | {self._site: self.vote_s}
+        self._merge_voters(s for s, each in direct_votes_s.items() if abs(each) <= self.tolerance_s)
         voter_count = max(live_peer_count, 1) + 1  # A router's own vote is never a majority.
         median_s = _find_majority_offset([*votes_s.values(), self._wall_offset_s], voter_count)
         samples = [*self._samples.values(), _Sample(is_provisional=self.is_provisional)]
         confirmed_s = [each.estimate_offset() for each in samples if not each.is_provisional]
         offset_s = min(confirmed_s, key=lambda each: abs(each - median_s), default=median_s)
-        self.correction_s = self._select_step(offset_s, bool(confirmed_s), is_starting)
         # During a start, a confirmed time may still be on its way.
         has_majority = 2 * len(self.voters) > self._site_count and not is_starting
-        if (confirmed_s or has_majority) and not self.correction_s:
+        is_final = bool(confirmed_s) or has_majority
+        # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
+        stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
+        if abs(offset_s) > self._get_step_threshold(offset_s, is_final, is_starting):
+            self.correction_s = offset_s
+        else:
+            self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
+        if is_final and not self.correction_s:
             self.state, self.voters = ClockState.CONFIRMED, frozenset()
 
     def record_correction(self) -> None:
         """The clock has stepped by ``correction_s``."""
         step_s, self.correction_s = self.correction_s, 0.0
-        if abs(step_s) > self._get_max_offset():
+        if abs(step_s) > self.tolerance_s:
             self.state, self.voters = ClockState.UNSET, frozenset()
         for peer, sample in self._samples.items():
             self._samples[peer] = sample._replace(min_offset_s=sample.min_offset_s - step_s)
@@ -310,23 +316,20 @@ class ClockVoting(PeerClocks):
         self._check_at_s = self._announce_at_s = -math.inf
         self.record_slew(step_s)
 
-    def _select_step(self, offset_s: float, is_confirmed: bool, is_starting: bool) -> float:
+    def _get_step_threshold(self, offset_s: float, is_final: bool, is_starting: bool) -> float:
         """A step interrupts the traffic of a running router, unless it is short and forward."""
-        if not self.is_provisional and self._wall_offset_s > offset_s / 2 and offset_s < 0:
-            return 0.0  # A stop puts clocks only behind, so the neighbours' are the wrong ones.
-        min_step_s = VOTE_RESOLUTION_S if is_starting else self._get_max_offset()
-        if abs(offset_s) > min_step_s:
-            return offset_s
-        # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
-        stop_s = min(offset_s, self._wall_offset_s)
-        return stop_s if is_confirmed and stop_s > MIN_STEP_S else 0.0
+        if is_starting:
+            return VOTE_RESOLUTION_S
+        if self.state is ClockState.UNSET and is_final:
+            return self.tolerance_s / 2
+        if not self.is_provisional and offset_s < min(0.0, 2 * self._wall_offset_s):
+            return math.inf  # The wall clock supports this clock, so the other one has stopped.
+        return self.tolerance_s
 
-    def _get_max_offset(self) -> float:
-        """Return the largest offset of a time that counts as this router's."""
-        return self.tolerance_s / 2 if self.state is ClockState.UNSET else self.tolerance_s
-
-    def _add_voters(self, sites: Iterable[int], has_same_time: bool) -> None:
-        if self.is_provisional and has_same_time:
+    def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:
+        """Count the voters of the time at ``offset_s``, if that is close to this router's."""
+        max_offset_s = self.tolerance_s / 2 if self.state is ClockState.UNSET else self.tolerance_s
+        if self.is_provisional and abs(offset_s) <= max_offset_s:
             self.voters = self.voters.union(sites)
 
 

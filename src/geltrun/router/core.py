@@ -25,7 +25,9 @@ from geltrun.model.messages import (
     Advertisement,
     Fence,
     Generation,
+    GrantReset,
     LinkStateUpdate,
+    LoanRevocation,
     Refusal,
     RouterReply,
     RouterRequest,
@@ -44,6 +46,8 @@ from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.agent import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_plan
+
+_SHARE_TYPES = GrantReset, LoanRevocation  # advertisements that no controller reads
 
 logger = logging.getLogger(__name__)
 
@@ -277,6 +281,7 @@ class Router:
         safe_at_s = plan.safe_at_s if plan else record.empty_until_s or 0.0
         if self._recovery.is_quarantined(self._now_s):
             plan, kind, safe_at_s = None, ForwardingKind.EMPTY, record.admits_at_s
+        advertisements = self._database.advertisements.values()
         return RouterStatus(
             site=self.config.site,
             deployment_id=self.config.deployment_id,
@@ -286,7 +291,7 @@ class Router:
             kind=kind,
             bridge_at_s=plan.bridge_at_s if plan else 0.0,
             safe_at_s=safe_at_s,
-            advertisements=tuple(self._database.advertisements.values()),
+            advertisements=tuple(a for a in advertisements if not isinstance(a, _SHARE_TYPES)),
             clock_s=self._now_s,
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,

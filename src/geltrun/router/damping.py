@@ -47,6 +47,10 @@ class FlapDamper:
         self.release_at_s = min(release_times_s.values(), default=math.inf)
         self.suppressed_links = frozenset(release_times_s)
 
+    def forget_failures(self, links: frozenset[int]) -> None:
+        for link in links & self._series.keys():
+            self._series[link] = self._series[link]._replace(failure_count=0)
+
     def _compute_release_time(self, series: _Series) -> float:
         if series.failure_count <= UNDAMPED_FAILURE_COUNT:
             return -math.inf

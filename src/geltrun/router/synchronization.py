@@ -144,6 +144,8 @@ class Synchronizer:
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
+        if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
+            self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
         if self.is_starting or self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
         if self.clocks.record_update(neighbour, update, now_s):

@@ -47,12 +47,15 @@ class ProcessGroup:
         faults: Sequence[Fault] = (),
     ) -> BaseProcess:
         """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
-        process = self._context.Process(
-            target=_run_child,
-            args=(options, self._load_role, self._group_id, barrier, faults),
-            name=str(options.node),
-        )
-        process.start()
+        arguments = options, self._load_role, self._group_id, barrier, faults
+        process: BaseProcess = self._context.Process(target=_run_child, args=arguments)
+        try:
+            process.start()
+        except FileNotFoundError:  # The fork server's socket is in /tmp, which may be cleaned.
+            process = multiprocessing.get_context("spawn").Process(
+                target=_run_child, args=arguments
+            )
+            process.start()
         return process
 
     def close(self) -> None:
