@@ -33,7 +33,7 @@ from geltrun.router.liveness import POLLS_PER_HELLO
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
-from geltrun.router.throttle import AdvertisementThrottle, collect_down_links, find_partial_failures
+from geltrun.router.throttle import AdvertisementThrottle, find_partial_failures
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.store import SqliteStore, StoreError
 
@@ -92,6 +92,7 @@ class RouterRuntime:
         self._is_log_synced.set()
         self._signalless_links: frozenset[int] = frozenset()
         self._status = self._core.get_status()
+        self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
         self._status_changed = asyncio.Event()
         self._throttle = AdvertisementThrottle(self._synchronizer.database)
         self._epoch_s = settings.epoch_s
@@ -307,10 +308,10 @@ class RouterRuntime:
         self._timer.limit_deadline(self._get_next_deadline())
 
     def _push_status(self, status: RouterStatus, now_s: float) -> None:
-        down_links = collect_down_links(status.advertisements)
-        failed_links = find_partial_failures(self.topology, down_links)
-        failed_links -= collect_down_links(self._status.advertisements)
-        self.data_plane.expedite_repair(failed_links, now_s)
-        self._status = status
+        down_links, previous = self._synchronizer.database.link_state.down_links, self._down_links
+        if not down_links <= previous:
+            failed_links = find_partial_failures(self.topology, down_links) - previous
+            self.data_plane.expedite_repair(failed_links, now_s)
+        self._status, self._down_links = status, down_links
         self._status_changed.set()
         self._status_changed = asyncio.Event()

@@ -66,8 +66,3 @@ def find_partial_failures(topology: Topology, down_links: Iterable[int]) -> set[
     bundle = topology.link_bundle[links]
     is_partial = np.bincount(bundle)[bundle] < np.bincount(topology.link_bundle)[bundle]
     return set(links[is_partial].tolist())
-
-
-def collect_down_links(advertisements: Iterable[Advertisement]) -> set[int]:
-    entries = (each for each in advertisements if isinstance(each, LinkAdvertisement))
-    return {link for entry in entries for link in entry.down_links}
