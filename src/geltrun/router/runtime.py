@@ -152,14 +152,14 @@ class RouterRuntime:
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
         self._throttle.add_advertisements(update.advertisements)
-        has_work = self._throttle.get_next_deadline() < math.inf or update.needs_confirmation
-        if not has_work and update.witnessed_sequence == confirmed_sequence:
+        # The timer task merges them, so that those which arrive together cost one repair.
+        self._timer.limit_deadline(self._throttle.get_next_deadline())
+        if not update.needs_confirmation and update.witnessed_sequence == confirmed_sequence:
             # Nothing waits for it, so the next poll publishes any consequence.
             self._synchronizer.record_update(neighbour, update, node_clock.read_time())
             return
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
-        self._merge_due_advertisements(now_s)
         self._publish_changes(now_s)
 
     def respond_to_synchronization(
@@ -212,7 +212,8 @@ class RouterRuntime:
             self._sequencer.is_overloaded = self._overload.is_overloaded
             poll_at_s = now_s + min(self._poll_neighbours(now_s), probe_delay_s)
             self._update_own_links(now_s)
-            self._merge_due_advertisements(now_s)
+            if batch := self._throttle.take_batch(now_s, self._overload.is_overloaded):
+                self._core.receive_advertisements(batch, now_s)
             self._publish_changes(now_s)
             if now_s >= self._sequencer.get_share_deadline():
                 await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
@@ -271,10 +272,6 @@ class RouterRuntime:
         now_s = self._read_clock()
         self._core.receive_response(neighbour, response, round_trip_s, now_s)
         self._publish_changes(now_s)
-
-    def _merge_due_advertisements(self, now_s: float) -> None:
-        if batch := self._throttle.take_batch(now_s, self._overload.is_overloaded):
-            self._core.receive_advertisements(batch, now_s)
 
     def _send_link_state(self) -> None:
         synchronizer = self._synchronizer
