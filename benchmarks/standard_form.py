@@ -43,9 +43,8 @@ def build_standard_form(problem: FlowProblem) -> StandardForm:
         [demand_rows, None, None],
         [-demand_rows[tiered], None, tier_rows[tiered]],
     ]
-    idle_price = problem.curvature * problem.background_gbps
     return StandardForm(
-        np.concatenate([linear, idle_price[arcs], (value[:, -1:] - value[:, :-1]).ravel()]),
+        np.concatenate([linear, np.zeros(len(arcs)), (value[:, -1:] - value[:, :-1]).ravel()]),
         np.concatenate([quadratic, problem.curvature[arcs], np.zeros(len(tier_demand))]),
         sparse.bmat(blocks, "csc"),
         np.concatenate([limit * (problem.curvature == 0), size, np.zeros(len(tiered))]),
@@ -62,7 +61,7 @@ def compute_objective(problem: FlowProblem, flow_gbps: FloatArray) -> float:
     size = np.where(problem.demand_gbps > 0, problem.demand_gbps, np.inf)[paths.path_demand]
     split_cost = problem.split_penalty * np.sum(flow_gbps * (flow_gbps / 2 - anchor) / size)
     load = paths.compute_arc_load(flow_gbps, len(problem.limit_gbps))
-    arc_cost = np.sum(problem.curvature * load * (load / 2 + problem.background_gbps))
+    arc_cost = np.sum(problem.curvature * load**2 / 2)
     return float(utility - problem.path_cost @ flow_gbps - split_cost - arc_cost)
 
 

@@ -79,7 +79,7 @@ def plan_with_background(
         problem = replace(problem, path_cost=path_cost, curvature=problem.curvature + curvature)
         return solve_flows(problem, *arguments)
 
-    with patch("geltrun.solver.column_generation.solve_flows", solve_with_penalty):
+    with patch("geltrun.te.allocation.solve_flows", solve_with_penalty):
         return compute_routings(planner, estimate, capacity_gbps, share, sites)
 
 

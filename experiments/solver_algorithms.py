@@ -32,7 +32,7 @@ Demands = namedtuple(
     "Demands", "path_start path_end tier_gbps tier_value inverse_size split_penalty"
 )
 Paths = namedtuple("Paths", "hop_start hop_end hop_arc cost max_flow flow")
-Arcs = namedtuple("Arcs", "limit idle_price curvature load")
+Arcs = namedtuple("Arcs", "limit curvature load")
 Arrays = namedtuple("Arrays", "demands paths arcs")
 
 
@@ -47,7 +47,7 @@ def build_arrays(problem: FlowProblem) -> Arrays:
     return Arrays(
         Demands(offset[:-1], offset[1:], *tiers, 1 / size, problem.split_penalty),
         Paths(paths.path_offset[:-1], paths.path_offset[1:], paths.arc, cost, max_flow, 0 * cost),
-        Arcs(limit, problem.curvature * problem.background_gbps, problem.curvature, 0.0 * limit),
+        Arcs(limit, problem.curvature, 0.0 * limit),
     )
 
 
@@ -118,7 +118,7 @@ def iterate_pdhg(problem: FlowProblem, iterate: Arrays) -> Iterator[np.ndarray]:
         step_demands(iterate.demands, paths, price, flow, weight * path_step, arcs.load)
         arc_step = 1 / (weight * arc_size)
         trial = price + arc_step * (2 * arcs.load - load)
-        supply = np.minimum((trial - arcs.idle_price) / (arc_step + arcs.curvature), arcs.limit)
+        supply = np.minimum(trial / (arc_step + arcs.curvature), arcs.limit)
         stepped = [paths.flow, arcs.load, trial - arc_step * supply]
         age += 1
         if iteration % PDHG_EPOCH_ITERATIONS == 0:
@@ -146,11 +146,11 @@ def iterate_newton(problem: FlowProblem, iterate: Arrays) -> Iterator[np.ndarray
 
     def evaluate_dual(price):
         profit = step_demands(iterate.demands, paths, price, centre, step, arcs.load)
-        supply = np.minimum((price - arcs.idle_price) / curvature, arcs.limit)
-        profit += np.sum(supply * (price - arcs.idle_price - curvature / 2 * supply))
+        supply = np.minimum(price / curvature, arcs.limit)
+        profit += np.sum(supply * (price - curvature / 2 * supply))
         return profit, arcs.load - supply, np.maximum(supply, arcs.load) < arcs.limit
 
-    price, damping = arcs.idle_price.copy(), np.full(len(arc_size), 3.0)
+    price, damping = np.zeros(len(arc_size)), np.full(len(arc_size), 3.0)
     while True:
         centre = paths.flow.copy()
         value, excess, is_slack = evaluate_dual(price)
@@ -158,7 +158,7 @@ def iterate_newton(problem: FlowProblem, iterate: Arrays) -> Iterator[np.ndarray
             diagonal = is_slack / curvature + damping * arc_size
             direction = solve_newton_system(problem, iterate, step, diagonal, excess)
             for length in 0.3 ** np.arange(8):
-                trial_price = np.maximum(price + length * direction, arcs.idle_price)
+                trial_price = np.maximum(price + length * direction, 0.0)
                 trial = evaluate_dual(trial_price)
                 if trial[0] < value:
                     break
@@ -199,9 +199,7 @@ def solve_with(method, problem: FlowProblem, tolerance: float) -> float:
     deadline_s, iterate = time.thread_time() + TIMEOUT_S, build_arrays(problem)
     arcs, certifier = iterate.arcs, Iterate(problem, None)
     for price in method(problem, iterate):
-        certifier.limit_price[:] = np.maximum(
-            price - arcs.idle_price - arcs.curvature * arcs.limit, 0
-        )
+        certifier.limit_price[:] = np.maximum(price - arcs.curvature * arcs.limit, 0)
         certifier.set_flows(iterate.paths.flow)
         bounds = certifier.compute_bounds()
         gap = compute_relative_gap(bounds.lower, bounds.upper)

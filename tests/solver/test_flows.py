@@ -17,7 +17,7 @@ def build_problem(path_lists, demand_gbps, limit_gbps, **changes):
     paths, zeros = PathSet.from_lists(path_lists), np.zeros(len(limit_gbps))
     tier_gbps, limit_gbps = np.array(demand_gbps, float)[:, None], np.array(limit_gbps, float)
     cost = np.zeros(paths.path_count)
-    problem = FlowProblem(paths, cost, tier_gbps, np.ones(1), limit_gbps, zeros, zeros)
+    problem = FlowProblem(paths, cost, tier_gbps, np.ones(1), limit_gbps, zeros)
     return replace(problem, **{name: np.array(value, float) for name, value in changes.items()})
 
 
@@ -42,7 +42,6 @@ def generate_problem(seed, split_penalty=0.0, link_penalty=0.0, max_hops=4, log_
         -np.sort(-rng.uniform(0, 3, 3)),
         limit_gbps,
         link_penalty * rng.integers(2, size=arc_count) / (limit_gbps + 1),
-        rng.random(arc_count),
         split_penalty,
         rng.random(paths.path_count),
     )
@@ -85,8 +84,8 @@ HAND_SOLVED = {
         [2, 10],
     ),
     "the link penalty equalizes marginal costs": (
-        build_problem([[[0], [1]]], [9], [99, 99], curvature=[0.01, 0.02], background_gbps=[3, 0]),
-        [5, 4],
+        build_problem([[[0], [1]]], [9], [99, 99], curvature=[0.01, 0.02]),
+        [6, 3],
     ),
     "the split penalty centres on the anchor": (
         build_problem([[[0], [1]]], [10], [99, 99], split_penalty=0.1, anchor_gbps=[6, 0]),

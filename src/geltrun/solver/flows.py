@@ -2,7 +2,7 @@
 
 An arc with load ``y`` has the price
 
-    curvature * (y + background_gbps) + max(0, limit_price + penalty * (y - limit_gbps))
+    curvature * y + max(0, limit_price + penalty * (y - limit_gbps))
 
 where ``penalty`` is relative to ``limit_gbps``, so that arcs of any size behave alike. A sweep
 gives each demand in turn one proximal step at the current prices, and reprices its arcs at once.
@@ -16,6 +16,7 @@ Scaling the flows to fit the limits gives a lower bound, and weak duality an upp
 ``docs/design/solver.md`` has the derivations, and ``journal/solver-*.md`` the constants' effects.
 """
 
+import logging
 from collections.abc import Callable
 from dataclasses import replace
 from typing import NamedTuple
@@ -35,6 +36,8 @@ from geltrun.solver.problem import (
     compute_relative_gap,
 )
 from geltrun.solver.vectors import allocate_vectors
+
+logger = logging.getLogger(__name__)
 
 DEFAULT_SETTINGS = SolverSettings()
 FULL_SWEEP_INTERVAL = 6
@@ -133,13 +136,33 @@ def solve_flows(
     )
 
 
+def finish_solve(solution: FlowSolution, settings: SolverSettings) -> FlowSolution:
+    """Continue a solve that reached its iteration limit, and then retry it without a warm start.
+
+    Every solution is feasible, so the best one is returned even if none reaches the tolerance.
+    """
+    iteration_count = solution.iteration_count
+    for warm_start in solution, None:
+        if solution.status is SolverStatus.SOLVED:
+            break
+        retry = solve_flows(solution.problem, warm_start, settings)
+        iteration_count += retry.iteration_count
+        if retry.status is SolverStatus.SOLVED or not solution.objective >= retry.objective:
+            solution = retry
+    if solution.status is not SolverStatus.SOLVED:
+        logger.warning(
+            "the solver's gap is %.2g after %d iterations; expected at most %.2g",
+            solution.gap, iteration_count, settings.gap_tolerance,
+        )  # fmt: skip
+    return replace(solution, iteration_count=iteration_count)
+
+
 class Iterate:
     """The flows and multipliers, which each sweep updates."""
 
     def __init__(self, problem: FlowProblem, warm_start: FlowSolution | None) -> None:
         self._set_problem(problem)
         self._limit, self._curvature = problem.limit_gbps.astype(float), problem.curvature
-        self._idle_price = problem.curvature * problem.background_gbps
         self._closed_price = PROHIBITIVE_COST * (self._limit == 0)
         arc_count = len(self._limit)
         state, derivative, self._arc_table = (
@@ -148,7 +171,7 @@ class Iterate:
         derivative[:arc_count, sweeps.CURVATURE_TERM] = problem.curvature
         derivative[:arc_count, sweeps.LOAD] = 1.0
         self._arc_table[:arc_count, sweeps.LIMIT] = self._limit
-        self._arc_table[:arc_count, sweeps.IDLE_PRICE] = self._idle_price + self._closed_price
+        self._arc_table[:arc_count, sweeps.CLOSED_PRICE] = self._closed_price
         self._arc_table[arc_count:, [sweeps.LIMIT, sweeps.SCALE]] = np.inf, 1.0
         self.limit_price = INITIAL_LIMIT_PRICE * (self._limit > 0)
         self._arcs = sweeps.ArcArrays(
@@ -164,7 +187,7 @@ class Iterate:
 
     @property
     def price(self) -> FloatArray:
-        return self._idle_price + self._curvature * np.maximum(self._load, 0.0) + self.limit_price
+        return self._curvature * np.maximum(self._load, 0.0) + self.limit_price
 
     def set_flows(self, flow_gbps: FloatArray) -> None:
         self._blocks.flow.ravel()[self._path_slot] = flow_gbps
@@ -208,7 +231,7 @@ class Iterate:
         limit, curvature, limit_price = self._limit, self._curvature, self.limit_price
 
         def compute_arc_cost(arc_load: FloatArray) -> float:
-            return float(np.sum(arc_load * (self._idle_price + curvature / 2 * arc_load)))
+            return float(np.sum(curvature / 2 * arc_load * arc_load))
 
         load = np.maximum(self._load, 0.0)  # incremental updates leave rounding errors
         price, table = self.price, self._arc_table[: len(limit)]

@@ -5,7 +5,7 @@ With flow ``x[path] >= 0`` and arc load ``y = A x``, maximize
       sum over demands of  utility(total flow of the demand)
     - sum over paths   of  path_cost * x
     - sum over paths   of  split_penalty / (2 * demand_gbps) * ((x - anchor_gbps)^2 - anchor_gbps^2)
-    - sum over arcs    of  curvature / 2 * ((y + background_gbps)^2 - background_gbps^2)
+    - sum over arcs    of  curvature / 2 * y^2
 
 subject to ``y <= limit_gbps``. The utility is concave and piecewise linear: tier ``t`` is
 ``tier_gbps[demand, t]`` wide and has slope ``tier_value[t]``. No flow exceeds the last tier.
@@ -30,9 +30,8 @@ class FlowProblem:
     path_cost: FloatArray  # [path]
     tier_gbps: FloatArray  # [demand, tier], widths
     tier_value: FloatArray  # [tier], non-increasing
-    limit_gbps: FloatArray  # [arc]; bounds y alone, without the background
+    limit_gbps: FloatArray  # [arc]
     curvature: FloatArray  # [arc], per Gbps
-    background_gbps: FloatArray  # [arc]
     split_penalty: FloatArray | float = 0.0  # [demand], or one value for all
     anchor_gbps: FloatArray | float = 0.0  # [path], or one value for all
 
@@ -51,7 +50,6 @@ class FlowProblem:
             "tier_value": self.tier_gbps.shape[-1:],
             "limit_gbps": (arc_count,),
             "curvature": (arc_count,),
-            "background_gbps": (arc_count,),
         }
         if np.ndim(self.anchor_gbps):
             shapes["anchor_gbps"] = (paths.path_count,)

@@ -45,7 +45,7 @@ ONE = cast(int, np.uint64(1))  # has the type of a block count
 # The lanes of an arc's state. Its price is the sum of the two terms, each clipped at 0.
 CURVATURE_TERM, LIMIT_TERM, MODEL_SLOPE, LOAD = range(LANE_COUNT)
 # The lanes of ``arc_table``. The last two are inputs of the bounds.
-LIMIT, IDLE_PRICE, PRICE, SCALE = range(LANE_COUNT)
+LIMIT, CLOSED_PRICE, PRICE, SCALE = range(LANE_COUNT)
 
 
 class ArcArrays(NamedTuple):
@@ -210,7 +210,7 @@ def _prepare_arcs(arcs: ArcArrays, overload_price: float) -> None:
         penalty = derivative[arc, LIMIT_TERM] = overload_price * weight / max(limit, MIN_DIVISOR)
         is_active = max(multiplier, load - limit) > 0
         activity[arc] = 1.0 if is_active else max(ACTIVITY_DECAY * activity[arc], MIN_ACTIVITY)
-        state[arc, CURVATURE_TERM] = arc_table[arc, IDLE_PRICE] + curvature * load
+        state[arc, CURVATURE_TERM] = arc_table[arc, CLOSED_PRICE] + curvature * load
         state[arc, LIMIT_TERM] = multiplier + penalty * (load - limit)
         state[arc, MODEL_SLOPE] = curvature + activity[arc] * penalty
 

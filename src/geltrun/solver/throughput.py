@@ -99,9 +99,9 @@ def build_throughput_problem(
 
 
 def _build_problem(paths: PathSet, capacity_gbps: FloatArray, tiers: Tiers) -> FlowProblem:
-    zeros = np.zeros(len(capacity_gbps))
-    path_cost = np.zeros(paths.path_count)
-    return FlowProblem(paths, path_cost, *tiers, capacity_gbps, zeros, zeros)
+    return FlowProblem(
+        paths, np.zeros(paths.path_count), *tiers, capacity_gbps, 0.0 * capacity_gbps
+    )
 
 
 def maximize_throughput(

@@ -10,7 +10,7 @@ from functools import cached_property
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, sum_by_index, take_matches
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import (
     EPSILON_GBPS,
     compute_floor,
@@ -22,9 +22,8 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.solver.column_generation import finish_solve
-from geltrun.solver.compiled_paths import compute_demand_minimum, match_paths, merge_paths
-from geltrun.solver.flows import NewPaths, solve_flows
+from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.anchor import Anchor
 from geltrun.te.latency import compute_relative_latency
@@ -178,18 +177,9 @@ class _Stage(ABC):
 
     def solve(self) -> tuple[FlowSolution, FloatArray]:
         """Return the solution, and its flows after every pair has received its floor."""
-        paths, previous, settings = self.finder.shortest_paths, self.previous, self.settings
-        if previous is not None:
-            anchored = [self.finder.select_usable_paths(self.anchor.paths)] if self.anchor else []
-            paths = merge_paths(paths, self._select_retained_paths(previous), *anchored).paths
-        paths = self._add_wide_paths(paths)
-        round_count = settings.cold_path_rounds if previous is None else settings.path_rounds
-        solver = self._get_solver_settings()
-        problem = self._build_problem(paths)
-        if previous is not None:
-            flow_gbps = self._compute_anchor_flows(problem, previous)
-            problem = replace(problem, anchor_gbps=flow_gbps)
-        solution = solve_flows(problem, previous, solver, self._find_new_paths, round_count)
+        settings, solver = self.settings, self._get_solver_settings()
+        round_count = settings.cold_path_rounds if self.previous is None else settings.path_rounds
+        solution = solve_flows(*self._prepare_solve(), solver, self._find_new_paths, round_count)
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
         paths = solution.problem.paths
@@ -212,7 +202,7 @@ class _Stage(ABC):
     def _search_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
         return self.finder.find_cheapest_paths(price + self._arc_cost, max_cost)
 
-    def _select_retained_paths(self, previous: FlowSolution) -> PathSet:
+    def _select_retained_paths(self, previous: FlowSolution) -> tuple[PathSet, IntArray]:
         paths = previous.problem.paths
         cost = previous.problem.path_cost + paths.sum_along_paths(previous.price)
         size_gbps = previous.problem.demand_gbps
@@ -221,32 +211,46 @@ class _Stage(ABC):
         is_retained = (previous.flow_gbps > 0) | (cost < max_cost.take(paths.path_demand))
         return self.finder.select_usable_paths(paths, is_retained)
 
-    def _add_wide_paths(self, paths: PathSet) -> PathSet:
+    def _find_wide_paths(self, paths: PathSet) -> list[PathSet]:
         """A pair is protected only up to its width, and prices alone give it no wider path."""
         is_narrow = compute_width(paths, self.budget_gbps) < _MIN_WIDTH * self.rate_gbps
         if not is_narrow.any():
-            return paths
+            return []
         arc_weight = 1 / (self.budget_gbps + EPSILON_GBPS)
-        wide = self.finder.find_cheapest_paths(arc_weight, np.where(is_narrow, np.inf, 0.0))
-        return merge_paths(paths, wide).paths
+        return [self.finder.find_cheapest_paths(arc_weight, np.where(is_narrow, np.inf, 0.0))]
+
+    def _prepare_solve(self) -> tuple[FlowProblem, FlowSolution | None]:
+        """Return the problem on the first paths, and the previous solution on the same paths."""
+        shortest, previous, anchor = self.finder.shortest_paths, self.previous, self.anchor
+        if previous is None:
+            return self._build_problem(
+                merge_paths(shortest, *self._find_wide_paths(shortest)).paths
+            ), None
+        retained, retained_index = self._select_retained_paths(previous)
+        path_sets = [shortest, retained, *self._find_wide_paths(retained)]
+        if anchor:
+            anchored, anchored_index = self.finder.select_usable_paths(anchor.paths)
+            path_sets.append(anchored)
+        paths, indexes = merge_paths(*path_sets)
+        problem = self._build_problem(paths)
+        split = sum_by_index(indexes[1], previous.split.take(retained_index), paths.path_count)
+        flow_gbps: FloatArray = split * problem.demand_gbps.take(paths.path_demand)
+        anchor_gbps = flow_gbps
+        if anchor:
+            anchor_gbps = sum_by_index(indexes[-1], anchor.flow_gbps[anchored_index], len(split))
+            anchor_gbps = self._add_headroom(problem, anchor_gbps)
+        problem = replace(problem, anchor_gbps=anchor_gbps)
+        return problem, replace(previous, problem=problem, flow_gbps=flow_gbps)
 
     def _build_problem(self, paths: PathSet) -> FlowProblem:
+        cost, utility = self._compute_path_cost(paths), self._build_utility(paths)
         return FlowProblem(
-            paths,
-            self._compute_path_cost(paths),
-            *self._build_utility(paths),
-            self.budget_gbps,
-            self.curvature,
-            np.zeros(len(self.budget_gbps)),
-            self.split_penalty,
+            paths, cost, *utility, self.budget_gbps, self.curvature, self.split_penalty
         )
 
-    def _compute_anchor_flows(self, problem: FlowProblem, previous: FlowSolution) -> FloatArray:
+    def _add_headroom(self, problem: FlowProblem, anchor_gbps: FloatArray) -> FloatArray:
         paths = problem.paths
-        if self.anchor is None:
-            split = take_matches(previous.split, match_paths(paths, previous.problem.paths), 0.0)
-            return split * problem.demand_gbps.take(paths.path_demand)
-        flow_gbps = limit_flows(paths, self.anchor.sum_flows(paths), self.rate_gbps)
+        flow_gbps = limit_flows(paths, anchor_gbps, self.rate_gbps)
         growth = np.maximum(problem.demand_gbps / (self.rate_gbps + EPSILON_GBPS) - 1, 0.0)
         spare_gbps = compute_spare(paths, flow_gbps, self.budget_gbps)
         headroom_gbps = shrink_flows(paths, flow_gbps * growth.take(paths.path_demand), spare_gbps)

@@ -1,16 +1,11 @@
-"""Turn a slice's path flows into one routing per headend.
-
-Each (headend, arc) that a path uses is an *entry*. Paths over entries in place of arcs share
-nothing between headends, so one array operation serves all headends.
-"""
+"""Turn a slice's path flows into one routing per headend. ``entries.py`` defines an entry."""
 
 from collections.abc import Sequence
-from dataclasses import replace
 from itertools import pairwise
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, compact_indexes, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
@@ -20,6 +15,7 @@ from geltrun.model.packing import (
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, Routing
 from geltrun.te.allowance_refinement import refine_division
+from geltrun.te.entries import list_entries
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.planner_settings import PlannerSettings
 from geltrun.te.policies import build_policy_tables
@@ -42,13 +38,8 @@ def build_routings(
 ) -> dict[int, Routing]:
     """Divide all of ``share`` among the headends that have a path on each arc."""
     sites, paths, arc_count = sorted(sites), selection.paths, len(capacity_gbps)
-    first_demand = np.searchsorted(traffic.demands.source, np.array(sites, np.int32))
-    hop_count = np.diff(paths.path_offset[paths.demand_offset[first_demand]], append=len(paths.arc))
-    first_key = np.arange(len(sites) + 1) * arc_count
-    entry_key, hop_entry = compact_indexes(first_key[:-1].repeat(hop_count) + paths.arc)
-    entry_offset = np.searchsorted(entry_key, first_key)
-    entry_arc = entry_key - first_key[:-1].repeat(np.diff(entry_offset))
-    entry_paths = replace(paths, arc=hop_entry.astype(np.int32))
+    headend_offset = np.searchsorted(traffic.demands.source, [*sites, np.inf])
+    entry_paths, entry_offset, entry_arc = list_entries(paths, headend_offset, arc_count)
 
     class_flow_gbps = selection.class_flow_gbps.copy()
     entry_gbps = _divide_budget(traffic, entry_paths, entry_arc, selection, settings)
@@ -121,7 +112,9 @@ def _divide_budget(
         settings.backup_fraction * spare_gbps, settings.min_backup_fraction * budget_gbps
     )
     backup_claim = entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
-    entry_gbps += divide_by_claim(backup_gbps, backup_claim**settings.backup_exponent)
+    # numpy's power is slow for a base of 0.
+    backup_claim *= (backup_claim + EPSILON_GBPS) ** (settings.backup_exponent - 1)
+    entry_gbps += divide_by_claim(backup_gbps, backup_claim)
     spare_gbps *= 1 - settings.backup_fraction
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)

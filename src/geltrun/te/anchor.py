@@ -41,9 +41,13 @@ def predict_anchor(
 ) -> Anchor:
     """``routings`` has exactly the sources of ``traffic``, in ascending order."""
     installed = InstalledRoutings(routings, len(capacity_gbps))
-    pair_gbps = traffic.class_gbps if traffic.has_classes else traffic.class_gbps[0]
-    rows = zip(routings, np.split(pair_gbps, len(routings), axis=-1), strict=True)
-    rate_gbps = installed.select_rates({site: np.insert(row, site, 0, -1) for site, row in rows})
+    class_count, row_count = len(traffic.class_gbps), len(routings)
+    site_count = len(traffic.demands.source) // row_count + 1
+    matrix_gbps = np.zeros((row_count, class_count, site_count))
+    row = np.arange(row_count).repeat(site_count - 1)
+    matrix_gbps[row, :, traffic.demands.target] = traffic.class_gbps.T
+    rows = matrix_gbps if traffic.has_classes else matrix_gbps[:, 0]
+    rate_gbps = installed.select_rates(dict(zip(routings, rows, strict=True)))
     paths, flow_gbps = installed.paths, installed.predict_flows(rate_gbps, capacity_gbps)
     served_gbps = paths.sum_by_demand(flow_gbps)
     flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)

@@ -8,17 +8,24 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, build_offsets, compact_indexes
+from geltrun.model.arrays import (
+    FloatArray,
+    IntArray,
+    build_offsets,
+    compute_row_lengths,
+    expand_offsets,
+)
 from geltrun.model.classes import TrafficClass
 from geltrun.model.packing import fill_flows, shrink_flows
 from geltrun.model.plan import Routing
 from geltrun.solver.compiled_paths import CompiledPathSet
+from geltrun.te.entries import list_entries
 
 _FILL_ROUNDS = 2
 
 
 class InstalledRoutings:
-    """All headends' policies as one set of paths. Each (headend, arc) is a separate *entry*.
+    """All headends' policies as one set of paths.
 
     ``rate_gbps`` is ``[policy]``, and ``capacity_gbps`` is ``[arc]`` or ``[headend, arc]``.
     """
@@ -26,20 +33,20 @@ class InstalledRoutings:
     def __init__(self, routings: Mapping[int, Routing], arc_count: int) -> None:
         self._tables = {site: routing.policies for site, routing in routings.items()}
         tables = self._tables.values()
-        offsets = (
-            build_offsets(np.concatenate([np.diff(table.paths.demand_offset) for table in tables])),
-            build_offsets(np.concatenate([np.diff(table.paths.path_offset) for table in tables])),
+        self.paths = paths = CompiledPathSet(
+            _concatenate_offsets([table.paths.demand_offset for table in tables]),
+            _concatenate_offsets([table.paths.path_offset for table in tables]),
+            np.concatenate([table.paths.arc for table in tables]),
         )
-        self.paths = CompiledPathSet(*offsets, np.concatenate([each.paths.arc for each in tables]))
-        self._entry_key, hop_entry = compact_indexes(
-            np.concatenate([table.paths.arc + row * arc_count for row, table in enumerate(tables)])
-        )
-        self._entry_paths = CompiledPathSet(*offsets, hop_entry.astype(np.int32))
+        policy_count = np.array([len(table.endpoint) for table in tables])
+        self._entry_paths, offset, arc = list_entries(paths, build_offsets(policy_count), arc_count)
+        self._entry_key = expand_offsets(offset) * arc_count + arc
         self.fraction = np.array([each.allowance.to_dense(arc_count) for each in routings.values()])
-        self._split = np.concatenate([table.compute_splits() for table in tables])
+        weight = np.concatenate([table.weight for table in tables], dtype=float)
+        self._split = weight / np.maximum(paths.sum_by_demand(weight), 1).take(paths.path_demand)
         policy_class = np.concatenate([table.policy_class for table in tables])
         self.is_interactive = policy_class == TrafficClass.INTERACTIVE
-        self.policy_site = np.repeat(list(routings), [len(table.endpoint) for table in tables])
+        self.policy_site = np.repeat(list(routings), policy_count)
 
     def select_rates(self, matrix_gbps: FloatArray | Mapping[int, FloatArray]) -> FloatArray:
         """Return each policy's part of ``matrix_gbps[headend]``."""
@@ -67,3 +74,7 @@ class InstalledRoutings:
     def _compute_budget(self, capacity_gbps: FloatArray) -> FloatArray:
         budget_gbps: FloatArray = (self.fraction * capacity_gbps).take(self._entry_key)
         return budget_gbps
+
+
+def _concatenate_offsets(offsets: list[IntArray]) -> IntArray:
+    return build_offsets(np.concatenate([compute_row_lengths(offset) for offset in offsets]))

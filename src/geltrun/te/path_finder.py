@@ -47,10 +47,12 @@ class PathFinder:
     def collect_paths(self, candidates: PathSet) -> PathSet:
         """Return each demand's path of least latency cost, and then its other usable candidates."""
         cheapest = self.find_cheapest_paths(compute_relative_latency(self.network.topology))
-        return merge_paths(cheapest, self.select_usable_paths(candidates)).paths
+        return merge_paths(cheapest, self.select_usable_paths(candidates)[0]).paths
 
-    def select_usable_paths(self, paths: PathSet, is_selected: BoolArray | bool = True) -> PathSet:
-        """``paths`` may cover any pairs, in ascending order of (source, target)."""
+    def select_usable_paths(
+        self, paths: PathSet, is_selected: BoolArray | bool = True
+    ) -> tuple[PathSet, IntArray]:
+        """Also return their indexes. ``paths`` may cover any pairs, sorted by (source, target)."""
         topology, paths = self.network.topology, compile_paths(paths)
         first_arc = paths.arc.take(paths.path_offset[:-1])
         last_arc = paths.arc.take(paths.path_offset[1:] - 1)
@@ -65,7 +67,7 @@ class PathFinder:
             is_usable &= blocked_count == is_drained.take(first_arc)
         index = np.flatnonzero(is_usable)
         path_count = np.bincount(demand[index], minlength=len(self.demands.source))
-        return paths.gather_paths(build_offsets(path_count), index)
+        return paths.gather_paths(build_offsets(path_count), index), index
 
     def find_cheapest_paths(
         self, arc_weight: FloatArray, max_weight: FloatArray | float = np.inf

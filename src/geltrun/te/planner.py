@@ -11,8 +11,7 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
-from geltrun.solver.column_generation import finish_solve
-from geltrun.solver.flows import solve_flows
+from geltrun.solver.flows import finish_solve, solve_flows
 from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution
 from geltrun.te.latency import compute_relative_latency
@@ -118,7 +117,6 @@ class Planner:
             np.ones(1),
             capacity_gbps,
             compute_curvature(capacity_gbps, self._model.is_regularized, settings.link_penalty),
-            np.zeros(len(capacity_gbps)),
             settings.split_penalty,
             demands.rate_gbps[paths.path_demand] * is_shortest,
         )

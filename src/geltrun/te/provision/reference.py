@@ -39,7 +39,6 @@ def solve_reference_routing(
             tier_value=np.array([1 + LINK_PENALTY * max_hops / 2]),
             limit_gbps=capacity_gbps,
             curvature=LINK_PENALTY / np.where(capacity_gbps > 0, capacity_gbps, np.inf),
-            background_gbps=np.zeros(topology.arc_count),
             split_penalty=SPLIT_PENALTY,
         )
 

@@ -127,15 +127,14 @@ class SlicePricer:
         """Return the utility that the slice would gain per Gbps of each arc."""
         if self._solution is not None:
             self._update_paths(self._solution, budget_gbps)
-        paths, zeros = self._paths, np.zeros(len(budget_gbps))
+        paths = self._paths
         problem = FlowProblem(
             paths,
             paths.sum_along_paths(self._arc_cost),
             # Not capped by a path's budget, which would lower the value of a small share.
             *build_utility(rate_gbps, self._log_deviation, PROTECTED_FRACTION * rate_gbps),
             limit_gbps=budget_gbps,
-            curvature=zeros,
-            background_gbps=zeros,
+            curvature=np.zeros(len(budget_gbps)),
         )
         self._solution = solve_flows(problem, self._solution, SOLVER_SETTINGS)
         fraction = self._solution.flow_gbps / (rate_gbps + EPSILON_GBPS)[paths.path_demand]

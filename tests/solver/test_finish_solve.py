@@ -2,8 +2,7 @@ import numpy as np
 import pytest
 
 from geltrun.model.paths import PathSet
-from geltrun.solver.column_generation import finish_solve
-from geltrun.solver.flows import solve_flows
+from geltrun.solver.flows import finish_solve, solve_flows
 from geltrun.solver.problem import SolverSettings, SolverStatus
 from geltrun.solver.throughput import build_throughput_problem
 
