@@ -2,8 +2,9 @@
 
 import argparse
 import json
+from collections import Counter
 from collections.abc import Sequence
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 import numpy as np
@@ -44,6 +45,7 @@ class LoadComparison:
     max_utilization: float = 0.0  # over every reading
     max_policer_drop_gbps: float = 0.0
     reading_count: int = 0
+    change_counts: Counter[str] = field(default_factory=Counter)  # by kind
 
 
 def compare_loads(directory: RunDirectory, scenario: Scenario) -> LoadComparison:
@@ -61,6 +63,7 @@ def compare_loads(directory: RunDirectory, scenario: Scenario) -> LoadComparison
         drop_gbps = max(each.policer_drop_gbps.sum() for each in history.readings)
         result.max_policer_drop_gbps = max(result.max_policer_drop_gbps, drop_gbps)
         result.reading_count += len(history.readings)
+        result.change_counts.update(each.kind for each in history.changes)
         reading_index = np.searchsorted([each.time_s for each in history.readings], sample_s) - 1
         result.measured_gbps[:, topology.find_outgoing_arcs(site)] = load_gbps[reading_index]
 
@@ -87,7 +90,10 @@ def main(argv: Sequence[str] | None = None) -> None:
     error = error.reshape(manifest.cycle_count, SAMPLES_PER_CYCLE)
     usage = json.loads(directory.resource_usage_path.read_text())[Role.ROUTER]
     log_bytes = sum(path.stat().st_size for path in directory.log_directory.glob("router-*"))
+    router_cycle_count = scenario.topology.site_count * manifest.cycle_count
     rows = {
+        "plans per router and cycle": result.change_counts["plan"] / router_cycle_count,
+        "refits per router and cycle": result.change_counts["repair"] / router_cycle_count,
         "readings": result.reading_count,
         "highest utilization in any reading": result.max_utilization,
         "highest policer drop of a router (Gbps)": result.max_policer_drop_gbps,
