@@ -46,7 +46,7 @@ class Recovery(NamedTuple):
     """Each delay counts from ``start_s``, and at most until the router's next fault."""
 
     site: int
-    start_s: float  # when its process was started
+    start_s: float  # when its process and one of a neighbour had been started
     admission_s: float
     plan_s: float
     shares_s: float
@@ -55,12 +55,20 @@ class Recovery(NamedTuple):
 def list_recoveries(audit):
     for site, calls in audit.replies.items():
         faults = [each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, site)]
-        for start_s in (fault.end_s for fault in faults if fault.name in RESTARTS):
-            end_s = min((f.start_s for f in faults if f.start_s >= start_s), default=math.inf)
+        neighbours = audit.topology.arc_head[audit.topology.arc_tail == site]
+        for started_at_s in (fault.end_s for fault in faults if fault.name in RESTARTS):
+            start_s = min(find_return_time(audit, each, started_at_s) for each in neighbours)
+            end_s = min((f.start_s for f in faults if f.start_s >= started_at_s), default=math.inf)
             if period := [call for call in calls if start_s < call.sent_s < end_s]:
                 conditions = admits_traffic, has_plan, partial(has_shares, audit, site)
                 delays_s = (find_first_time(period, each) - start_s for each in conditions)
                 yield Recovery(site, start_s, *delays_s)
+
+
+def find_return_time(audit, site, time_s):
+    """Return the end of the router's fault at ``time_s``, or ``time_s`` if it has none."""
+    faults = (each for each in audit.record.faults if each.target == NodeId(Role.ROUTER, site))
+    return max([time_s, *(fault.end_s for fault in faults if fault.start_s <= time_s)])
 
 
 def find_first_time(calls, condition):
