@@ -25,6 +25,7 @@ from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
 from geltrun.solver.flows import solve_flows
 from geltrun.solver.paths import compute_demand_minimum
+from geltrun.te.latency import compute_relative_latency
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings
 
@@ -74,12 +75,16 @@ def plan_with_background(
     is_foreign = ~np.isin(estimate.demands.source, sites)[paths.path_demand]
     price = curvature * paths.compute_arc_load(network.flow_gbps * is_foreign, len(share))
 
-    def solve_with_penalty(problem, *arguments):
-        path_cost = problem.path_cost + problem.paths.sum_along_paths(price)
-        problem = replace(problem, path_cost=path_cost, curvature=problem.curvature + curvature)
-        return solve_flows(problem, *arguments)
+    latency = compute_relative_latency(planner._network.topology)
+    arc_cost = PlannerSettings.latency_cost * latency + price
 
-    with patch("geltrun.te.allocation.solve_flows", solve_with_penalty):
+    def solve_with_penalty(problem, *arguments):
+        return solve_flows(replace(problem, curvature=problem.curvature + curvature), *arguments)
+
+    with (
+        patch("geltrun.te.allocation.solve_flows", solve_with_penalty),
+        patch("geltrun.te.allocation._Stage._arc_cost", arc_cost),
+    ):
         return compute_routings(planner, estimate, capacity_gbps, share, sites)
 
 

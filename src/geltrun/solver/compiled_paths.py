@@ -1,7 +1,7 @@
 """A PathSet whose operations are kernels. They give the same results without an array per hop."""
 
 from dataclasses import dataclass
-from functools import cache, cached_property, lru_cache
+from functools import cache, cached_property
 from itertools import accumulate, pairwise
 from typing import NamedTuple
 
@@ -27,7 +27,7 @@ class CompiledPathSet(PathSet):
 
     @cached_property
     def path_demand(self) -> IntArray:
-        return _expand_offsets(self.demand_offset)
+        return _expand_offsets(self.demand_offset).astype(np.intp)  # the index type of numpy
 
     @cached_property
     def hop_path(self) -> IntArray:
@@ -112,7 +112,6 @@ def merge_paths(
     return MergedPaths(merged, [first[start:end] for start, end in bounds])
 
 
-@lru_cache(maxsize=1)  # a solve matches the same sets for its anchor and for its warm start
 def match_paths(paths: PathSet, reference: PathSet) -> IntArray:
     """Return each path's index in ``reference``, or -1. The sets' demands may differ."""
     first = _find_first_occurrences(_concatenate_keys(reference, paths))[reference.path_count :]

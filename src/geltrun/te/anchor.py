@@ -27,7 +27,7 @@ class Anchor(NamedTuple):
     lost_fraction: float  # of all traffic
 
     def select_paths(self, is_selected: BoolArray) -> "Anchor":
-        arrays = self.flow_gbps[is_selected], self.is_interactive[is_selected]
+        arrays = self.flow_gbps.compress(is_selected), self.is_interactive.compress(is_selected)
         return Anchor(self.paths.select_paths(is_selected), *arrays, self.lost_fraction)
 
     def sum_flows(self, paths: PathSet) -> FloatArray:
