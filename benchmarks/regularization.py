@@ -16,7 +16,7 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate
-from geltrun.solver.paths import match_paths
+from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.problem import FlowSolution
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings

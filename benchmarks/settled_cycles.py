@@ -19,7 +19,8 @@ from geltrun.model.settings import Mode
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import DemandEstimate
 from geltrun.router.headend import fit_policies
-from geltrun.solver.paths import compute_distances, match_paths
+from geltrun.solver.compiled_paths import match_paths
+from geltrun.solver.paths import compute_distances
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings
 

@@ -23,8 +23,8 @@ from geltrun.model.packing import EPSILON_GBPS, compute_spare, fill_flows, shrin
 from geltrun.model.plan import PolicyTable
 from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
+from geltrun.solver.compiled_paths import compute_demand_minimum
 from geltrun.solver.flows import solve_flows
-from geltrun.solver.paths import compute_demand_minimum
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.planner import Planner
 from geltrun.te.planner_settings import PlannerSettings

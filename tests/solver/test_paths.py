@@ -3,13 +3,12 @@ import pytest
 from scipy.sparse.csgraph import dijkstra
 
 from geltrun.model.paths import PathSet
+from geltrun.solver.compiled_paths import match_paths, merge_paths
 from geltrun.solver.paths import (
     add_priced_paths,
     compute_distances,
     find_diverse_paths,
     find_shortest_paths,
-    match_paths,
-    merge_paths,
     search_paths,
 )
 from tests.solver.graphs import SOURCE, TARGET, convert_to_lists, enumerate_paths, generate_topology

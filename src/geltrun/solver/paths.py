@@ -13,10 +13,12 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, build_offsets
 from geltrun.model.paths import PathSet
 from geltrun.model.topology import Topology
-from geltrun.solver.compiled_paths import CompiledPathSet, MergedPaths
-from geltrun.solver.compiled_paths import compute_demand_minimum as compute_demand_minimum
-from geltrun.solver.compiled_paths import match_paths as match_paths
-from geltrun.solver.compiled_paths import merge_paths as merge_paths
+from geltrun.solver.compiled_paths import (
+    CompiledPathSet,
+    MergedPaths,
+    compute_demand_minimum,
+    merge_paths,
+)
 from geltrun.solver.path_search import Graph, search_detours, search_shortest_paths
 
 # A detour search overstates the remaining distance by this factor, which halves its time.

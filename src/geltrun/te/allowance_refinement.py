@@ -11,7 +11,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, IntArray, compact_indexes
 from geltrun.model.packing import EPSILON_GBPS, PROTECTED_FRACTION
 from geltrun.model.paths import PathSet
-from geltrun.solver.paths import compute_demand_minimum
+from geltrun.solver.compiled_paths import compute_demand_minimum
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.sampled_program import (
     SAMPLE_COUNT,

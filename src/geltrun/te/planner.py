@@ -11,8 +11,8 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.flows import finish_solve, solve_flows
-from geltrun.solver.paths import match_paths
 from geltrun.solver.problem import FlowProblem, FlowSolution
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import compute_curvature

@@ -19,8 +19,12 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.solver.compiled_paths import compile_paths
-from geltrun.solver.paths import compute_demand_minimum, match_paths, merge_paths
+from geltrun.solver.compiled_paths import (
+    compile_paths,
+    compute_demand_minimum,
+    match_paths,
+    merge_paths,
+)
 from geltrun.te.allocation import Allocation
 from geltrun.te.latency import compute_relative_latency
 from geltrun.te.path_finder import PathFinder

@@ -8,7 +8,7 @@ from geltrun.model.arrays import take_matches
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import PolicyTable
 from geltrun.model.traffic import Demands
-from geltrun.solver.paths import match_paths
+from geltrun.solver.compiled_paths import match_paths
 
 
 class ChurnMeter:
