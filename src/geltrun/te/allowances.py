@@ -24,7 +24,7 @@ from geltrun.te.sampled_program import Division
 
 _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst evenly
 _GROWTH_ROUNDS = 2
-_RESUME_DEVIATION = 0.6  # of an idle pair, as a fraction of its last active rate
+_RESUME_DEVIATION = 0.5  # of an idle pair, as a fraction of its last active rate
 _RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
 
 
@@ -100,9 +100,8 @@ def _divide_budget(
     flow_gbps, repair_gbps = selection.class_flow_gbps.sum(axis=0), selection.repair_gbps
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
-    variance = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
-    error_gbps = flow_gbps * traffic.log_deviation.take(entry_paths.path_demand)
-    error_gbps = np.sqrt(entry_paths.compute_arc_load(error_gbps**2, len(entry_arc)))
+    variance, deviation = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
+    error_gbps = np.sqrt(entry_paths.compute_arc_load((flow_gbps * deviation) ** 2, len(entry_arc)))
     margin_gbps = settings.margin_deviations * sum_by_arc(error_gbps)
     margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
     entry_gbps += divide_by_claim(margin_gbps, error_gbps)
@@ -135,19 +134,21 @@ def _divide_budget(
 
 def _compute_variance(
     traffic: SliceTraffic, entry_paths: PathSet, flow_gbps: FloatArray, spare_gbps: FloatArray
-) -> FloatArray:
-    """Return the variance of each entry's need, given the ``spare_gbps[entry]`` of its arc.
+) -> tuple[FloatArray, FloatArray]:
+    """Return the variance of each entry's need, and the relative deviation of each path's rate.
+
+    ``spare_gbps[entry]`` is that of the entry's arc.
 
     A path needs headroom for its own flow, and for its part of a burst of its demand. A burst
     spreads over the demand's paths in proportion to their spare budget. An idle pair may resume,
     but only as far as that spare budget could carry it.
     """
-    demand = entry_paths.path_demand.astype(np.intp)
+    demand = entry_paths.path_demand
     rate_gbps = traffic.demands.rate_gbps[demand]
     width_gbps = entry_paths.compute_path_minimum(spare_gbps) + _MIN_WIDTH * rate_gbps
     pair_width_gbps = entry_paths.sum_by_demand(width_gbps)
     burst_gbps = rate_gbps * width_gbps / pair_width_gbps[demand]
     growth = np.minimum(traffic.resume_factor - 1, pair_width_gbps / traffic.demands.rate_gbps)
-    deviation = traffic.log_deviation + _RESUME_DEVIATION * growth
-    variance = ((flow_gbps + burst_gbps) * deviation[demand]) ** 2
-    return entry_paths.compute_arc_load(variance, len(spare_gbps))
+    deviation = (traffic.log_deviation + _RESUME_DEVIATION * growth)[demand]
+    variance = ((flow_gbps + burst_gbps) * deviation) ** 2
+    return entry_paths.compute_arc_load(variance, len(spare_gbps)), deviation
