@@ -23,7 +23,7 @@ from geltrun.solver.compilation import compile_kernel
 from geltrun.solver.throughput import maximize_throughput
 
 PEAK_REPEAT_COUNT = 30
-BYTES_PER_DEMAND, BYTES_PER_TIER, BYTES_PER_BLOCK, BYTES_PER_HOP = 16, 16, 68, 2
+BYTES_PER_DEMAND, BYTES_PER_TIER, BYTES_PER_BLOCK, BYTES_PER_HOP = 16, 8, 68, 2
 THROUGHPUT_GAP = 2e-4
 
 

@@ -10,7 +10,7 @@ After each sweep, ``limit_price`` becomes the second term above. Many demands st
 most sweeps visit only the demands that moved in the sweep before.
 
 A warm-up with momentum brings the prices near their optimum. Epochs without momentum then run until
-the bounds meet.
+the bounds meet. A caller may add paths between epochs, which is column generation.
 
 Scaling the flows to fit the limits gives a lower bound, and weak duality an upper bound.
 ``docs/design/solver.md`` has the derivations, and ``journal/solver-*.md`` the constants' effects.
