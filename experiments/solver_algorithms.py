@@ -40,12 +40,12 @@ def build_arrays(problem: FlowProblem) -> Arrays:
     paths, limit = problem.paths, problem.limit_gbps
     size = np.maximum(problem.demand_gbps, MIN_DIVISOR)
     tiers = problem.tier_gbps, np.full(problem.tier_gbps.shape, problem.tier_value)
-    anchor = problem.anchor_gbps
-    cost = problem.path_cost - problem.split_penalty * anchor / size[paths.path_demand]
+    penalty = np.full(len(size), problem.split_penalty)
+    cost = problem.path_cost - problem.anchor_gbps * (penalty / size)[paths.path_demand]
     max_flow = np.minimum(size[paths.path_demand], paths.compute_path_minimum(limit))
     offset = paths.demand_offset
     return Arrays(
-        Demands(offset[:-1], offset[1:], *tiers, 1 / size, problem.split_penalty),
+        Demands(offset[:-1], offset[1:], *tiers, 1 / size, penalty),
         Paths(paths.path_offset[:-1], paths.path_offset[1:], paths.arc, cost, max_flow, 0 * cost),
         Arcs(limit, problem.curvature, 0.0 * limit),
     )
@@ -84,7 +84,7 @@ def step_demands(demands, paths, price, centre, step, load):
     for demand in range(len(demands.path_start)):
         first = demands.path_start[demand]
         path_count = demands.path_end[demand] - first
-        curvature = demands.split_penalty * demands.inverse_size[demand]
+        curvature = demands.split_penalty[demand] * demands.inverse_size[demand]
         for index in range(path_count):
             path, weight = first + index, paths.cost[first + index]
             for hop in range(paths.hop_start[path], paths.hop_end[path]):
@@ -141,8 +141,8 @@ def iterate_newton(problem: FlowProblem, iterate: Arrays) -> Iterator[np.ndarray
     paths, arcs = iterate.paths, iterate.arcs
     arc_size = arcs.limit + 0.01 * arcs.limit.mean()
     curvature = np.maximum(arcs.curvature, 1e-6 / arc_size)
-    proximal_weight = max(NEWTON_PROXIMAL_WEIGHT - problem.split_penalty, 1e-6)
-    step = paths.max_flow / proximal_weight
+    proximal_weight = np.maximum(NEWTON_PROXIMAL_WEIGHT - iterate.demands.split_penalty, 1e-6)
+    step = paths.max_flow / proximal_weight[problem.paths.path_demand]
 
     def evaluate_dual(price):
         profit = step_demands(iterate.demands, paths, price, centre, step, arcs.load)
@@ -177,7 +177,9 @@ def solve_newton_system(problem, iterate, step, diagonal, excess):
     is_active &= (paths.sum_by_demand(is_active) > is_at_tier_end)[paths.path_demand]
     active = paths.select_paths(is_active)
     demand, shape = active.path_demand, (active.path_count, len(excess))
-    slope = 1 / (1 / step[is_active] + problem.split_penalty * iterate.demands.inverse_size[demand])
+    slope = 1 / (
+        1 / step[is_active] + (problem.split_penalty * iterate.demands.inverse_size)[demand]
+    )
     coupling = is_at_tier_end[demand] / active.sum_by_demand(slope)[demand]
     incidence = sparse.csr_array((np.ones(len(active.arc)), active.arc, active.path_offset), shape)
     transpose = incidence.T.tocsr()
