@@ -1,9 +1,13 @@
 """Routers that are down or cut off neither block their slice nor keep their part of its share."""
 
+from dataclasses import replace
+from functools import partial
+
 import pytest
 
 from checking.invariants import InvariantError
 from geltrun.model.events import FenceAccepted, RoutersRevoked
+from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
@@ -269,3 +273,22 @@ def test_clock_of_an_isolated_router_does_not_keep_the_controller_wrong():
         process.clock.correct_offset(-20.0)
     run_cycles(cluster, 1)
     assert cluster.routers[2].status.safe_at_s == cluster.settings.get_cycle_start(1 + LEASE_CYCLES)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_outdated_link_state_of_a_disconnected_router_does_not_prevent_its_revocation(is_running):
+    cluster = start_cluster()
+    router, controller = cluster.routers[4], cluster.find_controller(CONTROLLER)
+    # Hub 1 issued this before it lost its store, on a clock that was ahead.
+    advertisement = LinkAdvertisement(1, sequence=10**9, down_links=())
+    if is_running:
+        set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
+        run_seconds(cluster, 1)
+        router.run_step(partial(router.core.receive_advertisements, [advertisement]))
+    else:
+        status = replace(router.status, advertisements=(advertisement,))
+        controller.run_step(partial(controller.core.receive_status, status))
+        cluster.stop_router(4)
+    cluster.stop_router(3)
+    run_seconds(cluster, 3)
+    assert compute_used_share(cluster, [2]) == pytest.approx(1)

@@ -196,6 +196,8 @@ class Controller:
             self._take_over(now_s)
         has_telemetry = self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
         polls = monitor.advance(self._election.election_id, has_telemetry, now_s)
+        if self._link_state.set_answering_sites(monitor.answering_sites):
+            self._apply_link_state(now_s)
         if self._election.disconnected_sites != monitor.disconnected_sites:
             self._election.disconnected_sites, self._timer_at_s = monitor.disconnected_sites, now_s
         is_due = now_s >= min(self._batch_at_s, self._timer_at_s)

@@ -51,6 +51,7 @@ class RouterMonitor:
         self.answering_sites = set(self._contacts)
         self.takeover_at_s = math.inf
         self.clocks = PeerClocks(settings.clock_error_s)
+        self._is_live_arc = config.network.topology.compute_arc_capacity() > 0
         self.set_down_links(frozenset())
 
     def is_quorum(self, sites: Set[int]) -> bool:
@@ -60,13 +61,12 @@ class RouterMonitor:
         return is_majority or (bool(sites) and has_connected_sites)
 
     def set_down_links(self, down_links: frozenset[int]) -> None:
-        """If links split the slice, find out at once which part still answers."""
-        topology = self._config.network.topology
+        """If a bundle has failed or returned, find out at once which routers answer."""
+        topology, was_live_arc = self._config.network.topology, self._is_live_arc
         self._is_live_arc = topology.compute_arc_capacity(down_links) > 0
         self._linked_sites = self._contacts.keys() & topology.arc_tail[self._is_live_arc].tolist()
         self._update_connectivity()
-        sites = sorted(self._reached_sites)
-        if not topology.find_reachable_sites(sites[:1], self._is_live_arc)[sites].all():
+        if (was_live_arc != self._is_live_arc).any():
             self.expedite_polls()
 
     def expedite_polls(self) -> None:

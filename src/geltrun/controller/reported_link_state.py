@@ -2,9 +2,10 @@
 
 A router reports an entry before it has saved or flooded it, so every copy can be lost after a
 controller has read it. No router would supersede that entry, so the controller must discard it.
+For the same reason, a router that is isolated or does not answer counts only for its own links.
 """
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from dataclasses import dataclass
 
 from geltrun.model.arrays import BoolArray
@@ -26,11 +27,19 @@ class ReportedLinkState:
         self._topology = topology
         self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
         self._stored_intent: list[IntentRecord] = []
+        self._answering_sites: Set[int] = set()
         self.database = LinkStateDatabase(topology)
 
     def merge_stored_intent(self, records: list[IntentRecord]) -> None:
         self._stored_intent = records
         self.database.merge_advertisements(records)
+
+    def set_answering_sites(self, sites: Set[int]) -> bool:
+        """Return whether the database may have changed."""
+        if has_changed := sites != self._answering_sites:
+            self._answering_sites = sites
+            self._rebuild_database()
+        return has_changed
 
     def merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> bool:
         """Return whether the database changed. ``requested_at_s`` is -inf for a pushed status."""
@@ -38,7 +47,8 @@ class ReportedLinkState:
         report = reports.setdefault(status.boot_nonce, _BootReport(now_s, status.clock_s))
         if status.clock_s >= report.clock_s:
             report.clock_s, report.advertisements = status.clock_s, status.advertisements
-        has_changed = bool(self.database.merge_advertisements(status.advertisements))
+        entries = self._select_current(status.site, status.advertisements)
+        has_changed = bool(self.database.merge_advertisements(entries))
         earlier_nonces = [
             nonce
             for nonce, each in reports.items()
@@ -66,11 +76,22 @@ class ReportedLinkState:
             reports[nonce].advertisements = tuple(e for e in entries if isinstance(e, IntentRecord))
             if has_majority or not reports[nonce].advertisements:
                 del reports[nonce]
-        boots = (boot for each in self._reports.values() for boot in each.values())
+        self._rebuild_database()
+
+    def _rebuild_database(self) -> None:
+        entries: list[Advertisement] = [*self._stored_intent]
+        for site, reports in self._reports.items():
+            for report in reports.values():
+                entries += self._select_current(site, report.advertisements)
         self.database = LinkStateDatabase(self._topology)
-        self.database.merge_advertisements(
-            [*self._stored_intent, *(entry for boot in boots for entry in boot.advertisements)]
-        )
+        self.database.merge_advertisements(entries)
+
+    def _select_current(self, site: int, entries: Iterable[Advertisement]) -> list[Advertisement]:
+        own_entries = [each for each in entries if each.key == site]
+        is_linked = self._find_live_arcs(own_entries)[self._topology.arc_tail == site].any()
+        if is_linked and (site in self._answering_sites or not self._answering_sites):
+            return list(entries)
+        return own_entries + [each for each in entries if isinstance(each, IntentRecord)]
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         database = LinkStateDatabase(self._topology)
