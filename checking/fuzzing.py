@@ -11,6 +11,7 @@ from functools import partial
 from itertools import product
 
 from checking.clock_faults import ClockFaults
+from checking.containment import ContainmentChecker
 from checking.contended_network import (
     EDGE_SLICE,
     build_adversarial_controller,
@@ -65,6 +66,8 @@ class FaultSchedule:
         self.cluster: CheckedCluster = self._build_cluster(seed, network)
         self.liveness = LivenessChecker(self.cluster, self.environment)
         self.cluster.extra_checks.append(self.liveness.check_state)
+        containment = ContainmentChecker(self.cluster, self.environment)
+        self.cluster.extra_checks.append(containment.check_state)
         self._spares = {
             index: replace(self.cluster.machines[NodeId(Role.CONTROLLER, index)])
             for index in self.cluster.controllers

@@ -1,0 +1,72 @@
+"""The invariant that a fault stops only the traffic of the routers that it hits.
+
+containment  A router that admits traffic continues to, whatever happens to messages, wall clocks,
+             controllers and other routers. There is no deadline, and so no time to recover.
+
+It applies while the router has a time source and a set clock, one of its bundles has been up for
+``STABLE_S``, and no other part of the network is split off. It does not apply when a router returns
+with a generation that all others have forgotten: that revocation must still take effect.
+"""
+
+import math
+
+from checking.invariants import CheckedCluster, InvariantError
+from checking.random_environment import RandomEnvironment
+from geltrun.lab.simulation.processes import RouterProcess
+from geltrun.model.clock import ClockState
+
+STABLE_S = 5.0
+
+
+class ContainmentChecker:
+    def __init__(self, cluster: CheckedCluster, environment: RandomEnvironment) -> None:
+        self._cluster = cluster
+        self._environment = environment
+        self._checked_length = 0  # of the history
+        self._up_since_s: dict[tuple[int, int], float] = {}  # by site and connected neighbour
+        self._protected_routers: set[RouterProcess] = set()
+
+    def check_state(self) -> None:
+        cluster, now_s = self._cluster, self._cluster.scheduler.now_s
+        has_migration = self._environment.disturbed_until_s == math.inf
+        if self._checked_length == len(cluster.history) or has_migration:
+            return
+        self._checked_length = len(cluster.history)
+        speakers = cluster.link_layer.speakers
+        down_links = cluster.link_layer.failed_links.union(
+            *(each.synchronizer.damper.suppressed_links for each in speakers.values())
+        )
+        neighbours = cluster.find_connected_neighbours(down_links)
+        self._up_since_s = {
+            (site, other): self._up_since_s.get((site, other), now_s)
+            for site, others in neighbours.items()
+            for other in others
+        }
+        linked_sites = {site for site, _ in self._up_since_s}
+        stable_sites = {key[0] for key, at_s in self._up_since_s.items() if at_s + STABLE_S < now_s}
+        component = sorted(linked_sites)[:1]
+        for site in component:
+            component.extend(neighbours[site] - set(component))
+        returning_sites = {key[0] for key, at_s in self._up_since_s.items() if at_s == now_s}
+        for site, router in cluster.routers.items():
+            databases = (speakers[each].synchronizer.database for each in returning_sites)
+            generations = (each.generations.get(router.slice_index) for each in databases)
+            if (
+                not all(map(router.core._record.is_member, generations))
+                or len(component) < len(linked_sites)
+                or cluster.clock_tolerances_s.get(site) == math.inf
+                or router.synchronizer.clocks.state is ClockState.UNSET
+                and router not in self._protected_routers
+            ):
+                self._up_since_s |= {(site, other): now_s for other in neighbours.get(site, ())}
+                stable_sites.discard(site)
+            self._check_router(router, site in stable_sites)
+
+    def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
+        if not is_stable:
+            self._protected_routers.discard(router)
+        elif router.core.allowance.fraction.any():
+            self._protected_routers.add(router)
+        elif router in self._protected_routers:
+            detail = f"{router.node} is {router.status.kind} and has stopped admitting traffic"
+            raise InvariantError("containment", self._cluster.scheduler.now_s, detail)
