@@ -40,10 +40,11 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of tho
 | Cause | Fix |
 | --- | --- |
 | A second campaign's fence replaced the proposed ID, and the first campaign's generation then revoked a member. | A router keeps all proposals that it has joined, until it accepts another instance's plan. |
-| Every fence spread the sender's generation. A returning instance thus revived one that no running router knew, or finished a revocation long after the router was back. | Only an announcement spreads one. It needs a reply of the last 3 s, and is not retried. The instance forgets a generation that a connected router lacks. |
+| Every fence spread the sender's generation. A returning instance thus revived one that no running router knew, or finished a revocation long after the router was back. | Only an announcement spreads one. The router accepts it only within 3 s of its last reply. The instance forgets a generation that a connected router lacks. |
 | The echo had to come from the members' end of a bundle. If only the other end had it down, as under damping, the campaign never ended. | Either end may echo. |
 | A resumed router counted the queued heartbeats of a dead leader as new, which delayed the takeover by 3.5 s. | A heartbeat carries its time, on the router's clock. |
 | An instance without listed standbys sent a restarted router its first heartbeat after up to 100 s. A second copy under the same name took over after each restart. | Every instance sends it at once. |
+| The last report of a dead router held an advertisement with a higher sequence than its restarted origin used. Its links seemed up, so it was never revoked. | A silent or isolated router counts only for its own links. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
 | With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
 
@@ -57,6 +58,7 @@ These alternatives were rejected by reasoning, and not built:
 | Store the generations of all slices on every router | A returning router would then be revoked more often, also while no controller runs. |
 
 The first version of the fix kept a session's generation after a refusal. A slice whose routers had all forgotten it then got no plans (1 of 250 schedules).
+It also measured the 3 s on the controller's clock, which a suspend can stop.
 
 **A safety bug.** Scripting the case of [seed 53963](fault-simulation.md) exposed a violation of `share`, at 133%. Instance Y had deposed X and moved router B's allowance to A.
 B lost its disk and reported to X that it held nothing. X gave B's old allowance to C, because a quorum had acknowledged requests since *C* was fenced. Now a quorum must follow the latest fence

@@ -150,8 +150,11 @@ def test_two_instances_that_revoke_together_stop_no_connected_router(delay_s):
 
 
 def set_controller_absent(cluster, fault, is_absent):
-    if fault == "pause":
-        cluster.find_controller(CONTROLLER).set_paused(is_absent)
+    if fault != "partition":
+        process = cluster.find_controller(CONTROLLER)
+        if fault == "suspend" and not is_absent:
+            process.boot_offset_s -= cluster.scheduler.now_s - process._paused_at_s
+        process.set_paused(is_absent)
     else:
         cluster.environment.delays_s[CONTROLLER] = None if is_absent else 0.0
 
@@ -173,12 +176,12 @@ def test_returning_controller_does_not_repeat_a_revocation_that_no_router_rememb
     assert compute_used_share(cluster, [4]) == pytest.approx(1)
 
 
-@pytest.mark.parametrize("fault", ["pause", "partition"])
+@pytest.mark.parametrize("fault", ["pause", "suspend", "partition"])
 def test_returning_controller_does_not_finish_the_revocation_of_a_router_that_is_back(fault):
     cluster = start_cluster()
     cluster.stop_router(4)
     run_until_fenced(cluster, 2)
-    if fault == "pause":
+    if fault != "partition":
         set_controller_absent(cluster, fault, True)
     else:  # The replies to the fences still arrive.
         routers = (NodeId(Role.ROUTER, site) for site in (2, 3, 4))

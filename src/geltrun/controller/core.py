@@ -146,7 +146,7 @@ class Controller:
             return
         self._merge_status(status, session.sent.time_s, now_s)
         self._awaited_sites.discard(status.site)
-        session.answered = session.sent
+        session.has_replied = True
         if reply.refusal is Refusal.FOREIGN or self._election.inspect_status(status, now_s):
             self._close_request(session, reply, now_s)
         else:

@@ -165,7 +165,7 @@ class Election:
             needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
             if needs_fence and session.is_idle(now_s) and site not in self._revoked_sites:
                 stamp = self.take_stamp(now_s)
-                session.open_request(self._build_fence(site, stamp), stamp)
+                session.open_request(self._build_fence(site, stamp.sequence), stamp)
 
     def _start_campaign(self, now_s: float) -> None:
         # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
@@ -178,27 +178,28 @@ class Election:
         for session in self.sessions.values():
             session.reset_election()
 
-    def _build_fence(self, site: int, stamp: Stamp) -> Fence:
+    def _build_fence(self, site: int, request_id: int) -> Fence:
         status = self.sessions[site].status
         is_member = self._revoking_sites and site not in self._revoking_sites
+        reported_at_s = status.clock_s if status and self._lacks_generation(site) else -math.inf
         return Fence(
             deployment_id=self._config.deployment_id,
             slice_index=self._config.slice_index,
             headend=site,
             election_id=self.election_id,
             previous_election_id=status.election_id if status else 0,
-            request_id=stamp.sequence,
+            request_id=request_id,
             generation=self._generation if self._generation.generation_id else None,
             next_generation_id=self.election_id if is_member else 0,
-            is_announcement=self._lacks_generation(site, stamp.time_s),
+            announce_until_s=reported_at_s + MAX_REPORT_AGE_S,
         )
 
     def _has_stored_generation(self, site: int) -> bool:
         return self.sessions[site].generation_id == self._generation.generation_id
 
-    def _lacks_generation(self, site: int, now_s: float) -> bool:
-        status, answered = self.sessions[site].status, self.sessions[site].answered
-        if self._has_stored_generation(site) or now_s > answered.time_s + MAX_REPORT_AGE_S:
+    def _lacks_generation(self, site: int) -> bool:
+        status = self.sessions[site].status
+        if self._has_stored_generation(site) or not self.sessions[site].has_replied:
             return False
         return bool(status and status.find_generation(self._config.slice_index) < self._generation)
 
@@ -209,11 +210,11 @@ class Election:
         store. It is then forgotten, as at a restart, and announced only if it is reported again.
         """
         is_revoking = self._revoking_sites and self._generation.generation_id == self.election_id
-        if not is_revoking and now_s > self._forgotten_at_s + MAX_REPORT_AGE_S:
-            sites = self.sessions.keys() - self.disconnected_sites
-            if any(self._lacks_generation(site, now_s) for site in sites):
-                self._reported_generation = Generation(self._config.slice_index)
-                self._forgotten_at_s = now_s
+        can_forget = not is_revoking and now_s > self._forgotten_at_s + MAX_REPORT_AGE_S
+        connected_sites = self.sessions.keys() - self.disconnected_sites
+        if can_forget and any(map(self._lacks_generation, connected_sites)):
+            self._reported_generation = Generation(self._config.slice_index)
+            self._forgotten_at_s = now_s
         previous, self._generation = self._generation, self._reported_generation
         return self._generation != previous
 

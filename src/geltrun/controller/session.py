@@ -5,7 +5,6 @@ so a session's state never moves backwards, however replies are delayed or dupli
 """
 
 import math
-from dataclasses import replace
 from typing import NamedTuple
 
 from geltrun.model.messages import Fence, RouterReply, RouterRequest, RouterStatus
@@ -43,7 +42,8 @@ class RouterSession:
         self.fenced_sequence = 0  # taken when a needed fence was last acknowledged
         self.confirmed = confirmed  # of the last acknowledged request, or of the revocation
         self.is_voter = False  # the router trusted its store at that acknowledgment
-        self.sent = self.answered = Stamp()  # of the last opened and the last answered request
+        self.has_replied = False
+        self.sent = Stamp()  # of the last opened request
         self._send_at_s = -math.inf
 
     @property
@@ -70,9 +70,7 @@ class RouterSession:
             return None
         self._send_at_s = now_s + self._compute_backoff(self._retry_count, MAX_RETRY_DELAY_S)
         self._retry_count += 1
-        if isinstance(request := self.request, Fence):
-            self.request = replace(request, is_announcement=False)  # A retry could be outdated.
-        return request
+        return self.request
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:
         """Take a status that may be out of date. Return whether it prompts a request."""

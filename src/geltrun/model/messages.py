@@ -105,7 +105,7 @@ class Fence:
     next_generation_id: int = 0  # of the generation that the sender proposes, if any
     active_election_id: int = 0  # with election ID 0: a heartbeat of the instance that has this ID
     heartbeat_at_s: float = math.inf  # the heartbeat was sent by this time, on the router's clock
-    is_announcement: bool = False  # the router first merges ``generation`` into its link state
+    announce_until_s: float = -math.inf  # router clock; until then it adopts ``generation``
 
 
 RouterRequest = Plan | Fence

@@ -356,7 +356,7 @@ class Router:
             return record
         self._check_election(request)
         if isinstance(request, Fence):
-            if request.generation and request.is_announcement:
+            if request.generation and self._now_s < request.announce_until_s:
                 self.receive_advertisements([request.generation], self._now_s)
             if request.generation != self._generation:
                 detail = f"generation is {request.generation}; expected {self._generation}"

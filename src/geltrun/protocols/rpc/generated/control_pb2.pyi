@@ -105,7 +105,7 @@ class Plan(_message.Message):
     def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., version: _Optional[int] = ..., cycle: _Optional[int] = ..., bridge_at_s: _Optional[float] = ..., safe_at_s: _Optional[float] = ..., boot_nonce: _Optional[int] = ..., policies: _Optional[_Union[PolicyTable, _Mapping]] = ..., allowance: _Optional[_Union[Allowance, _Mapping]] = ..., drained_links: _Optional[_Iterable[int]] = ...) -> None: ...
 
 class Fence(_message.Message):
-    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "is_announcement")
+    __slots__ = ("deployment_id", "slice_index", "headend", "election_id", "previous_election_id", "request_id", "generation", "next_generation_id", "active_election_id", "heartbeat_at_s", "announce_until_s")
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     SLICE_INDEX_FIELD_NUMBER: _ClassVar[int]
     HEADEND_FIELD_NUMBER: _ClassVar[int]
@@ -116,7 +116,7 @@ class Fence(_message.Message):
     NEXT_GENERATION_ID_FIELD_NUMBER: _ClassVar[int]
     ACTIVE_ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     HEARTBEAT_AT_S_FIELD_NUMBER: _ClassVar[int]
-    IS_ANNOUNCEMENT_FIELD_NUMBER: _ClassVar[int]
+    ANNOUNCE_UNTIL_S_FIELD_NUMBER: _ClassVar[int]
     deployment_id: str
     slice_index: int
     headend: int
@@ -127,8 +127,8 @@ class Fence(_message.Message):
     next_generation_id: int
     active_election_id: int
     heartbeat_at_s: float
-    is_announcement: bool
-    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., is_announcement: bool = ...) -> None: ...
+    announce_until_s: float
+    def __init__(self, deployment_id: _Optional[str] = ..., slice_index: _Optional[int] = ..., headend: _Optional[int] = ..., election_id: _Optional[int] = ..., previous_election_id: _Optional[int] = ..., request_id: _Optional[int] = ..., generation: _Optional[_Union[Generation, _Mapping]] = ..., next_generation_id: _Optional[int] = ..., active_election_id: _Optional[int] = ..., heartbeat_at_s: _Optional[float] = ..., announce_until_s: _Optional[float] = ...) -> None: ...
 
 class Generation(_message.Message):
     __slots__ = ("slice_index", "generation_id", "until_s")
