@@ -50,6 +50,7 @@ def check_schedule(
     try:
         counts[f"recovered in cycle {schedule.run()} after healing"] += 1
     except InvariantError as error:
+        counts[f"violations: {error.invariant}"] += 1
         violations.append(f"seed {seed}: {error}")
     except Exception:  # noqa: BLE001 (a node's exception is a finding, and ends no other schedule)
         violations.append(f"seed {seed}: {traceback.format_exc(limit=-3)}")

@@ -51,12 +51,12 @@ class ContainmentChecker:
         for site, router in cluster.routers.items():
             databases = (speakers[each].synchronizer.database for each in returning_sites)
             generations = (each.generations.get(router.slice_index) for each in databases)
+            is_unset = router.synchronizer.clocks.state is ClockState.UNSET
             if (
                 not all(map(router.core._record.is_member, generations))
                 or len(component) < len(linked_sites)
                 or cluster.clock_tolerances_s.get(site) == math.inf
-                or router.synchronizer.clocks.state is ClockState.UNSET
-                and router not in self._protected_routers
+                or (is_unset and router not in self._protected_routers)
             ):
                 self._up_since_s |= {(site, other): now_s for other in neighbours.get(site, ())}
                 stable_sites.discard(site)

@@ -168,6 +168,15 @@ def restart_at_clock_step(monkeypatch):
     monkeypatch.setattr(RouterProcess, "step_clock", step_and_resynchronize)
 
 
+def restart_at_link_failure(monkeypatch):
+    def report_and_resynchronize(process, links):
+        set_down_links(process, links)
+        process.run_step(process.core.record_pause)
+
+    set_down_links = RouterProcess.set_down_links
+    monkeypatch.setattr(RouterProcess, "set_down_links", report_and_resynchronize)
+
+
 def detect_pauses_slowly(monkeypatch):
     monkeypatch.setattr(flooding, "PAUSE_DETECTION_DELAY_S", 3.5)
 
@@ -227,5 +236,6 @@ BROKEN_INVARIANTS = {
     delay_takeover: ("takeover", "controller_pause"),
     ignore_heartbeats: ("stability", "second_instance"),
     ignore_witnesses: ("recovery", "image_restore"),
+    restart_at_link_failure: ("containment", "crash"),
     restart_at_clock_step: ("continuity", "wrong_clock"),
 }
