@@ -15,6 +15,7 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import ExitStack
 from pathlib import Path
 
+import numpy as np
 from tabulate import tabulate
 
 from benchmarks.commands import run_geltrun
@@ -29,12 +30,17 @@ from geltrun.storage.run_directory import RunDirectory
 from geltrun.storage.store import forget_boot
 
 START_DELAY_S = 15
-# Runs `geltrun`. Its first argument names a file that holds the error of the wall clock.
+SUSPEND_S = 20.0
+WALL, MONOTONIC, BOOT = range(3)
+# Runs `geltrun`. Its first argument names a file with the errors of those three clocks.
 LAUNCHER = """
-import pathlib, runpy, sys, time
+import mmap, os, runpy, sys, time
 from geltrun.clock import node_clock
-path = pathlib.Path(sys.argv.pop(1))
-node_clock.read_wall_clock = lambda: time.time() + float(path.read_text() or 0)
+errors_s = memoryview(mmap.mmap(os.open(sys.argv.pop(1), os.O_RDWR), 0)).cast("d")
+read_clock = time.clock_gettime
+time.clock_gettime = lambda clock: read_clock(clock) + errors_s[1 + (clock == time.CLOCK_BOOTTIME)]
+time.monotonic = lambda: time.clock_gettime(time.CLOCK_MONOTONIC)
+node_clock.read_wall_clock = lambda: time.time() + errors_s[0]
 runpy.run_module("geltrun", run_name="__main__")
 """
 
@@ -62,13 +68,16 @@ class ProcessCluster:
             "configure", root / "scenario", *options, *output, "--start-delay", START_DELAY_S
         )
         stack.callback(self.cut_power, self.nodes)
-        self.set_wall_clocks(self.nodes, 0.0)
+        self.clock_errors_s = {
+            node: np.memmap(root / f"{node}.clock", np.float64, "w+", shape=3)
+            for node in self.nodes
+        }
         self.start_nodes(self.nodes)
         time.sleep(START_DELAY_S)
 
-    def start_nodes(self, nodes: Iterable[NodeId]) -> None:
+    def start_nodes(self, nodes: Iterable[NodeId], directory: Path | None = None) -> None:
         for node in sorted(set(nodes) - self.processes.keys()):
-            arguments = self.root / f"{node}.clock", "node", self.directory.root, node
+            arguments = self.root / f"{node}.clock", "node", directory or self.directory.root, node
             command = [sys.executable, "-c", LAUNCHER, *map(str, arguments)]
             with (self.root / f"{node}.log").open("ab") as log:
                 self.processes[node] = subprocess.Popen(command, stderr=log)
@@ -83,7 +92,7 @@ class ProcessCluster:
 
     def set_wall_clocks(self, nodes: Iterable[NodeId], offset_s: float) -> None:
         for node in nodes:
-            (self.root / f"{node}.clock").write_text(str(offset_s))
+            self.clock_errors_s[node][WALL] = offset_s
 
     def get_data_directory(self, node: NodeId) -> Path:
         return self.directory.root / "nodes" / str(node)
@@ -160,6 +169,43 @@ def measure_clock_step(cluster: ProcessCluster) -> float:
     return max(map(compute_outage, logs))
 
 
+def measure_suspend(cluster: ProcessCluster, stopped_clocks: list[int]) -> float:
+    """Suspend two adjacent routers, and stop ``stopped_clocks`` meanwhile."""
+
+    def suspend_machine() -> None:
+        for node in nodes:
+            cluster.processes[node].send_signal(signal.SIGSTOP)
+        time.sleep(SUSPEND_S)
+        for node in nodes:
+            cluster.clock_errors_s[node][stopped_clocks] -= SUSPEND_S
+            cluster.processes[node].send_signal(signal.SIGCONT)
+
+    nodes = [cluster.routers[0], cluster.list_neighbours(cluster.routers[0])[0]]
+    outages_s = list(map(compute_outage, cluster.observe_fault(suspend_machine)))
+    if sum(map(bool, outages_s)) < len(nodes):
+        raise RuntimeError("a resumed router admitted traffic without a synchronization")
+    return max(outages_s)
+
+
+def measure_missed_migration(cluster: ProcessCluster) -> float:
+    """A router returns on a new machine, with no store and only the first deployment."""
+
+    def replace_machine() -> None:
+        cluster.cut_power([node])
+        cluster.start_nodes([node], directory)
+
+    root, node = cluster.directory.root, cluster.routers[-1]
+    ignore = shutil.ignore_patterns("nodes", "logs")
+    directory = shutil.copytree(root, cluster.root / "replacement", ignore=ignore)
+    (directory / "logs").symlink_to(cluster.directory.log_directory)
+    capacity_gbps = 2 * cluster.network.topology.link_capacity_gbps[0]
+    run_geltrun("circuit", "resize", root, 0, "--capacity-gbps", capacity_gbps)
+    outage_s = max(map(compute_outage, cluster.observe_fault(replace_machine)))
+    cluster.cut_power([node])
+    cluster.observe_fault(lambda: None)
+    return outage_s
+
+
 def measure_pause_detection(cluster: ProcessCluster) -> float:
     def pause_router() -> None:
         paused_at_s.append(time.time())
@@ -214,6 +260,11 @@ def main(argv: Sequence[str] | None = None) -> None:
         rows = [("the wall clock of a slice's nodes steps by 20 s", measure_clock_step(cluster))]
         detection_s = measure_pause_detection(cluster)
         rows += measure_restarts(cluster)
+        rows += [
+            ("two adjacent routers resume from a suspend", measure_suspend(cluster, [MONOTONIC])),
+            ("the same, with stopped boot clocks", measure_suspend(cluster, [MONOTONIC, BOOT])),
+            ("a wiped router has missed a migration", measure_missed_migration(cluster)),
+        ]
         outage_s, transit_gbps = measure_restore(cluster)
     rows.append(("a frozen slice is restored from before a drain", outage_s))
     print(tabulate(rows, ["fault", "longest outage, s"], "github", floatfmt=".2f"))

@@ -231,7 +231,7 @@ def test_node_clocks_follow_the_wall_clocks_when_all_oscillators_drift(rate_erro
             router.boot_offset_s += 5 * rate_error
         ring.step_wall_clocks(SITES, 0.0)
         ring.run_for(5)
-    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=0.03)
+    assert ring.list_clock_errors() == pytest.approx([0] * len(SITES), abs=0.012)
 
 
 def test_a_controller_moves_between_routers_at_both_ends_of_the_tolerance():

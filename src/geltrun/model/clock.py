@@ -28,6 +28,8 @@ MAX_MESSAGE_DELAY_S = 1.0
 MAX_LATENCY_S = 0.15  # of a path; the rest of a longer exchange was spent before the response
 MIN_STEP_S = 0.25  # a smaller change of a wall clock is left to slewing
 VOTE_RESOLUTION_S = 0.005  # a smaller change of a wall clock is not announced
+# Neighbours tolerate the error that slewing adds. The margin of a bridge covers twice this much.
+SLEW_MARGIN = 1 + 1 / 16
 ANNOUNCEMENT_INTERVAL_S = 0.1
 # An update whose clock is behind may only be late, so it is checked this rarely.
 CHECK_INTERVAL_S = 30.0
@@ -152,11 +154,11 @@ class PeerClocks:
     def compute_slew(self, wall_offset_s: float) -> float:
         """Return the part of ``wall_offset_s`` that most peers vote for too.
 
-        One wrong wall clock therefore moves no node clock. A node whose wall clock drifts together
-        with its boot clock is held within ``MAX_DRIFT_S`` of the median vote.
+        One wrong wall clock therefore moves a node clock by at most the delay of a message. A node
+        whose two clocks drift together is held within ``MAX_DRIFT_S`` of the median vote.
         """
         votes_s = [
-            min(max(low_s, self._slewed_s), high_s) - self._slewed_s
+            min(max(low_s - self._slewed_s, wall_offset_s), high_s - self._slewed_s)
             for low_s, high_s in list(self._vote_bounds_s.values())
         ]
         majority_s = _find_majority_offset(votes_s, len(votes_s))
@@ -176,8 +178,8 @@ class _WallStep(NamedTuple):
 
 
 class ClockState(Enum):
-    UNSET = auto()
-    HOLDOVER = auto()
+    UNSET = auto()  # it comes from wall clocks that may be wrong
+    HOLDOVER = auto()  # it is probably right, but no neighbour may rely on it
     CONFIRMED = auto()
 
 
@@ -199,7 +201,7 @@ class ClockVoting(PeerClocks):
     def __init__(
         self, clock_error_s: float, topology: Topology, site: int, is_first_start: bool
     ) -> None:
-        super().__init__(clock_error_s)
+        super().__init__(SLEW_MARGIN * clock_error_s)
         self.state = ClockState.HOLDOVER if is_first_start else ClockState.UNSET
         self.voters: frozenset[int] = frozenset()  # for this clock, while it is provisional
         self.correction_s = 0.0  # to apply to the clock; then call ``record_correction``
