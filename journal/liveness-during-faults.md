@@ -40,12 +40,16 @@ for the neighbours' echo was not detected in 26 schedules, and is not among the 
   The excuse now applies only if the router's clock is behind.
 - The reachability of an arc was computed from the running routers' down links. When a neighbour crashed, a paused router seemed connected again.
 - `continuity` failed in the instant between a plan's expiry and the timer that installs the bridge.
-- `floor` began with a deadline of 5 s, and failed 16 of 60 schedules. The protocol's own bound is 5.75 s after a synchronization, so the deadline is 7 s.
-  The goal of one flooding bound is missed.
+- `floor` began with a deadline of 5 s, and failed 16 of 60 schedules. The protocol's own bound was 5.75 s after a synchronization, so the deadline was 7 s for a while.
+  The bound is now lower, and the deadline is 5 s again.
+- `continuity` did not apply for 5 s after any router's fault, so healthy routers could stop at each reboot of another. The new invariant `containment` has no such gap.
+  It failed 3% of the first schedules: running routers stepped their right clocks when a neighbour came or went, and a first phase could take a router's whole allowance.
+- A blocked channel lost a router's statuses for good, although a real stream repeats them. A controller without standbys then missed a restart until its next poll.
 
-## Open findings
+## Findings of the first campaign
 
-The published campaign still has violations. Seventeen of the first 4,000 schedules were replayed, and have these causes. Seeds are for `--mixed`.
+Fifty of 10,000 schedules violated an invariant. Seventeen of the first 4,000 were replayed, and had these causes. The seeds were for `--mixed`, and now draw other schedules.
+The fixes are in the entries on [the clock](node-clock.md) and on [revocation](revocation-and-takeover.md#revoking-healthy-routers).
 
 | Cause | Count | Seeds |
 | --- | --- | --- |
@@ -58,10 +62,15 @@ The published campaign still has violations. Seventeen of the first 4,000 schedu
 Twelve more violations of `lease` were replayed, and had the first or the third cause. The one violation of `fencing` (1601818) is a bug of its own. A router with a lost store
 corrected its clock, and announced a higher sequence without writing it. After a crash it took its intact store for a rollback, erased it, and so forgot a fence. That is fixed.
 Two violations of `progress` (1501554, 1501939) and one of `takeover` (2101039) have a clock that is 0.2 to 0.6 s outside the tolerance and stays there.
-The causes of 1901344 (`takeover`) and 1001022 (`floor`) are unknown.
+In 1901344 (`takeover`), a router counted a dead leader's queued heartbeats. Seed 1001022 (`floor`) no longer failed when it was replayed.
 
-Two controllers that run under the same name can also take a slice from each other every few minutes.
-Some seeds that failed on one machine passed on another with a slightly later commit. Whether the processor's rounding matters was not determined.
+Some seeds that failed on one machine passed on another, with a slightly later commit. The commit is the likely cause: all draws come from one generator, so one more message changes every later fault.
+Twenty-five mixed schedules gave identical histories with another hash seed, in reverse order, and with numpy's AVX2 and AVX-512 code switched off. Another processor was not tried.
+
+Version 0.3.0 listed cases that it did not draw. In 60 schedules of `--shares` and `--migrations`, a router's clock stepped by 1 to 5 s in 9, a clock drifted in 36, a controller's clock was wrong in 18,
+and two routers shared a large error in 5. Share messages were replayed to a restarted router in 11, and a migration had to be finished after the faults in 20.
+
+A profile found no cheap gain in speed. The checks take a quarter of the time, and no function of theirs over 7%.
 
 ## Measuring a day
 

@@ -11,6 +11,7 @@ from geltrun.model.node import NodeId, Role
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     LAST_ROUTER,
+    build_cluster,
     list_bridge_cycles,
     list_events,
     restart_router_without_store,
@@ -205,3 +206,17 @@ def test_deposed_instance_that_regains_a_quorum_is_noticed(monkeypatch):
     planted_bugs.ignore_lower_election_ids(monkeypatch)
     with pytest.raises(InvariantError, match="share"):
         return_quorum_to_deposed_instance()
+
+
+def test_status_of_a_router_that_never_replied_does_not_make_the_leader_campaign():
+    cluster = build_cluster(router_count=5, instance_count=2)
+    block_messages(cluster, 0, [2], from_routers=False)
+    cluster.environment.delays_s |= {NodeId(Role.ROUTER, site): 0.2 for site in (3, 4, 5)}
+    cluster.start_nodes()
+    standby = cluster.controllers[0][1]
+    standby.set_paused(True)
+    cluster.stop_router(6)
+    run_seconds(cluster, 20)
+    standby.set_paused(False)
+    run_seconds(cluster, 60)
+    assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)

@@ -163,6 +163,8 @@ class Controller:
             self._monitor.record_push(status)
         self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
         session = self._sessions[status.site]
+        if session.status:  # Otherwise a successor's generation would start a campaign.
+            self._election.record_generation(status)
         if self.is_standby or (session.status and status.election_id > self._election.election_id):
             self._election.inspect_status(status, now_s)
         elif session.inspect_status(status, now_s):
@@ -251,7 +253,6 @@ class Controller:
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
         self._deployment_ids[status.site] = status.deployment_id
-        self._election.record_generation(status)
         if self._link_state.merge_status(status, requested_at_s, now_s):
             self._apply_link_state(now_s)
 

@@ -104,6 +104,7 @@ class Election:
         if session.status and session.status.boot_nonce != status.boot_nonce:
             session.generation_id = None
         previous, session.status = session.status, status
+        self.record_generation(status)
         self._highest_id = max(self._highest_id, status.election_id)
         if self.state is ElectionState.STANDBY:
             return False
