@@ -36,6 +36,7 @@ from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_sha
 from geltrun.model.topology import Topology
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.migration import compute_usable_share
+from geltrun.router.shares.isolation import REGION_DELAY_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
@@ -44,6 +45,7 @@ SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=40.0, share_mode=ShareMode.D
 MAX_EXPIRY_S = 1.4 * SETTINGS.share_lease_s + 2 * SETTINGS.clock_error_s + 0.1
 # After a start, a pause, or a change of its link state or share mode, a router may use the floor.
 MAX_FLOOR_S = 6.0
+MAX_RELEASE_DELAY_S = REGION_DELAY_S + FLOODING_BOUND_S
 
 
 class SlowDetectionLinkLayer(LinkLayer):
@@ -70,6 +72,8 @@ class SlowDetectionLinkLayer(LinkLayer):
                 delay_s = MAX_HOLD_TIME_S * generator.choice([1.0, generator.random()])
                 self._detected_at_s[ends] = now_s + delay_s
                 self._scheduler.call_later(delay_s, partial(self._report_down_links, ends[0]))
+            elif was_up:
+                self._detected_at_s[ends] = now_s
 
     def _report_down_links(self, site: int) -> None:
         down_links = []
@@ -164,8 +168,10 @@ class LoanCluster(SimulatedCluster):
 
         has_expired = self._outage_since_s + MAX_EXPIRY_S < self.scheduler.now_s
         is_settled = ~is_paused & (self._inputs_changed_at_s + MAX_FLOOR_S < self.scheduler.now_s)
-        # A release waits for the routers behind a break, until that is detected or repaired.
-        is_settled &= self.link_layer.last_detected_at_s + FLOODING_BOUND_S < self.scheduler.now_s
+        # A release waits for the routers behind a break, until they must have detected it.
+        is_settled &= (
+            self.link_layer.last_detected_at_s + MAX_RELEASE_DELAY_S < self.scheduler.now_s
+        )
         is_due = has_expired[site_slice, None] | has_expired[site_slice[topology.arc_tail]]
         is_due[topology.arc_tail, np.arange(topology.arc_count)] = False
         expected = provisioned * is_due * is_settled[:, None]

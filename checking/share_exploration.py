@@ -39,7 +39,7 @@ CONFIGS = [
     ShareConfig(_NETWORK, *each, _SHARE[0], _SHARE, _SHARE, np.ones(3, int))
     for each in enumerate(SITE_SLICE)
 ]
-VIEW = build_view(CONFIGS[0], LinkState(), {})
+VIEW = build_view(CONFIGS[0], LinkState())
 
 
 @dataclass(frozen=True, eq=False)
@@ -195,9 +195,9 @@ def _restart_node(state: State, index: int) -> State:
 
 
 def _flood_resets(resets: Sequence[ResetHistory]) -> tuple[ResetHistory, ...]:
-    reset_at_s = {each.own_reset.origin: each.own_reset.time_s for each in resets}
+    entries = {each.own_reset.origin: each.own_reset for each in resets}
     for each in resets:
-        each.set_records(reset_at_s, ())
+        each.set_records(entries, ())
     return tuple(resets)
 
 

@@ -39,7 +39,7 @@ class LinkStateDatabase:
         self.intent = Intent()
         self.generations: dict[int, Generation] = {}  # by slice
         self._down_links: dict[int, list[int]] = {}  # by origin
-        self.reset_at_s: dict[int, float] = {}  # by origin; replaced when it changes
+        self.resets: dict[int, GrantReset] = {}  # by origin; replaced when it changes
         self.revocations: dict[int, LoanRevocation] = {}  # likewise
 
     def set_topology(self, topology: Topology) -> None:
@@ -55,8 +55,8 @@ class LinkStateDatabase:
                 merged.append(advertisement)
                 if isinstance(advertisement, Generation):
                     self.generations[advertisement.slice_index] = advertisement
-        if resets := {each.origin: each.time_s for each in merged if isinstance(each, GrantReset)}:
-            self.reset_at_s = self.reset_at_s | resets
+        if resets := {each.origin: each for each in merged if isinstance(each, GrantReset)}:
+            self.resets = self.resets | resets
         if revocations := {e.origin: e for e in merged if isinstance(e, LoanRevocation)}:
             self.revocations = self.revocations | revocations
         if any(isinstance(each, IntentRecord) for each in merged):
@@ -79,10 +79,11 @@ class LinkStateDatabase:
             is_valid = advertisement.is_valid
         elif isinstance(advertisement, LoanRevocation):
             is_valid = 0 <= advertisement.origin < MAX_SITE_COUNT
+            is_valid &= advertisement.sequence <= MAX_SEQUENCE
             is_valid &= advertisement.released_until_s <= advertisement.until_s
         elif isinstance(advertisement, GrantReset):
             origin, time_s = advertisement.origin, advertisement.time_s
-            is_valid = 0 <= origin < MAX_SITE_COUNT and abs(time_s) < MAX_TIME_S
+            is_valid = 0 <= origin < MAX_SITE_COUNT and time_s < MAX_TIME_S
         elif isinstance(advertisement, Generation):
             is_valid = (
                 0 <= advertisement.slice_index < self.topology.site_count

@@ -43,6 +43,7 @@ class LoanRevocation:
     """Ends every loan of shares that relies on a lease until ``until_s`` or earlier."""
 
     origin: int  # has returned its own
+    sequence: int = 0
     mode_version: tuple[int, ...] = ()  # of the record of the share mode that the origin knows
     until_s: float = -math.inf
     released_until_s: float = -math.inf  # such leases on the origin's arcs have ended
@@ -57,7 +58,8 @@ class GrantReset:
     """The origin has discarded its grants, and may have forgotten those that it has issued."""
 
     origin: int
-    time_s: float  # later than all of those, and than its previous reset
+    time_s: float = -math.inf  # later than all of those, and than its previous reset
+    is_isolated: bool = False  # set by others: it will reset again before its traffic returns
 
     @property
     def key(self) -> tuple[str, int]:

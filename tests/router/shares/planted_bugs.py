@@ -5,7 +5,7 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.router.shares import agent, owner, view
+from geltrun.router.shares import agent, isolation, owner, view
 from geltrun.router.shares.grants import HeldGrants
 from geltrun.router.shares.records import RecordChecksum
 from geltrun.router.shares.relay_tables import RelayTables
@@ -84,9 +84,12 @@ def acknowledge_for_any_member(monkeypatch):
 
 
 def omit_reset_after_isolation(monkeypatch):
-    monkeypatch.setattr(
-        view.NetworkView, "is_foreign", property(lambda each: each.is_reachable & False)
-    )
+    def reset_at_start_only(held, *arguments):
+        if held.floor_end_s == -math.inf and held._time_s[0, 0] == arguments[-1]:
+            reset_grants(held, *arguments)
+
+    reset_grants = HeldGrants.reset_grants
+    monkeypatch.setattr(HeldGrants, "reset_grants", reset_at_start_only)
 
 
 def release_leases_at_once(monkeypatch):
@@ -99,15 +102,15 @@ def release_leases_at_once(monkeypatch):
 
 
 def acknowledge_from_a_minority(monkeypatch):
-    monkeypatch.setattr(view, "MIN_PROXY_REACH", 0.0)
+    monkeypatch.setattr(isolation, "MIN_PROXY_REACH", 0.0)
 
 
 def omit_hold_time_of_a_region(monkeypatch):
-    monkeypatch.setattr(view, "MAX_HOLD_TIME_S", 0.0)
+    monkeypatch.setattr(isolation, "REGION_DELAY_S", isolation.SINGLE_DELAY_S)
 
 
 def omit_flooding_time_of_an_isolation(monkeypatch):
-    monkeypatch.setattr(view, "FLOODING_BOUND_S", 0.0)
+    monkeypatch.setattr(isolation, "SINGLE_DELAY_S", 0.0)
 
 
 def release_leases_before_their_owners(monkeypatch):

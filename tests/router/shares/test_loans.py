@@ -25,6 +25,9 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
         pytest.param(3568, (), id="static shares follow a revocation"),
         pytest.param(3580, (), id="a floor outlasts static shares"),
         pytest.param(30126, (), id="pauses delay a revocation on its way to an owner"),
+        pytest.param(41168, (), id="only the revoking router has detected a cut"),
+        pytest.param(60279, (), id="a minority revokes its loans"),
+        pytest.param(10125, (), id="a router starts with static shares in a partition"),
         pytest.param(3952, (), id="a relay returns from a minority"),
     ],
 )
@@ -35,7 +38,7 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
 @pytest.mark.parametrize(
     ("plant_bug", "seed", "kinds", "invariant"),
     [
-        (planted_bugs.acknowledge_from_a_minority, 8, PARTITIONS, "division"),
+        (planted_bugs.acknowledge_from_a_minority, 32, PARTITIONS, "division"),
         (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
         (planted_bugs.omit_hold_time_of_the_floor, 2891, (), "division|policer"),
         (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),

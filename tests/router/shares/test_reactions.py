@@ -143,7 +143,7 @@ def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
 def test_a_shortfall_at_one_bottleneck_ends_lending(unmet_gbps, is_lending):
     """Either shortfall is below 2% of the slice's load on all arcs."""
     config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
-    view = build_view(config, LinkState(), {})
+    view = build_view(config, LinkState())
     lending = SliceLending(config, view, ShareTiming.from_settings(ClusterSettings()))
     rate_gbps, price = np.zeros((1, 3, 6)), np.zeros(12)
     rate_gbps[0, 1, 5] = 10.0
@@ -196,15 +196,17 @@ def test_a_revocation_waits_for_a_borrower_that_hears_of_it_late():
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 
-@pytest.mark.parametrize("down_sites", [[], [5]], ids=["alone", "another is down"])
+@pytest.mark.parametrize(
+    "down_sites", [[], [4], [4, 5]], ids=["alone", "one down", "a region down"]
+)
 @pytest.mark.parametrize("site", [0, 2], ids=["relay", "member"])
-def test_a_restarted_router_has_grants_within_five_seconds_and_revokes_nothing(site, down_sites):
+def test_a_restarted_router_has_grants_within_a_second_and_revokes_nothing(site, down_sites):
     ring = start_loan()
     for each in down_sites:
         ring.cluster.stop_router(each)
     ring.run_until(153)
     restart_router(ring, site)
-    ring.run_until(158)
+    ring.run_until(154)
     assert ring.cluster.routers[site].core.shares.ungranted_arc_count == 0
     assert not ring.cluster.routers[1].synchronizer.database.revocations
 

@@ -5,6 +5,7 @@ import pytest
 
 from checking.share_exploration import CONFIGS, TIMING, VIEW
 from geltrun.model.events import ClockStepped
+from geltrun.model.messages import LoanRevocation
 from geltrun.model.shares import RelayUpdate
 from geltrun.router.shares.agent import GRANT_TIMEOUT_S
 from geltrun.router.shares.grants import HeldGrants
@@ -75,6 +76,14 @@ def test_an_owner_replaces_a_recall_whose_shares_are_already_its_target():
     owner.issue_grant(VIEW, frozenset(), -np.inf, 1.0)
     receive_acknowledgments(1.0, 2.0)
     assert owner.issue_at_s == 2.0
+
+
+def test_a_revocation_from_a_clock_that_was_far_ahead_is_withdrawn():
+    ring = start_loan()
+    ring.cluster.routers[5].originate_advertisements([LoanRevocation(5, 1, (), 3600.0)])
+    ring.run_until(LOAN_AT_S + 1)
+    assert ring.cluster.routers[0].synchronizer.database.revocations == {5: LoanRevocation(5, 2)}
+    assert ring.get_admitted_gbps(2) == pytest.approx(150)
 
 
 def test_a_recall_reserves_a_provisioned_share_that_a_migration_has_raised():

@@ -143,11 +143,15 @@ def decode_advertisements(
         *(decode_fields(each, Generation) for each in message.generations),
         *(
             LoanRevocation(
-                each.origin, tuple(each.mode_version), each.until_s, each.released_until_s
+                each.origin,
+                each.sequence,
+                tuple(each.mode_version),
+                each.until_s,
+                each.released_until_s,
             )
             for each in message.loan_revocations
         ),
-        *(GrantReset(each.origin, each.time_s) for each in message.grant_resets),
+        *(GrantReset(each.origin, each.time_s, each.is_isolated) for each in message.grant_resets),
     )
 
 

@@ -7,15 +7,16 @@ applies ``shares`` before it sends the messages, which acknowledge them. The clo
 
 import math
 from collections.abc import Mapping
+from dataclasses import replace
 from typing import NamedTuple, cast
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
+from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.messages import Advertisement, LoanRevocation
+from geltrun.model.messages import Advertisement, GrantReset, LoanRevocation
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import (
@@ -28,13 +29,14 @@ from geltrun.model.shares import (
 )
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.shares.grants import HeldGrants
+from geltrun.router.shares.isolation import IsolationTimer
 from geltrun.router.shares.owner import ShareOwner
 from geltrun.router.shares.relay import Relay
 from geltrun.router.shares.reporting import ReportSchedule
 from geltrun.router.shares.resets import ResetHistory
 from geltrun.router.shares.revocation import RevocationState
 from geltrun.router.shares.timing import ShareTiming
-from geltrun.router.shares.view import MIN_PROXY_REACH, NetworkView, ShareConfig, build_view
+from geltrun.router.shares.view import ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
 GRANT_TIMEOUT_S = 2.75
@@ -48,7 +50,7 @@ class ShareInputs(NamedTuple):
     mode_record: IntentRecord | None  # None if no operator has selected a mode
     frozen_slices: frozenset[int]
     revocations: Mapping[int, LoanRevocation]
-    reset_at_s: Mapping[int, float]
+    resets: Mapping[int, GrantReset]
     intent_records: tuple[IntentRecord, ...]
     is_synchronized: bool  # whether the router relies on its link state; else it sends nothing
 
@@ -68,7 +70,7 @@ class ShareInputs(NamedTuple):
             cast(IntentRecord | None, database.advertisements.get(SHARE_MODE_KEY)),
             database.intent.frozen_slices,
             database.revocations,
-            database.reset_at_s,
+            database.resets,
             database.intent_records,
             is_synchronized,
         )
@@ -86,19 +88,20 @@ class ShareAgent:
         self._held = HeldGrants(config, timing, start_at_s)
         self._owner = ShareOwner(config, timing, start_at_s, is_first_start=True)
         self._resets = ResetHistory(config.site, settings.clock_error_s)
-        self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
+        self._resets.set_records(inputs.resets, inputs.intent_records)
         self._relay: Relay | None = None
         self._reports = ReportSchedule(timing, start_at_s)
         self._revocation = RevocationState(config.site, timing, inputs.mode_record, now_s)
-        self._down_at_s: dict[int, float] = {}  # by link
-        self._view = self._build_view(now_s)
+        self._isolation = IsolationTimer(now_s)
+        self._view = build_view(config, inputs.link_state)
         self._revoke_at_s = math.inf
         self.advertisements: list[Advertisement] = []  # its own that the database lacks
         self._shares_change_at_s = -math.inf
         self.shares = RouterShares(b"", np.zeros(0))  # replaced only when they change
         if not is_first_start:
             self._restart(now_s)
-        self._update_revocation(now_s)
+        self._update_view(inputs.resets, now_s)
+        self._update_advertisements(now_s)
         self._update_shares(now_s)
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -138,13 +141,12 @@ class ShareAgent:
             self._inputs.is_synchronized > inputs.is_synchronized
             and now_s > self._ran_at_s + MAX_HOLD_TIME_S
         ):
-            self._reset_grants(np.ones_like(self._view.is_reachable), now_s)  # It was suspended.
-            self._resets.start_reset(now_s)
+            # It was suspended.
+            self._held.reset_grants(np.ones_like(self._view.is_reachable), now_s)
+            self._start_reset(now_s)
         self._ran_at_s = now_s
-        if inputs != self._inputs:
+        if inputs != self._inputs or now_s >= self._get_advertisement_deadline():
             self._apply_inputs(inputs, now_s)
-        if now_s >= min(self._revoke_at_s, self._revocation.get_next_deadline()):
-            self._update_revocation(now_s)
         self._update_shares(now_s)
 
     def get_next_deadline(self) -> float:
@@ -153,15 +155,13 @@ class ShareAgent:
     def get_safety_deadline(self) -> float:
         if self.advertisements:
             return self._ran_at_s
-        return min(
-            self._shares_change_at_s, self._revoke_at_s, self._revocation.get_next_deadline()
-        )
+        return min(self._shares_change_at_s, self._get_advertisement_deadline())
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         previous, previous_view, self._inputs = self._inputs, self._view, inputs
         self._shares_change_at_s = now_s
         self._owner.request_division(now_s)
-        if is_new_config := (inputs.config, inputs.selections) != (
+        if (inputs.config, inputs.selections) != (
             previous.config,
             previous.selections,
         ):
@@ -170,15 +170,14 @@ class ShareAgent:
                 # After a rollback, a grant from before the migration would be intact again.
                 self._resets.accepted_digests.clear()
             self._owner.set_config(self._config)
-        if is_new_config or inputs.link_state != previous.link_state:
-            self._update_view(now_s)
-        if inputs.reset_at_s is not previous.reset_at_s:
-            self._follow_resets(previous.reset_at_s, now_s)
+        is_new = inputs.resets is not previous.resets
+        resets = inputs.resets.items() if is_new else ()
+        self._update_view({s: e for s, e in resets if e is not previous.resets.get(s)}, now_s)
         if previous != inputs._replace(
             link_state=previous.link_state, revocations=previous.revocations
         ):
             self._reports.is_urgent = True
-            self._resets.set_records(inputs.reset_at_s, inputs.intent_records)
+            self._resets.set_records(inputs.resets, inputs.intent_records)
             if self._resets.is_superseded:
                 self._restart(now_s)
         if self._relay:
@@ -190,58 +189,66 @@ class ShareAgent:
         if inputs.mode_record != previous.mode_record:
             self._revocation.set_mode(inputs.mode_record, now_s)
             self._relay, self._revoke_at_s = None, now_s  # A floor may remain.
-        self._update_revocation(now_s)
+        if inputs.is_synchronized > previous.is_synchronized:
+            self._revoke_at_s = now_s + GRANT_TIMEOUT_S
+        self._update_advertisements(now_s)
 
-    def _update_revocation(self, now_s: float) -> None:
-        """Revoke all loans if the grants that would end this router's floor are overdue."""
-        revocation, entries, site = self._revocation, self._inputs.revocations, self._config.site
+    def _update_advertisements(self, now_s: float) -> None:
+        inputs, view, revocation, site = (
+            self._inputs,
+            self._view,
+            self._revocation,
+            self._config.site,
+        )
         if now_s >= self._revoke_at_s:
             self._revoke_at_s = math.inf
-            is_ungranted = self._held.find_ungranted_owners(now_s) & self._view.is_reachable
-            is_dynamic = self._inputs.mode is ShareMode.DYNAMIC
-            if is_dynamic and is_ungranted.any() and self._held.floor_end_s > now_s:
+            is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
+            if self._is_active and is_ungranted.any() and self._held.floor_end_s > now_s:
                 revocation.revoke_loans(self._held.floor_end_s)
-        revocation.merge_advertisements(entries, self._view.is_reachable, now_s)
+        is_awaited = view.is_reachable | (self._isolation.is_unaware > view.is_isolated)
+        revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
         self._shares_change_at_s = now_s
-        self.advertisements = [self._resets.own_reset] if self._resets.is_unflooded else []
-        if revocation.advertisement != entries.get(site, LoanRevocation(site)):
+        resets = (
+            inputs.resets.get(s, GrantReset(s)) for s in np.flatnonzero(view.is_isolated).tolist()
+        )
+        self.advertisements = [replace(e, is_isolated=True) for e in resets if not e.is_isolated]
+        if self._resets.is_unflooded:
+            self.advertisements.append(self._resets.own_reset)
+        if revocation.advertisement != inputs.revocations.get(site, LoanRevocation(site)):
             self.advertisements.append(revocation.advertisement)
 
-    def _update_view(self, now_s: float) -> None:
-        previous, self._view = self._view, self._build_view(now_s)
+    def _get_advertisement_deadline(self) -> float:
+        timeout_at_s = self._revocation.get_next_deadline()
+        return min(self._revoke_at_s, timeout_at_s, self._isolation.next_deadline_s)
+
+    def _update_view(self, new_resets: Mapping[int, GrantReset], now_s: float) -> None:
+        inputs, previous, topology = self._inputs, self._view, self._config.network.topology
+        view = build_view(self._config, inputs.link_state)
+        is_isolated = self._isolation.find_isolated_sites(topology, view, new_resets, now_s)
+        self._view = replace(view, is_isolated=is_isolated)
+        if origins := [site for site, each in new_resets.items() if not each.is_isolated]:
+            # After a restart, an owner polices at the provisioned shares.
+            self._held.end_loans(np.isin(range(topology.site_count), origins))
         is_foreign = self._view.is_foreign
         was_foreign = resize_with_zeros(previous.is_foreign, len(is_foreign))
+        own_reset = self._resets.own_reset
+        is_marked = inputs.resets.get(own_reset.origin) == replace(own_reset, is_isolated=True)
+        if is_marked and not (was_foreign | is_foreign).any():
+            was_foreign = ~is_foreign  # It has missed its isolation.
         if (is_reset := was_foreign | is_foreign).any():
-            self._reset_grants(is_reset, now_s)
+            self._held.reset_grants(is_reset, now_s)
         if (was_foreign > is_foreign).any():
-            self._resets.start_reset(now_s)
-
-    def _follow_resets(self, previous_at_s: Mapping[int, float], now_s: float) -> None:
-        """An origin may have restarted, and then polices at the provisioned shares."""
-        origins = [site for site, _ in self._inputs.reset_at_s.items() - previous_at_s.items()]
-        is_origin = np.isin(np.arange(len(self._view.is_reachable)), origins)
-        self._held.end_loans(is_origin)
-        if (is_origin > self._view.is_reachable).any():  # It has returned since its links failed.
-            self._down_at_s = {}
-            self._view = self._build_view(now_s)
-
-    def _build_view(self, now_s: float) -> NetworkView:
-        link_state = self._inputs.link_state
-        self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in link_state.down_links}
-        view = build_view(self._config, link_state, self._down_at_s)
-        if view.is_reachable.mean() < MIN_PROXY_REACH:
-            self._down_at_s = {}  # The majority may hear of these failures only after the heal.
-        return view
+            self._start_reset(now_s)
 
     def _restart(self, now_s: float) -> None:
-        self._reset_grants(np.ones_like(self._view.is_reachable), now_s)
-        self._resets.start_reset(now_s)
+        self._held.reset_grants(np.ones_like(self._view.is_reachable), now_s)
+        self._start_reset(now_s)
         # A reset can date from a clock so far ahead that no headend has accepted its grants.
         issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
         self._owner = ShareOwner(self._config, self._timing, issued_at_s, is_first_start=False)
 
-    def _reset_grants(self, is_reset: BoolArray, now_s: float) -> None:
-        self._held.reset_grants(is_reset, now_s)
+    def _start_reset(self, now_s: float) -> None:
+        self._resets.start_reset(now_s)
         self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._reports.is_urgent = True
 
@@ -281,6 +288,10 @@ class ShareAgent:
         return int(arcs.sum()), bool((units < self._held.provisioned_units)[arcs].any())
 
     @property
+    def _is_active(self) -> bool:
+        return self._inputs.mode is ShareMode.DYNAMIC and self._inputs.is_synchronized
+
+    @property
     def _relay_site(self) -> int:
         return self._view.relays[self._config.slice_index]
 
@@ -291,7 +302,7 @@ class ShareAgent:
         return min(self._owner.issue_at_s, self._reports.renew_at_s)
 
     def get_protocol_deadline(self) -> float:
-        if self._inputs.mode is ShareMode.STATIC or not self._inputs.is_synchronized:
+        if not self._is_active:
             return math.inf
         if self._reports.is_urgent:
             return -math.inf

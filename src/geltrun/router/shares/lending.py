@@ -32,7 +32,7 @@ class SliceLending:
     def __init__(self, config: ShareConfig, view: NetworkView, timing: ShareTiming) -> None:
         self.view, self._config, self._timing = view, config, timing
         self.bidder = SliceBidder(config.network, config.slice_index, config.min_share)
-        self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
+        self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
         topology = config.network.topology
         self._site_gbps = FLOOD_FACTOR * sum_by_index(
             topology.arc_head, topology.compute_arc_capacity(), topology.site_count
@@ -88,9 +88,9 @@ class SliceLending:
     def compute_bid(
         self, view: NetworkView, price: FloatArray, has_faulty_peer: bool
     ) -> FloatArray:
-        if view is not self.view:
+        if view.link_state != self.view.link_state:
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
-            self.bidder.set_capacity(view.capacity_gbps, view.drained_sites)
+            self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
         reserve_gbps = math.inf if self._is_suspended else self._reserve.reserve_gbps
         bid_gbps = self.bidder.compute_bid(

@@ -69,7 +69,7 @@ class ShareOwner:
     ) -> bool:
         """Return whether the new grant is more than a renewal."""
         reservations, timing, previous = self.reservations, self._timing, self.reservations.grant
-        isolated_at_s = self._acknowledge_isolated_slices(view, now_s)
+        self._acknowledge_isolated_slices(view, now_s)
         lease_end_s = reservations.lease_end_s
         is_lending = lease_end_s - timing.min_lease_s > now_s
         is_lending &= np.minimum(lease_end_s, now_s + timing.lease_s) > revoked_until_s
@@ -80,7 +80,7 @@ class ShareOwner:
         first_end_s = float(lease_end_s[is_lending & has_lent].min(initial=math.inf))
         reservations.issue_grant(self._target, first_end_s, now_s)
         changes_at_s = reservations.find_next_change(now_s)
-        self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s, isolated_at_s)
+        self.issue_at_s = min(first_end_s - timing.min_lease_s, changes_at_s)
         grant, revoked_s = reservations.grant, revoked_until_s - timing.clock_margin_s
         self._is_settled = bool(is_lending.all()) and np.array_equal(grant.share, self._target)
         self._is_settled &= grant.loan_end_s > -math.inf
@@ -114,18 +114,14 @@ class ShareOwner:
         self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])
         self._acknowledgment_checksum = RecordChecksum(owners, slices)
 
-    def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> float:
-        """Such a slice has no relay to do this. Return when the next one is isolated."""
-        next_at_s, slices = math.inf, np.arange(len(self._min_share))
-        for index in set(slices.tolist()) - view.relays.keys():
-            if (isolated_at_s := view.isolated_at_s[self._site_slice == index].max()) > now_s:
-                next_at_s = min(next_at_s, float(isolated_at_s))
-            else:
-                time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
-                self.reservations.record_acknowledgments(time_s, slices == index)
-                self._retained_share = self._retained_share * (slices != index)[:, None]
-                self._is_settled = False
-        return next_at_s
+    def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> None:
+        """Such a slice has no relay to do this."""
+        if len(view.relays) < len(self._min_share):
+            is_isolated = np.bincount(self._site_slice, ~view.is_isolated) == 0
+            time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
+            self.reservations.record_acknowledgments(time_s, is_isolated)
+            self._retained_share = self._retained_share * ~is_isolated[:, None]
+            self._is_settled = False
 
     def _compute_target(
         self, is_lending: BoolArray, view: NetworkView, frozen_slices: list[int]

@@ -38,7 +38,7 @@ class Relay:
         # [site], since when each member has been reachable without sending rates.
         self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
-        self._started_at_s = self._proxied_at_s = now_s
+        self._started_at_s = now_s
         self._suspended_until_s = -math.inf
         self._rates_at_s = self._rounds_at_s = math.inf
 
@@ -91,9 +91,6 @@ class Relay:
         except Exception:
             logger.exception("pricing failed; the slice lends nothing for one lease")
             self._rounds, self._suspended_until_s = None, now_s + self._timing.lease_s
-        if now_s >= self._get_proxy_time():
-            self._proxied_at_s = now_s
-            batches.schedule_reports(True, now_s)
         if (is_urgent := batches.take_reports(now_s)) is not None:
             retained_share = self._get_retained_share(share, now_s)
             envelopes += tables.build_reports(view, retained_share, is_urgent, now_s)
@@ -106,13 +103,7 @@ class Relay:
     def get_next_deadline(self) -> float:
         rounds_at_s = self._rounds.get_next_deadline() if self._rounds else math.inf
         batch_at_s = self._batches.get_next_deadline()
-        return min(
-            self._rates_at_s, self._rounds_at_s, rounds_at_s, batch_at_s, self._get_proxy_time()
-        )
-
-    def _get_proxy_time(self) -> float:
-        isolated_at_s = self._view.isolated_at_s.take(self._tables.member_sites).tolist()
-        return min((each for each in isolated_at_s if each > self._proxied_at_s), default=math.inf)
+        return min(self._rates_at_s, self._rounds_at_s, rounds_at_s, batch_at_s)
 
     def _advance_pricing(self, share: FloatArray, now_s: float) -> SliceClaims | None:
         if now_s >= self._rates_at_s:

@@ -50,8 +50,7 @@ class RelayTables:
         self, view: NetworkView, retained_share: FloatArray, is_urgent: bool, now_s: float
     ) -> list[Envelope]:
         """An isolated member is not awaited. Its reset will make the acknowledgment true."""
-        is_isolated = view.isolated_at_s[self.member_sites] <= now_s
-        is_awaited = ~(is_isolated[:, None, None] & view.is_reachable)
+        is_awaited = ~(view.is_isolated[self.member_sites, None, None] & view.is_reachable)
         time_s = np.full((3, 1, len(view.is_reachable)), now_s)
         time_s[1:, 0] = self._acknowledged_s.min(axis=0, where=is_awaited, initial=np.inf)
         units, members = (

@@ -25,7 +25,7 @@ _RESET_STEP_S = 1e-3  # more than the times of thousands of grants can advance w
 class ResetHistory:
     def __init__(self, site: int, clock_error_s: float) -> None:
         self._clock_error_s = clock_error_s
-        self.own_reset = GrantReset(site, -math.inf)
+        self.own_reset = GrantReset(site)
         self._flooded_at_s = -math.inf  # of this router's reset in the database
         self.digest = 0
         self.accepted_digests: deque[int] = deque(maxlen=_MAX_DIGEST_COUNT)
@@ -39,7 +39,8 @@ class ResetHistory:
         """Whether a reset from before this router's start has only now reached it."""
         return self._flooded_at_s > self.own_reset.time_s
 
-    def set_records(self, reset_at_s: Mapping[int, float], intent: Sequence[IntentRecord]) -> None:
+    def set_records(self, resets: Mapping[int, GrantReset], intent: Sequence[IntentRecord]) -> None:
+        reset_at_s = {site: e.time_s for site, e in resets.items() if e.time_s > -math.inf}
         content = np.array(sorted(reset_at_s.items())).tobytes() + repr(intent).encode()
         self.digest = zlib.crc32(content)
         self._flooded_at_s = reset_at_s.get(self.own_reset.origin, -math.inf)

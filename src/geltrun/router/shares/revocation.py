@@ -20,10 +20,6 @@ from geltrun.model.messages import LoanRevocation
 from geltrun.model.shares import ShareMode
 from geltrun.router.shares.timing import FLOODING_BOUND_S, ShareTiming
 
-# Version 0.3.0 advertises neither step. So this long after static shares were selected, a router
-# that has never advertised one counts as having taken both.
-MODE_CHANGE_DELAY_S = 5 * FLOODING_BOUND_S
-
 
 class RevocationState:
     def __init__(
@@ -31,6 +27,8 @@ class RevocationState:
     ) -> None:
         self._timing = timing
         self.advertisement = _build_advertisement(site, mode_record)
+        # Version 0.3.0 advertises neither step. So soon after a start with static shares, a router
+        # without an advertisement counts as having taken both.
         self._timeout_at_s = now_s + FLOODING_BOUND_S
         self._unheard_until_s = self.policed_until_s = -math.inf
         self.released_until_s: FloatArray = np.zeros(0)  # [owner]
@@ -53,30 +51,35 @@ class RevocationState:
         """Static shares may have ended any lease so far, even unheard by this router."""
         end_s = math.nextafter(now_s + self._timing.lease_s, 0.0)
         self.advertisement = _build_advertisement(self.advertisement.origin, mode_record)
-        self._timeout_at_s = now_s + MODE_CHANGE_DELAY_S
+        self._timeout_at_s = math.inf
         self._unheard_until_s = end_s + FLOODING_BOUND_S + self._timing.clock_margin_s
         self.policed_until_s = min(self.policed_until_s, self._unheard_until_s)
         self.released_until_s = self.released_until_s.clip(max=end_s)
 
     def merge_advertisements(
-        self, entries: Mapping[int, LoanRevocation], is_reachable: BoolArray, now_s: float
+        self, entries: Mapping[int, LoanRevocation], is_awaited: BoolArray, now_s: float
     ) -> None:
         if now_s >= self.get_next_deadline():
             self._timeout_at_s = -math.inf
-        own, site_count = self.advertisement, len(is_reachable)
+        own, site_count = self.advertisement, len(is_awaited)
         default_s = math.inf if self._timeout_at_s == -math.inf else -math.inf
-        revoked_s, released_s = times_s = np.full((2, site_count), default_s)
+        revoked_s, released_s = times_s = np.where([is_awaited] * 2, default_s, -math.inf)
+        # A later end comes from a clock that was wrong.
+        max_until_s = now_s + 2 * self._timing.floor_lease_s
         for site, entry in entries.items():
             if site < site_count:
                 is_current = entry.mode_version == own.mode_version
+                is_current &= not max_until_s < entry.until_s < math.inf
                 times_s[:, site] = (
                     (entry.until_s, entry.released_until_s) if is_current else -np.inf
                 )
         revoked_s[own.origin] = max(revoked_s.max(), own.until_s)
-        released_s[own.origin] = max(released_s[own.origin], revoked_s[is_reachable].min())
-        self.advertisement = LoanRevocation(
-            own.origin, own.mode_version, *times_s[:, own.origin].tolist()
+        released_s[own.origin] = max(released_s[own.origin], revoked_s[is_awaited].min())
+        known = entries.get(own.origin, LoanRevocation(own.origin))
+        own = LoanRevocation(
+            own.origin, known.sequence, own.mode_version, *times_s[:, own.origin].tolist()
         )
+        self.advertisement = replace(own, sequence=own.sequence + (own != known))
         self.policed_until_s = max(self.policed_until_s, self.advertisement.released_until_s)
         known_s = resize_with_zeros(self.released_until_s, site_count)
         self.released_until_s = np.maximum(known_s, released_s)
@@ -86,4 +89,4 @@ def _build_advertisement(site: int, mode_record: IntentRecord | None) -> LoanRev
     if mode_record is None:
         return LoanRevocation(site)
     is_static = mode_record.share_mode is ShareMode.STATIC
-    return LoanRevocation(site, mode_record.version, math.inf if is_static else -math.inf)
+    return LoanRevocation(site, 0, mode_record.version, math.inf if is_static else -math.inf)

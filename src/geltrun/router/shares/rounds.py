@@ -125,8 +125,12 @@ class PricingRounds:
 
     def advance(self, participants: Participants, now_s: float) -> SliceClaims | None:
         """Finish the round if the participants' bids are in. Return any bid to send."""
-        if self._participants and participants != self._participants:
-            is_lost = participants.view.capacity_gbps < self._participants.view.capacity_gbps
+        previous = self._participants or participants
+        if (
+            participants[1:] != previous[1:]
+            or participants.view.link_state != previous.view.link_state
+        ):
+            is_lost = participants.view.capacity_gbps < previous.view.capacity_gbps
             self._schedule_publications(FAILURE_ROUNDS if is_lost.any() else HEAL_ROUNDS)
             self._repair_until_s = now_s + REPAIR_INTERVAL_COUNT * self._timing.renewal_interval_s
         self._participants, self._has_input = participants, False
@@ -193,7 +197,7 @@ class PricingRounds:
         )
         is_converged = residual <= (MAX_REPAIR_RESIDUAL if is_repair else MAX_RESIDUAL)
         self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
-        is_converged &= self.lending.view is participants.view
+        is_converged &= self.lending.view.link_state == participants.view.link_state
         if index in self._publication_rounds or is_converged:
             self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)
         self._publication_rounds -= self._publication_rounds if is_converged else {index}

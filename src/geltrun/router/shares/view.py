@@ -1,7 +1,7 @@
 """What the share protocol derives from a router's deployments and link state."""
 
 import zlib
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from dataclasses import dataclass
 from functools import cached_property, lru_cache
 
@@ -13,16 +13,11 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.topology import Topology
 from geltrun.router import migration
-from geltrun.router.liveness import MAX_HOLD_TIME_S
-from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.te.latency import compute_sample_latency
 
 # A relay's memory grows with its members, the other relays and its neighbours, which count twice
 # for their flows. A router that would exceed this count is a relay only after all others.
 MAX_RELAY_PEER_COUNT = 96
-# A router that reaches this fraction of all sites acknowledges for the others. They reach at most
-# half, also of a migration's other topology, and so know that it may have.
-MIN_PROXY_REACH = 0.6
 
 
 @dataclass(frozen=True, eq=False)
@@ -72,12 +67,11 @@ class ShareConfig:
 @dataclass(frozen=True, eq=False)
 class NetworkView:
     capacity_gbps: FloatArray  # [arc], without failed and drained links
-    drained_sites: frozenset[int]
+    link_state: LinkState
     is_drained: BoolArray  # [arc], wholly or by a site at one end
     is_reachable: BoolArray  # [site]
     relays: dict[int, int]  # by slice, its most central reachable site
-    # [site], from when a router is certain to discard its grants before its traffic returns.
-    isolated_at_s: FloatArray
+    is_isolated: BoolArray  # [site]; see ``isolation``
 
     @cached_property
     def is_foreign(self) -> BoolArray:
@@ -85,39 +79,15 @@ class NetworkView:
         return ~self.is_reachable & bool(self.is_reachable.mean() <= 0.5)
 
 
-def build_view(
-    config: ShareConfig, link_state: LinkState, down_at_s: Mapping[int, float]
-) -> NetworkView:
-    """``down_at_s`` is when this router heard of the failure of each link that is down."""
+def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
     network, topology = config.network, config.network.topology
     capacity_gbps, is_drained, component = _evaluate_links(topology, link_state)
     is_reachable = component == component[config.site]
     sites = sort_relay_candidates(network)[::-1]
     sites = sites[is_reachable[sites]]
     relays = dict(zip(network.site_slice[sites].tolist(), sites.tolist(), strict=True))
-    isolated_at_s = np.full(topology.site_count, np.inf)
-    if MIN_PROXY_REACH <= is_reachable.mean() < 1:
-        isolated_at_s = _compute_isolation_times(topology, is_reachable, down_at_s)
-    drained_sites = link_state.drained_sites
-    return NetworkView(
-        capacity_gbps, drained_sites, is_drained, is_reachable, relays, isolated_at_s
-    )
-
-
-def _compute_isolation_times(
-    topology: Topology, is_reachable: BoolArray, down_at_s: Mapping[int, float]
-) -> FloatArray:
-    """A single router reads of its isolation in the database of the first neighbour to return.
-
-    The inner routers of a larger region must have detected it, which takes a hold time.
-    """
-    is_inner = ~is_reachable[topology.arc_tail] & ~is_reachable[topology.arc_head]
-    region = _find_components(topology, is_inner)
-    cut_at_s = np.full(topology.site_count, -np.inf)
-    for ends in topology.link_source, topology.link_target:
-        np.maximum.at(cut_at_s, region[ends[list(down_at_s)]], list(down_at_s.values()))
-    delay_s = 2 * FLOODING_BOUND_S + MAX_HOLD_TIME_S * (np.bincount(region)[region] > 1)
-    return np.where(is_reachable, np.inf, cut_at_s[region] + delay_s)
+    is_isolated = np.zeros_like(is_reachable)
+    return NetworkView(capacity_gbps, link_state, is_drained, is_reachable, relays, is_isolated)
 
 
 @lru_cache(maxsize=1)
@@ -141,10 +111,10 @@ def _evaluate_links(
     for site in link_state.drained_sites:
         is_drained |= (topology.arc_tail == site) | (topology.arc_head == site)
     is_adjacent = is_live.reshape(-1, 2).any(axis=1).repeat(2)
-    return capacity_gbps, is_drained, _find_components(topology, is_adjacent)
+    return capacity_gbps, is_drained, find_components(topology, is_adjacent)
 
 
-def _find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
+def find_components(topology: Topology, is_adjacent: BoolArray) -> IntArray:
     tail, head = topology.arc_tail[is_adjacent], topology.arc_head[is_adjacent]
     component = np.arange(topology.site_count)
     while (component[tail] != component[head]).any():

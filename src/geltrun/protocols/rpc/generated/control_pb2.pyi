@@ -205,24 +205,28 @@ class LoadedDeployments(_message.Message):
     def __init__(self, active_id: _Optional[str] = ..., other_id: _Optional[str] = ..., is_prepared: bool = ...) -> None: ...
 
 class LoanRevocation(_message.Message):
-    __slots__ = ("origin", "mode_version", "until_s", "released_until_s")
+    __slots__ = ("origin", "mode_version", "until_s", "released_until_s", "sequence")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     MODE_VERSION_FIELD_NUMBER: _ClassVar[int]
     UNTIL_S_FIELD_NUMBER: _ClassVar[int]
     RELEASED_UNTIL_S_FIELD_NUMBER: _ClassVar[int]
+    SEQUENCE_FIELD_NUMBER: _ClassVar[int]
     origin: int
     mode_version: _containers.RepeatedScalarFieldContainer[int]
     until_s: float
     released_until_s: float
-    def __init__(self, origin: _Optional[int] = ..., mode_version: _Optional[_Iterable[int]] = ..., until_s: _Optional[float] = ..., released_until_s: _Optional[float] = ...) -> None: ...
+    sequence: int
+    def __init__(self, origin: _Optional[int] = ..., mode_version: _Optional[_Iterable[int]] = ..., until_s: _Optional[float] = ..., released_until_s: _Optional[float] = ..., sequence: _Optional[int] = ...) -> None: ...
 
 class GrantReset(_message.Message):
-    __slots__ = ("origin", "time_s")
+    __slots__ = ("origin", "time_s", "is_isolated")
     ORIGIN_FIELD_NUMBER: _ClassVar[int]
     TIME_S_FIELD_NUMBER: _ClassVar[int]
+    IS_ISOLATED_FIELD_NUMBER: _ClassVar[int]
     origin: int
     time_s: float
-    def __init__(self, origin: _Optional[int] = ..., time_s: _Optional[float] = ...) -> None: ...
+    is_isolated: bool
+    def __init__(self, origin: _Optional[int] = ..., time_s: _Optional[float] = ..., is_isolated: bool = ...) -> None: ...
 
 class WatchStatusRequest(_message.Message):
     __slots__ = ()

@@ -1,0 +1,69 @@
+"""When a router that is cut off is certain to reset its grants before its traffic returns.
+
+From then on it is *isolated*, and nobody awaits it. That is flooded, so that a router which starts
+later need not wait again.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+
+from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
+from geltrun.model.messages import GrantReset
+from geltrun.model.topology import Topology
+from geltrun.router.liveness import MAX_HOLD_TIME_S
+from geltrun.router.shares.timing import FLOODING_BOUND_S
+from geltrun.router.shares.view import NetworkView, find_components
+
+# A router that reaches this fraction of all sites acknowledges for the others. They reach at most
+# half, also of a migration's other topology, and so know that it may have.
+MIN_PROXY_REACH = 0.6
+# A single router reads of its isolation in the database of the first neighbour to return.
+SINGLE_DELAY_S = 2 * FLOODING_BOUND_S
+# The inner routers of a larger region must have detected it.
+REGION_DELAY_S = SINGLE_DELAY_S + MAX_HOLD_TIME_S
+
+
+class IsolationTimer:
+    def __init__(self, now_s: float) -> None:
+        self._started_at_s = now_s
+        self._down_at_s: dict[int, float] = {}  # by link, when this router heard of its failure
+        self._cut_at_s: FloatArray = np.zeros(0)  # [site]; inf while it is reachable
+        self.is_unaware: BoolArray = np.zeros(0, bool)  # [site], it may not know of a recent cut
+        self.next_deadline_s = math.inf
+
+    def find_isolated_sites(
+        self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
+    ) -> BoolArray:
+        """``resets`` are those that are new since the last call."""
+        is_reachable, site_count = view.is_reachable, topology.site_count
+        cut_at_s = resize_with_zeros(self._cut_at_s, site_count).clip(self._started_at_s, now_s)
+        self._cut_at_s = np.where(is_reachable, math.inf, cut_at_s)
+        is_majority = is_reachable.mean() >= MIN_PROXY_REACH
+        cut_resets = [each for s, each in resets.items() if s < site_count and not is_reachable[s]]
+        if not len(self.is_unaware):
+            sites = [each.origin for each in cut_resets if each.is_isolated]
+            is_old = np.isin(topology.link_source, sites) | np.isin(topology.link_target, sites)
+            self._down_at_s = dict.fromkeys(np.flatnonzero(is_old).tolist(), -math.inf)
+        elif not all(each.is_isolated for each in cut_resets):
+            self._down_at_s = {}  # The origin has returned since its links failed.
+        # The majority may hear of a minority's failures only after the heal.
+        down_links = view.link_state.down_links if is_majority else ()
+        self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in down_links}
+        times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + REGION_DELAY_S])
+        if is_majority and not is_reachable.all():
+            times_s[0] = self._compute_isolation_times(topology, is_reachable)
+        self.is_unaware = (times_s[1] > now_s) & (self._cut_at_s > self._started_at_s)
+        self.next_deadline_s = float(times_s.min(where=times_s > now_s, initial=math.inf))
+        is_isolated: BoolArray = times_s[0] <= now_s
+        return is_isolated
+
+    def _compute_isolation_times(self, topology: Topology, is_reachable: BoolArray) -> FloatArray:
+        is_inner = ~is_reachable[topology.arc_tail] & ~is_reachable[topology.arc_head]
+        region, links = find_components(topology, is_inner), list(self._down_at_s)
+        cut_at_s = np.full(topology.site_count, -math.inf)
+        for ends in topology.link_source, topology.link_target:
+            np.maximum.at(cut_at_s, region[ends[links]], list(self._down_at_s.values()))
+        delay_s = np.where(np.bincount(region)[region] > 1, REGION_DELAY_S, SINGLE_DELAY_S)
+        return np.where(is_reachable, math.inf, cut_at_s[region] + delay_s)
