@@ -7,7 +7,9 @@ import numpy as np
 import pytest
 
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.clock import ClockVoting
 from geltrun.model.events import ClockStepped
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
@@ -178,6 +180,14 @@ def test_stopped_clocks_whose_wall_clocks_are_not_set_outvote_no_healthy_router(
     ring.run_for(5)
     ring.assert_recovered()
     assert ring.routers[1].status.boot_nonce == boot_nonce
+
+
+def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
+    for neighbour, clock_s in (0, -100.0), (2, 0.0):
+        clocks.record_sample(neighbour, LinkStateUpdate(clock_s=clock_s), 0.02, 0.01)
+        clocks.select_time(2, is_starting=False)
+        assert clocks.correction_s == 0
 
 
 def test_a_machine_whose_clocks_jump_ahead_returns_to_the_confirmed_time():

@@ -380,3 +380,14 @@ def test_router_admits_nothing_after_a_pause_or_a_suspend(monkeypatch, is_suspen
             admitted_gbps.append(router.policies.rate_limit_gbps.sum())
     receive_response(router, 0, LinkStateUpdate(), 21.1)
     assert admitted_gbps[1] == 0 < admitted_gbps[0] == router.policies.rate_limit_gbps.sum()
+
+
+def test_response_to_a_request_from_before_a_failure_does_not_restore_the_bundle():
+    """A paused neighbour answers it on resuming, before it reads that its plan was revoked."""
+    router = start_planned_router()
+    router.set_down_links([2], 10.7)
+    router.set_down_links([], 12.0)
+    router.receive_response(0, LinkStateUpdate(clock_s=12.0), 2.0, 12.01)
+    assert router.synchronizer.down_links == {2}
+    receive_response(router, 0, LinkStateUpdate(), 12.03)
+    assert not router.synchronizer.down_links

@@ -298,7 +298,12 @@ class ClockVoting(PeerClocks):
         is_final = bool(confirmed_s) or has_majority
         # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
         stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
-        if abs(offset_s) > self._get_step_threshold(offset_s, is_final, is_starting):
+        # A time that is behind both of a running router's clocks may be that of a stopped machine.
+        is_behind = offset_s < min(-self.tolerance_s, 2 * self._wall_offset_s) and not is_starting
+        if is_behind and (not self.is_provisional or len(self._samples) < live_peer_count):
+            self.correction_s = 0.0
+            return
+        if abs(offset_s) > self._get_step_threshold(is_final, is_starting):
             self.correction_s = offset_s
         else:
             self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
@@ -318,14 +323,12 @@ class ClockVoting(PeerClocks):
         self._check_at_s = self._announce_at_s = -math.inf
         self.record_slew(step_s)
 
-    def _get_step_threshold(self, offset_s: float, is_final: bool, is_starting: bool) -> float:
+    def _get_step_threshold(self, is_final: bool, is_starting: bool) -> float:
         """A step interrupts the traffic of a running router, unless it is short and forward."""
         if is_starting:
             return VOTE_RESOLUTION_S
         if self.state is ClockState.UNSET and is_final:
             return self.tolerance_s / 2
-        if not self.is_provisional and offset_s < min(0.0, 2 * self._wall_offset_s):
-            return math.inf  # The wall clock supports this clock, so the other one has stopped.
         return self.tolerance_s
 
     def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:

@@ -36,6 +36,7 @@ from geltrun.router.damping import FlapDamper
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
+TIME_RESOLUTION_S = 0.001  # above the slewing of the clock during a round trip
 
 
 class SynchronizationState(Enum):
@@ -155,13 +156,15 @@ class Synchronizer:
         self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
     ) -> None:
         self.witnesses.record_update(neighbour, response)
+        if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
+            return  # The request lacked what this router has learnt while the bundle was down.
         has_agreed = self.clocks.agrees_with(neighbour)
         if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
         self._select_time()
         if self.clocks.agrees_with(neighbour):
             self._accept_response(neighbour, response.is_synchronized, now_s)
-        elif not self.is_starting and self._is_live(neighbour):
+        elif not self.is_starting:
             self._adjacencies[neighbour] = AdjacencyState.DOWN
             if has_agreed:  # The other neighbours decide which clock is wrong.
                 self._change_adjacencies(AdjacencyState.UP, AdjacencyState.PENDING)
@@ -230,7 +233,7 @@ class Synchronizer:
     def _accept_response(self, neighbour: int, is_synchronized: bool, now_s: float) -> None:
         self._has_synchronized_response |= is_synchronized
         is_pending = self._adjacencies.get(neighbour) is AdjacencyState.PENDING
-        if is_pending or (is_synchronized and self._is_live(neighbour)):
+        if is_pending or is_synchronized:
             self._adjacencies[neighbour] = AdjacencyState.UP
         if not self.is_synchronized:
             awaits_others = (
@@ -270,6 +273,10 @@ class Synchronizer:
         """An unconfirmed time before the router's last write could revive an expired plan."""
         is_unset = self.clocks.state is ClockState.UNSET
         return max(self._timeout_at_s, self.written_at_s if is_unset else -math.inf)
+
+    def _get_heal_time(self, neighbour: int) -> float:
+        heal_times_s, links = self.damper.heal_times_s, self.bundles.get(neighbour, ())
+        return min((heal_times_s.get(link, -math.inf) for link in links), default=math.inf)
 
     def _select_time(self) -> None:
         self.clocks.select_time(sum(map(self._is_live, self.bundles)), self.is_starting)
