@@ -1,5 +1,7 @@
 # A clock that does not step
 
+**Reversed** in who may correct a clock, by [a vote of the whole network](clock-voting.md).
+
 ## Problem
 
 Nodes read the wall clock. [A router that saw it step](fail-closed-recovery.md) held its bridge and dropped its grants until the clock
