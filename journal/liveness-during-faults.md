@@ -46,9 +46,9 @@ for the neighbours' echo was not detected in 26 schedules, and is not among the 
   It failed 3% of the first schedules: running routers stepped their right clocks when a neighbour came or went, and a first phase could take a router's whole allowance.
 - A blocked channel lost a router's statuses for good, although a real stream repeats them. A controller without standbys then missed a restart until its next poll.
 
-## Findings of the first campaign
+## Open findings
 
-Fifty of 10,000 schedules violated an invariant. Seventeen of the first 4,000 were replayed, and had these causes. The seeds were for `--mixed`, and now draw other schedules.
+These are closed now. Fifty of the first 10,000 schedules violated an invariant. Seventeen of the first 4,000 were replayed, and had these causes. The seeds were for `--mixed`, and now draw other schedules.
 The fixes are in the entries on [the clock](node-clock.md) and on [revocation](revocation-and-takeover.md#revoking-healthy-routers).
 
 | Cause | Count | Seeds |

@@ -215,8 +215,11 @@ def test_status_of_a_router_that_never_replied_does_not_make_the_leader_campaign
     cluster.start_nodes()
     standby = cluster.controllers[0][1]
     standby.set_paused(True)
-    cluster.stop_router(6)
-    run_seconds(cluster, 20)
+    for site in 2, 6:
+        cluster.stop_router(site)
+    run_seconds(cluster, 10)
+    cluster.start_router(2)
+    run_seconds(cluster, 10)
     standby.set_paused(False)
     run_seconds(cluster, 60)
     assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
