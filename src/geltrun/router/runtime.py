@@ -154,9 +154,11 @@ class RouterRuntime:
         self._throttle.add_advertisements(update.advertisements)
         # The timer task merges them, so that those which arrive together cost one repair.
         self._timer.limit_deadline(self._throttle.get_next_deadline())
-        if not update.needs_confirmation and update.witnessed_sequence == confirmed_sequence:
-            # Nothing waits for it, so the next poll publishes any consequence.
+        if update.witnessed_sequence == confirmed_sequence:
+            # No reply waits for it, so the next poll publishes any other consequence.
             self._synchronizer.record_update(neighbour, update, node_clock.read_time())
+            if update.needs_confirmation:
+                self._send_link_state()
             return
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
