@@ -90,7 +90,7 @@ def test_a_region_that_restarts_with_one_error_takes_the_confirmed_time(site_cou
     ring.assert_recovered()
 
 
-@pytest.mark.parametrize("error_s", [-1000.0, -2.5, 2.5, 1000.0])
+@pytest.mark.parametrize("error_s", [-1000.0, -1.5, 1.5, 1000.0])
 def test_the_first_region_to_start_after_a_blackout_does_not_decide_the_time(error_s):
     ring = Ring()
     ring.stop_routers(SITES)

@@ -61,7 +61,7 @@ class Sequencer:
         self._write: tuple[PendingWrite, SendReply | None] | None = None
         self._pushed_status: RouterStatus | None = None
         self._has_share_agent = has_share_agent
-        self.share_agent: ShareAgent | None = None  # only on a confirmed clock
+        self.share_agent: ShareAgent | None = None  # None while the router starts
         self._reading_gbps: FloatArray | None = None
         self._share_inbox: dict[object, ShareMessage] = {}
         self._shares_ran_at_s = -math.inf
