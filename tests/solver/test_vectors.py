@@ -30,14 +30,3 @@ def test_compiled_operations_equal_their_numpy_definitions():
 def test_allocated_rows_are_aligned():
     tables = [vectors.allocate_vectors(row_count) for row_count in range(1, 20)]
     assert all(table.ctypes.data % table.strides[0] == 0 for table in tables)
-
-
-def test_wide_vectors_equal_their_numpy_definitions():
-    def scale_and_sum(table):
-        vectors.store_vector(table, 1, vectors.load_vector(table, 0) * np.float32(2))
-        return vectors.sum_lanes(vectors.load_vector(table, 1))
-
-    values = np.random.default_rng(1).random((2, vectors.WIDE_LANE_COUNT))
-    actual, expected = (vectors.allocate_vectors(2, values, is_wide=True) for _ in range(2))
-    assert numba.njit(scale_and_sum)(actual) == scale_and_sum(expected)
-    assert np.array_equal(actual, expected)

@@ -1,4 +1,4 @@
-"""SIMD vectors for the kernels, which numba lacks: 4 float64 lanes, or 32 float32 lanes if wide.
+"""SIMD vectors of four float64 lanes for the kernels. numba has no such type.
 
 In a kernel a vector is one register, and supports ``+``, ``-``, ``*`` and ``/``. A float operand is
 broadcast. Each function's Python body defines its result on numpy arrays, and its decorator emits
@@ -22,7 +22,6 @@ from geltrun.model.arrays import FloatArray, IntArray
 from geltrun.solver.compilation import Kernel
 
 LANE_COUNT = 4
-WIDE_LANE_COUNT = 32
 Vector: TypeAlias = FloatArray  # [lane]
 Matrix: TypeAlias = tuple[Vector, Vector, Vector, Vector]
 
@@ -35,24 +34,14 @@ _VECTOR, _FLOAT = VectorType("vector"), types.float64
 _MATRIX, _TABLE = types.UniTuple(_VECTOR, LANE_COUNT), types.float64[:, ::1]
 _REGISTER = ir.VectorType(ir.DoubleType(), LANE_COUNT)
 _LANE = ir.IntType(32)
-_WIDE_VECTOR, _WIDE_TABLE = VectorType("wide_vector"), types.float32[:, ::1]
-_REGISTERS = {_VECTOR: _REGISTER, _WIDE_VECTOR: ir.VectorType(ir.FloatType(), WIDE_LANE_COUNT)}
-_REGISTER_BY_ELEMENT = {register.element: register for register in _REGISTERS.values()}
-register_model(VectorType)(
-    lambda manager, type_: models.PrimitiveModel(manager, type_, _REGISTERS[type_])
-)
+register_model(VectorType)(lambda manager, type_: models.PrimitiveModel(manager, type_, _REGISTER))
 
 
-def allocate_vectors(
-    row_count: int, value: FloatArray | float = 0.0, is_wide: bool = False
-) -> FloatArray:
+def allocate_vectors(row_count: int, value: float = 0.0) -> FloatArray:
     """Return a ``[row, lane]`` table of ``value`` whose rows are aligned to their size."""
-    lane_count, dtype = (WIDE_LANE_COUNT, "float32") if is_wide else (LANE_COUNT, "float64")
-    buffer = np.empty((row_count + 1) * lane_count, dtype)
-    start = -buffer.ctypes.data // buffer.itemsize % lane_count
-    table = buffer[start : start + row_count * lane_count].reshape(row_count, lane_count)
-    table[:] = np.asarray(value, dtype)
-    return table
+    buffer = np.full((row_count + 1) * LANE_COUNT, value)
+    start = -buffer.ctypes.data // buffer.itemsize % LANE_COUNT
+    return buffer[start : start + row_count * LANE_COUNT].reshape(row_count, LANE_COUNT)
 
 
 def _compile_as(emit: Callable[..., Any], signature: Any) -> Callable[[Kernel], Kernel]:
@@ -76,9 +65,8 @@ def _compile_by_lane(emit: Callable[..., Any]) -> Callable[[Kernel], Kernel]:
         return emit(builder, *(_emit_broadcast(builder, operand) for operand in operands))
 
     def register(function: Kernel) -> Kernel:
-        for vector, scalar in (_VECTOR, _FLOAT), (_WIDE_VECTOR, types.float32):
-            for operands in (vector, vector), (vector, scalar), (scalar, vector):
-                _compile_as(emit_broadcast, vector(*operands))(function)
+        for operands in (_VECTOR, _VECTOR), (_VECTOR, _FLOAT), (_FLOAT, _VECTOR):
+            _compile_as(emit_broadcast, _VECTOR(*operands))(function)
         return function
 
     return register
@@ -91,14 +79,13 @@ def _emit_shuffle(builder: Any, first: Any, second: Any, lanes: list[int]) -> An
 def _emit_broadcast(builder: Any, value: Any) -> Any:
     if isinstance(value.type, ir.VectorType):
         return value
-    vector = builder.insert_element(_REGISTER_BY_ELEMENT[value.type](None), value, _LANE(0))
+    vector = builder.insert_element(_REGISTER(None), value, _LANE(0))
     return _emit_shuffle(builder, vector, vector, [0] * vector.type.count)
 
 
 def _emit_address(builder: Any, table: Any, row: Any) -> Any:
     data = default_manager[_TABLE].get(builder, table, "data")
-    register = _REGISTER_BY_ELEMENT[data.type.pointee]
-    return builder.gep(builder.bitcast(data, register.as_pointer()), [row])
+    return builder.gep(builder.bitcast(data, _REGISTER.as_pointer()), [row])
 
 
 def _emit_load(builder: Any, table: Any, row: Any) -> Any:
@@ -157,13 +144,11 @@ def fill_vector(value: float) -> Vector:
 
 
 @_compile_as(_emit_load, _VECTOR(_TABLE, types.intp))
-@_compile_as(_emit_load, _WIDE_VECTOR(_WIDE_TABLE, types.intp))
 def load_vector(table: FloatArray, row: int) -> Vector:
     return np.array(table[row])
 
 
 @_compile_as(_emit_store, types.none(_TABLE, types.intp, _VECTOR))
-@_compile_as(_emit_store, types.none(_WIDE_TABLE, types.intp, _WIDE_VECTOR))
 def store_vector(table: FloatArray, row: int, vector: Vector) -> None:
     table[row] = vector
 
@@ -196,7 +181,6 @@ def transpose_vectors(*rows: Vector) -> Matrix:
 
 
 @_compile_as(partial(_emit_reduction, ir.IRBuilder.fadd), _FLOAT(_VECTOR))
-@_compile_as(partial(_emit_reduction, ir.IRBuilder.fadd), types.float32(_WIDE_VECTOR))
 def sum_lanes(vector: Vector) -> float:
     return sum_lanes(np.add(*np.split(vector, 2))) if len(vector) > 1 else float(vector[0])
 

@@ -15,23 +15,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
-from geltrun.solver.compilation import compile_in_place, compile_kernel
-from geltrun.solver.vectors import (
-    WIDE_LANE_COUNT,
-    allocate_vectors,
-    load_vector,
-    select_maximum,
-    store_vector,
-    sum_lanes,
-)
+from geltrun.solver.compilation import compile_in_place
 
-SAMPLE_COUNT = WIDE_LANE_COUNT
+SAMPLE_COUNT = 32
 # Step sizes are relative to a path's scale: its flow plus _IDLE_SCALE times its pair's rate.
 _IDLE_SCALE = 0.15
-_FLOW_STEP = 1.0
 _ALLOWANCE_STEP = 0.3
 
 
@@ -51,119 +42,63 @@ class SampledProgram(NamedTuple):
     pair_price: FloatArray
 
 
-# The kernel's arguments. Their fields rate, flow, load and price have a lane per sample.
-class _Pairs(NamedTuple):
-    path_offset: IntArray
-    entry_end: IntArray  # exceeds every entry of the pair's paths
-    step: FloatArray
-    rate: FloatArray
-    price: FloatArray
-
-
-class _Paths(NamedTuple):
-    hop_offset: IntArray
-    hop_entry: IntArray
-    value: FloatArray
-    step: FloatArray
-    flow: FloatArray
-
-
-class _Entries(NamedTuple):
-    step: FloatArray
-    load: FloatArray
-    price: FloatArray
-    mean_price: FloatArray
-
-
 def improve_division(program: SampledProgram, start: Division, step_count: int) -> Division:
-    path_set, entry_count = program.paths, len(program.entry_arc)
-    mean_gbps = program.rate_gbps.mean(axis=1)[path_set.path_demand]
+    paths, rate_gbps = program.paths, _expand_samples(program.rate_gbps)
+    demand, path = paths.path_demand, np.arange(paths.path_count)
+    mean_gbps = program.rate_gbps.mean(axis=1)[demand]
     scale_gbps = start.flow_gbps + _IDLE_SCALE * mean_gbps
-    entry_scale_gbps = path_set.compute_arc_load(scale_gbps, entry_count)
-    pairs = _Pairs(
-        path_set.demand_offset.astype(np.uint32),
-        np.maximum.reduceat(path_set.arc, path_set.path_offset[path_set.demand_offset[:-1]]) + 1,
-        1 / (_FLOW_STEP * path_set.sum_by_demand(scale_gbps)),
-        _allocate_samples(program.rate_gbps),
-        _allocate_samples(program.pair_price),
-    )
-    paths = _Paths(
-        path_set.path_offset.astype(np.uint32),
-        path_set.arc.astype(np.uint32),
-        program.path_value,
-        _FLOW_STEP * scale_gbps / (np.diff(path_set.path_offset) + 1),
-        _allocate_samples(start.flow_gbps / mean_gbps),
-    )
-    paths.flow[:] *= pairs.rate[path_set.path_demand]
-    entries = _Entries(
-        1 / (_FLOW_STEP * entry_scale_gbps),
-        _allocate_samples(start.entry_gbps),
-        _allocate_samples(program.entry_price),
-        np.empty(entry_count),
-    )
-    entry_gbps = last_entry_gbps = start.entry_gbps
+    entry_scale_gbps = paths.compute_arc_load(scale_gbps, len(program.entry_arc))
+    flow_step = _expand_samples(scale_gbps / (np.diff(paths.path_offset) + 1))
+    pair_step = _expand_samples(1 / paths.sum_by_demand(scale_gbps))
+    entry_step = _expand_samples(1 / entry_scale_gbps)
+
+    flow_gbps = _expand_samples(start.flow_gbps / mean_gbps) * rate_gbps[demand]
+    pair_price, entry_price = map(_expand_samples, (program.pair_price, program.entry_price))
+    entry_gbps = start.entry_gbps
     for _ in range(step_count):
-        _update_samples(pairs, paths, entries, 2 * entry_gbps - last_entry_gbps)
-        last_entry_gbps = entry_gbps
-        entry_gbps = _move_allowances(
-            program.entry_arc, entry_gbps, entries.mean_price, _ALLOWANCE_STEP * entry_scale_gbps
+        cost = _expand_samples(-program.path_value)
+        _add_rows(cost, path, pair_price, demand)
+        _add_rows(cost, paths.hop_path, entry_price, paths.arc)
+        decrease_gbps = np.minimum(flow_step * cost, flow_gbps)
+        flow_gbps -= decrease_gbps
+        moved_gbps = _move_allowances(
+            program.entry_arc,
+            entry_gbps,
+            entry_price.mean(axis=1),
+            _ALLOWANCE_STEP * entry_scale_gbps,
         )
-    return Division(paths.flow.mean(axis=1), entry_gbps)
+        # The prices respond to the flows and allowances one step further on.
+        next_gbps, excess_gbps = flow_gbps - decrease_gbps, -rate_gbps
+        overload_gbps, entry_gbps = _expand_samples(entry_gbps - 2 * moved_gbps), moved_gbps
+        _add_rows(excess_gbps, demand, next_gbps, path)
+        _add_rows(overload_gbps, paths.arc, next_gbps, paths.hop_path)
+        pair_price = np.maximum(pair_price + pair_step * excess_gbps, 0)
+        entry_price = np.maximum(entry_price + entry_step * overload_gbps, 0)
+    return Division(flow_gbps.mean(axis=1), entry_gbps)
 
 
-def _allocate_samples(value: FloatArray) -> FloatArray:
-    """``value`` has the shape [row] or [row, sample]."""
-    return allocate_vectors(len(value), value.reshape(len(value), -1), is_wide=True)
+def _expand_samples(value: FloatArray) -> FloatArray:
+    """Return ``[row, sample]`` in float32. ``value`` has that shape, or ``[row]``."""
+    return np.full((len(value), SAMPLE_COUNT), value.astype(np.float32).reshape(len(value), -1))
 
 
 @compile_in_place
-def _update_samples(pairs: _Pairs, paths: _Paths, entries: _Entries, limit: FloatArray) -> None:
-    """Step every price and flow once.
-
-    An entry is repriced just before its first use, so that its headend's rows are then in cache.
-    """
-    entry = 0
-    for pair in range(len(pairs.step)):
-        while entry < pairs.entry_end[pair]:
-            load, price = load_vector(entries.load, entry), load_vector(entries.price, entry)
-            price = select_maximum(price + entries.step[entry] * (load - limit[entry]), 0.0)
-            store_vector(entries.price, entry, price)
-            store_vector(entries.load, entry, 0.0 * load)
-            entries.mean_price[entry] = sum_lanes(price) / SAMPLE_COUNT
-            entry += 1
-        price, unserved = load_vector(pairs.price, pair), load_vector(pairs.rate, pair)
-        for path in range(pairs.path_offset[pair], pairs.path_offset[pair + 1]):
-            path_entries = paths.hop_entry[paths.hop_offset[path] : paths.hop_offset[path + 1]]
-            gain = paths.value[path] - price
-            for index in path_entries:
-                gain = gain - load_vector(entries.price, index)
-            last_flow = load_vector(paths.flow, path)
-            flow = select_maximum(last_flow + paths.step[path] * gain, 0.0)
-            store_vector(paths.flow, path, flow)
-            extrapolated = 2.0 * flow - last_flow
-            unserved = unserved - extrapolated
-            for index in path_entries:
-                store_vector(entries.load, index, load_vector(entries.load, index) + extrapolated)
-        store_vector(pairs.price, pair, select_maximum(price - pairs.step[pair] * unserved, 0.0))
+def _add_rows(total: FloatArray, target: IntArray, value: FloatArray, source: IntArray) -> None:
+    for index in range(len(target)):
+        total_row, value_row = total[target[index]], value[source[index]]
+        for sample in range(SAMPLE_COUNT):
+            total_row[sample] += value_row[sample]
 
 
-@compile_kernel
 def _move_allowances(
     entry_arc: IntArray, entry_gbps: FloatArray, price: FloatArray, step_gbps: FloatArray
 ) -> FloatArray:
     """Move each allowance by its price less its arc's mean price, and keep each arc's total."""
-    sums = np.full((4, entry_arc.max() + 1), EPSILON_GBPS)
-    price_sum, weight_sum, old_gbps, new_gbps = sums[0], sums[1], sums[2], sums[3]
-    for entry, arc in enumerate(entry_arc):
-        weight = step_gbps[entry] * (entry_gbps[entry] > 0)
-        price_sum[arc] += weight * price[entry]
-        weight_sum[arc] += weight
-        old_gbps[arc] += entry_gbps[entry]
-    moved_gbps = np.empty_like(entry_gbps)
-    for entry, arc in enumerate(entry_arc):
-        gradient = price[entry] - price_sum[arc] / weight_sum[arc]
-        moved_gbps[entry] = max(entry_gbps[entry] + gradient * step_gbps[entry], 0.0)
-        new_gbps[arc] += moved_gbps[entry]
-    for entry, arc in enumerate(entry_arc):
-        moved_gbps[entry] *= old_gbps[arc] / new_gbps[arc]
-    return moved_gbps
+
+    def sum_by_arc(value: FloatArray) -> FloatArray:
+        return sum_by_index(entry_arc, value, 0)[entry_arc] + EPSILON_GBPS
+
+    weight = step_gbps * (entry_gbps > 0)
+    gradient = price - sum_by_arc(weight * price) / sum_by_arc(weight)
+    moved_gbps: FloatArray = np.maximum(entry_gbps + gradient * step_gbps, 0.0)
+    return moved_gbps * sum_by_arc(entry_gbps) / sum_by_arc(moved_gbps)
