@@ -14,24 +14,17 @@ from benchmarks.designs import Design
 from benchmarks.throughput import describe_costs, run_window
 from benchmarks.workloads import build_workload, get_provisioning_workload
 from geltrun.te import planner_settings
+from geltrun.te.replan_gain import ReplanGain
 from geltrun.te.traffic_change import has_traffic_changed
 
 
-def compare_inputs(scheduler):
+def compare_inputs(policy, estimate, capacity_gbps):
     """Replace the estimated gain by fixed deadbands around the last plan's demand and shares."""
-    if scheduler._result is None:
-        return 0.0
-    site_count, diagnostics = (
-        len(scheduler._config.network.site_slice),
-        scheduler._result.diagnostics,
-    )
-    estimates = scheduler._job.estimate, scheduler._estimate
-    rates_gbps = [each.demands.to_dense(site_count)[scheduler._sites] for each in estimates]
-    deadband = 5e-4 if diagnostics["planned_gbps"] < 0.999 * diagnostics["estimated_gbps"] else 5e-3
-    excess = (
-        np.abs(scheduler._share - scheduler._planned_share) - deadband * scheduler._planned_share
-    )
-    return float(has_traffic_changed(*rates_gbps) or excess @ scheduler._capacity_gbps > 0)
+    if job := policy._job:
+        matrix_gbps = estimate.demands.to_dense(len(job.matrix_gbps))
+        has_changed = has_traffic_changed(job.matrix_gbps[job.sites], matrix_gbps[job.sites])
+        excess_gbps = np.abs(capacity_gbps - job.capacity_gbps) - 5e-3 * job.capacity_gbps
+        policy._gain = ReplanGain(float(has_changed or excess_gbps @ job.available_share > 0))
 
 
 def accept_partial_grant(rollout, plan):
@@ -41,18 +34,28 @@ def accept_partial_grant(rollout, plan):
     return is_granted and plan.bridge_at_s == rollout._bridge_at_s
 
 
-SCHEDULER = "controller.scheduler"
+SCHEDULER, POLICY = "controller.scheduler", "controller.replan_policy"
 # Name: (changes to the planner's settings, replaced attributes under geltrun).
 VARIANTS = {
     "default": ({}, {}),
-    "fixed deadbands": ({}, {f"{SCHEDULER}.PlanningScheduler._estimate_gain": compare_inputs}),
+    "fixed deadbands": ({}, {f"{POLICY}.ReplanPolicy.update_gain": compare_inputs}),
     "plan from the first read": ({}, {f"{SCHEDULER}.MAX_DEFERRED_FRACTION": 0.0}),
     "weak proximal term": ({"steady_churn_penalty": 0.0}, {}),
-    "no proximal term": ({"churn_penalty": 0.0}, {}),
+    "no proximal term": ({"churn_penalty": 0.0, "steady_churn_penalty": 0.0}, {}),
+    "anchor at the last solution": (
+        {"churn_penalty": 0.4},
+        {"te.slice_routing.predict_anchor": lambda *_: None},
+    ),
+    "no link penalty": ({"link_penalty": 0.0}, {}),
+    "no link or budget penalty": ({"link_penalty": 0.0, "budget_penalty": 0.0}, {}),
+    "headroom of 2 deviations": ({"headroom_deviations": 2.0}, {}),
+    "no margin": ({"margin_deviations": 0.0}, {}),
+    "no partial replans": ({}, {"controller.planning_job.PARTIAL_FRACTIONS": ()}),
+    "no pacing": ({}, {f"{POLICY}.PACED_INTERVAL_S": 0.0}),
     "no memory of idle pairs": ({}, {"te.pairs._IDLE_FRACTION": 0.0}),
     "new backup paths in every plan": ({}, {"te.policy_paths._BACKUP_LIFETIME": 1}),
-    "replan cost 0.06 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 0.06}),
-    "replan cost 1 s": ({}, {f"{SCHEDULER}.REPLAN_COST_S": 1.0}),
+    "replan cost 0.06 s": ({}, {f"{POLICY}.REPLAN_COST_S": 0.06}),
+    "replan cost 1 s": ({}, {f"{POLICY}.REPLAN_COST_S": 1.0}),
     "partial grants": ({}, {"controller.rollout.Rollout._is_final": accept_partial_grant}),
 }
 

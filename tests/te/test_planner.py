@@ -262,3 +262,16 @@ def test_an_idle_pair_keeps_its_split_and_the_allowance_to_resume():
     budget_gbps = after.allowance.to_dense(LADDER.arc_count) * budget[0]
     policies = fit_policies(after.policies, budget_gbps, offered_gbps)
     assert policies.compute_path_flow(offered_gbps).sum() == pytest.approx(24)
+
+
+def test_a_plan_keeps_the_splits_to_which_the_headend_has_moved():
+    planner = Planner(build_config(LADDER, build_estimate({(0, 3): 4})), Mode.BUDGETED)
+    budget = LADDER.compute_arc_capacity(), np.ones(LADDER.arc_count)
+    offered_gbps, loads_gbps = 16 * np.eye(6)[3], []
+    for rate_gbps in 4, 16:
+        estimate = build_estimate({(0, 3): rate_gbps})
+        policies = planner.compute_routings(estimate, *budget, [0]).routings[0].policies
+        table = fit_policies(policies, budget[0], offered_gbps)
+        flow_gbps = table.compute_path_flow(offered_gbps)
+        loads_gbps.append(table.paths.compute_arc_load(flow_gbps, LADDER.arc_count))
+    assert loads_gbps[1] == pytest.approx(loads_gbps[0], abs=0.2)

@@ -16,12 +16,12 @@ class PlannerSettings:
     budget_penalty: float = 0.025  # the same on every arc; it spreads the headroom for bursts
     churn_penalty: float = 0.1  # on the squared distance from the headends' present splits
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
-    steady_churn_penalty: float = 4.0  # replaces churn_penalty while those splits lose nothing
-    steady_loss_fraction: float = 0.004  # the loss at which that has halved
+    steady_churn_penalty: float = 6.0  # replaces churn_penalty while those splits lose nothing
+    steady_loss_fraction: float = 0.0025  # the loss at which that has halved
     protected_value: float = 3.0  # of the protected part of each demand
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
-    headroom_deviations: float = 3.0  # the most headroom that a pair is planned with
+    headroom_deviations: float = 4.0  # the most headroom that a pair is planned with
 
     # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
     default_value: float = 16.0
@@ -46,7 +46,7 @@ class PlannerSettings:
 
     # Allowances. A headend's part of an arc's spare budget follows this power of its variance.
     variance_exponent: float = 0.6
-    margin_deviations: float = 3.0  # of its planned load; served first, so that noise moves nothing
+    margin_deviations: float = 4.0  # of its planned load; served first, so that noise moves nothing
     margin_fraction: float = 0.7  # the most of the spare budget that this takes
     max_headroom_deviations: float = 20.0  # further spare budget is divided evenly
     backup_fraction: float = 0.15  # of the spare budget; divided by the backups' traffic
