@@ -4,6 +4,7 @@ from dataclasses import dataclass, field
 
 from geltrun.lab.evaluation.control_plane import Percentiles, RolloutSummary, SliceStatus
 from geltrun.lab.evaluation.network_events import NetworkEvent
+from geltrun.lab.evaluation.recovery import FailureRecovery
 from geltrun.lab.verification.traffic import CycleSummary
 from geltrun.lab.verification.verdict import Verdict
 from geltrun.model.classes import NO_CLASSES, ClassName
@@ -33,13 +34,9 @@ class UnservableDemand:
 
 
 @dataclass(frozen=True)
-class LinkFailure:
+class LinkFailure(FailureRecovery):
     links: list[int]  # that failed at the same instant
     cycle: int
-    dropped_gigabits: float
-    lost_gigabits: float
-    repair_s: float | None
-    recovery_s: float
     last_acknowledgment_s: float | None
 
 
