@@ -13,6 +13,7 @@ import numpy as np
 
 from geltrun.lab.evaluation.report import EvaluationOptions, evaluate_run
 from geltrun.model import events
+from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, Network, PlanningModel
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, PolicyTable, Routing
@@ -55,7 +56,8 @@ def build_history_from_events(deployment, manifest, events_by_writer):
     topology = deployment.network.topology
     for site, routing in enumerate(deployment.safe_routings):
         log = events_by_writer.get(f"router-{site}", [])
-        logs[f"router-{site}"] = summarize_router_log(log, topology, site, [routing.policies])
+        safe_digests = [compute_digest(routing.policies.paths)]
+        logs[f"router-{site}"] = summarize_router_log(log, topology, site, safe_digests)
     networks = {deployment.deployment_id: deployment.network}
     return History.from_logs(networks, manifest, NodeLogs(logs))
 

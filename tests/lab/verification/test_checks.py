@@ -117,6 +117,13 @@ def test_a_slow_clock_may_date_a_disk_loss_before_the_run(run):
     assert check_durability(build_history(run)).status == "held"
 
 
+def test_a_simulated_pause_outlasts_a_restart(run):
+    run.log_fault(FaultKind.ROUTER_POWER_LOSS, 0, 10, 30)
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 20, 40)
+    run.log_router(0, events.RouterStarted(30, True, 0, ""))
+    assert [fault.end_s for fault in build_history(run).faults] == [30, 40]
+
+
 def test_erasing_an_old_store_does_not_excuse_the_lost_plan(run):
     run.install_plan(0, 50, 40)
     run.log_router(0, events.RouterStarted(60, True, 1, "d1"))

@@ -14,6 +14,7 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.policer import POLICER_TOLERANCE
 from geltrun.model.topology import compute_utilization
 from geltrun.solver.compilation import compile_in_place, compile_inline
+from geltrun.solver.vectors import prefetch_row
 
 # A structured array and one of its elements, whose fields are attributes inside a kernel.
 Records = Any
@@ -179,6 +180,8 @@ def _set_shares(
     arcs: Records,
     slices: Records,
 ) -> None:
+    for row, column in np.ndindex(share.shape):
+        prefetch_row(entries[row], int(indexes[column]))
     for row, column in np.ndindex(share.shape):
         entry, arc = entries[row, indexes[column]], arcs[indexes[column]]
         _add_entry(entry, arc, slices[row], -1)

@@ -1,6 +1,5 @@
 """The policies and policer shares that routers logged, merged into one stream in order of time."""
 
-import functools
 import heapq
 import itertools
 import math
@@ -153,21 +152,19 @@ def _add_held_shares(
 
 def _allow_for_skew(changes: Iterator[PolicerChange], skew_s: float) -> Iterator[PolicerChange]:
     """Give each slice its largest share on any tolerated clock."""
-
-    def merge_candidates(time_s: float) -> PolicerChange:
-        _, arcs, shares, held_shares = zip(*candidates, strict=True)
-        share = held_share = functools.reduce(np.maximum, shares)
-        if any(map(operator.is_not, shares, held_shares)):
-            held_share = functools.reduce(np.maximum, held_shares)
-        return PolicerChange(time_s, arcs[0], share, held_share)
-
-    candidates: deque[PolicerChange] = deque()
-    for change in changes:
-        while len(candidates) > 1 and candidates[1].time_s + skew_s <= change.time_s - skew_s:
-            candidates.popleft()
-            yield merge_candidates(candidates[0].time_s + skew_s)
-        candidates.append(change)
-        yield merge_candidates(change.time_s - skew_s)
+    ends_s: deque[float] = deque()  # of each change in force on some clock, except the last
+    first = next(changes)
+    # [change in force, share or held share, slice, arc], the maximum over it and the later ones
+    maxima = np.array([[first.share, first.held_share]])
+    yield first
+    for time_s, arcs, *shares in changes:
+        while ends_s and ends_s[0] <= time_s - skew_s:
+            maxima = maxima[1:]
+            yield PolicerChange(ends_s.popleft(), arcs, maxima[0, 0], maxima[0, 1])
+        ends_s.append(time_s + skew_s)
+        maxima = np.concatenate([maxima, [shares]])
+        np.maximum(maxima[:-1], maxima[-1], out=maxima[:-1])
+        yield PolicerChange(time_s - skew_s, arcs, maxima[0, 0], maxima[0, 1])
 
 
 def _get_grant_lifetime(context: RunContext) -> float:

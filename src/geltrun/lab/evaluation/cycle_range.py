@@ -160,16 +160,18 @@ class _CycleEvaluation:
                         self._planned_sites.add(change.site)
                 yield change
 
-        job, context, traffic, first = self._job, self._context, self._traffic, self.configuration
+        job, context, traffic = self._job, self._context, self._traffic
         conditions = context.compute_conditions(traffic.boundary_s[0])
-        state, total_meter = NetworkState(context, conditions, traffic.rows[0], first), None
-        if job.has_statistics and job.has_baselines:
-            total_meter = ChurnMeter(first.tables, traffic.mean)
+        state = NetworkState(context, conditions, traffic.rows[0], self.configuration)
+        meter = total_meter = None
+        if job.has_statistics:
+            meter = ChurnMeter(self.configuration.tables, traffic.mean)
+            if job.has_baselines:
+                total_meter = ChurnMeter(self.configuration.tables, traffic.mean)
         min_sample_s = compute_propagation_time(context) if job.has_measurements else math.inf
         self._replay = CycleReplay(context, traffic, state, take_changes, min_sample_s)
         self.configuration, self.summary = state.copy_configuration(), self._summarize_replay()
-        if job.has_statistics:
-            meter = ChurnMeter(first.tables, traffic.mean)
+        if meter:
             for site, table in enumerate(self.configuration.tables):
                 meter.set_table(site, table)
             self._update_summary(churn=meter.churn, total_churn=total_meter and total_meter.churn)

@@ -1,6 +1,6 @@
 """Link loads and deliveries, updated one headend at a time."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable
 from functools import cached_property
 from typing import NamedTuple
 
@@ -108,7 +108,7 @@ class _Headend:
 class Configuration(NamedTuple):
     """What all routers have programmed."""
 
-    tables: Sequence[PolicyTable]  # [site]
+    tables: list[PolicyTable]  # [site]
     share: FloatArray  # [slice, arc], of the policers
     held_share: FloatArray  # [slice, arc], what headends may use
 
@@ -136,7 +136,7 @@ class NetworkState:
     ) -> None:
         tables, share, held_share = configuration
         self.loads = ArcLoads(conditions, share, held_share, context.has_policer)
-        self._tables = list(tables)
+        self._tables = tables  # updated in place, so that the caller holds no replaced table
         self._context = context
         self._has_classes = demands.has_classes
         self._site_slice = context.network.site_slice.tolist()

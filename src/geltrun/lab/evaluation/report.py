@@ -8,11 +8,12 @@ import dataclasses
 import functools
 import math
 import tempfile
+from collections import defaultdict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
-from typing import TypeVar
+from typing import NamedTuple, TypeVar
 
 import joblib
 import numpy as np
@@ -29,11 +30,11 @@ from geltrun.lab.evaluation.summary import RunSummary
 from geltrun.lab.verification.isolation import References
 from geltrun.lab.verification.traffic import MIN_THROUGHPUT_VS_CENTRAL
 from geltrun.model.arrays import FloatArray, resize_with_zeros
-from geltrun.model.deployment import Deployment, Network
+from geltrun.model.codec import compute_digest
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.limits import check_count
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import PolicyTable
 from geltrun.model.scenario import Scenario, TelemetryModel
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
@@ -115,12 +116,13 @@ def _build_report(
         cycles += evaluation.evaluate_cycles(run_directory, history, later).cycles.values()
     mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
     end_s = history.manifest.settings.get_cycle_start(cycle_count)
+    context = RunContext.from_history(history, evaluation.deployments.share)
     return RunSummary(
-        evaluation.deployments[0].deployment_id,
+        evaluation.deployments.first_id,
         history,
         Checks.from_cycles(history, references, cycles),
         result,
-        measure_events(evaluation.build_context(history), end_s, result.timelines),
+        measure_events(context, end_s, result.timelines),
         mean_demands=scenario.traffic.build_demands(mean_gbps),
         pair_latency_ms=evaluation.pair_latency_ms,
     ).build_report()
@@ -174,10 +176,9 @@ def _open_evaluation(
             "0.2 can evaluate; set it to false to evaluate the other traffic alone"
         )
     scenario = read_scenario(directory.scenario_directory)
-    catalog = DeploymentCatalog(directory.deployment_directory)
-    deployments = list(map(read_deployment, catalog.list_directories()))
+    deployments = _Deployments.from_directory(directory.deployment_directory)
     check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
-    if not scenario.topology.is_same_network(deployments[0].network.topology):
+    if not scenario.topology.is_same_network(deployments.first_network.topology):
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
     pair_count = len(scenario.traffic.source)
     worker_count = options.worker_count or choose_worker_count(pair_count, cycle_count)
@@ -189,46 +190,68 @@ def _open_evaluation(
         yield _Evaluation(scenario, deployments, options, worker_count, Path(spill_directory))
 
 
+class _Deployments(NamedTuple):
+    """What an evaluation keeps of a run's first deployment and the targets of its migrations."""
+
+    first_id: str
+    first_network: Network
+    networks: dict[str, Network]  # by ID
+    share: FloatArray  # [slice, arc], the largest
+    safe_digests: dict[int, set[str]]  # by site, of its safe plans' paths
+
+    @classmethod
+    def from_directory(cls, directory: Path) -> "_Deployments":
+        networks, shares, safe_digests = {}, [], defaultdict(set)
+        for each in map(read_deployment, DeploymentCatalog(directory).list_directories()):
+            networks[each.deployment_id] = each.network
+            shares.append(each.share)
+            for site, routing in enumerate(each.safe_routings):
+                safe_digests[site].add(compute_digest(routing.policies.paths))
+        arc_count = max(share.shape[1] for share in shares)
+        max_share = np.max([resize_with_zeros(share, arc_count) for share in shares], axis=0)
+        return cls(*next(iter(networks.items())), networks, max_share, safe_digests)
+
+
 @dataclass(frozen=True, eq=False)
 class _Evaluation:
     scenario: Scenario
-    deployments: Sequence[Deployment]  # the first, then the targets of migrations
+    deployments: _Deployments
     options: EvaluationOptions
     worker_count: int
     spill_directory: Path
 
-    @property
-    def networks(self) -> dict[str, Network]:
-        return {each.deployment_id: each.network for each in self.deployments}
-
     @functools.cached_property
     def pair_latency_ms(self) -> FloatArray:
         """[pair], of the lowest-latency path; inf if the pair is unservable."""
-        traffic, topology = self.scenario.traffic, find_largest_network(self.networks).topology
+        traffic, topology = (
+            self.scenario.traffic,
+            find_largest_network(self.deployments.networks).topology,
+        )
         latency_ms = np.where(topology.compute_arc_capacity() > 0, topology.arc_latency_ms, np.inf)
         latency_ms = compute_distances(topology, latency_ms, traffic.source, traffic.target)
         return np.where(traffic.source == traffic.target, np.inf, latency_ms)
 
     def read_history(self, directory: RunDirectory) -> History:
-        manifest, network = directory.read_manifest(), find_largest_network(self.networks)
-        read_at_s = get_read_time(directory)
-        paths, jobs = list_log_paths(directory, self.deployments[0].network), []
-        sites = {
-            str(NodeId(Role.ROUTER, site)): site for site in range(network.topology.site_count)
-        }
-        spill_directory = Path(tempfile.mkdtemp(dir=self.spill_directory))
+        manifest, read_at_s = directory.read_manifest(), get_read_time(directory)
+        topology = find_largest_network(self.deployments.networks).topology
+        paths = list_log_paths(directory, self.deployments.first_network)
+        sites = {str(NodeId(Role.ROUTER, site)): site for site in range(topology.site_count)}
+        spill_directory, jobs = Path(tempfile.mkdtemp(dir=self.spill_directory)), []
         for path in paths:
             job = functools.partial(_read_log, path, spill_directory)
             if (site := sites.get(path.stem)) is not None:
-                routings = (each.safe_routings for each in self.deployments)
-                safe_tables = [each[site].policies for each in routings if site < len(each)]
-                arguments = network.topology, site, safe_tables, self.options.reference is not None
+                safe_digests = self.deployments.safe_digests[site]
+                arguments = topology, site, safe_digests, self.options.reference is not None
                 job = functools.partial(_read_router_log, path, spill_directory, *arguments)
             jobs.append(job)
         logs = self._run_jobs(jobs, "Reading logs")
         by_writer = {path.stem: log for path, log in zip(paths, logs, strict=True)}
         return History.from_logs(
-            self.networks, manifest, NodeLogs(by_writer), self.scenario.faults, read_at_s
+            self.deployments.networks,
+            manifest,
+            NodeLogs(by_writer),
+            self.scenario.faults,
+            read_at_s,
         )
 
     def read_references(
@@ -249,7 +272,7 @@ class _Evaluation:
             return None
         if directory.deployment_directory.exists():
             found_id = read_manifest(directory.deployment_directory).deployment_id
-            if found_id != (expected_id := self.deployments[0].deployment_id):
+            if found_id != (expected_id := self.deployments.first_id):
                 raise InputError(
                     f"{directory.root} has deployment {found_id}, expected {expected_id}"
                 )
@@ -262,11 +285,6 @@ class _Evaluation:
             raise InputError(f"{directory.root} is not a reference run: it has a controller fault")
         return reference
 
-    def build_context(self, history: History) -> RunContext:
-        arc_count = history.network.topology.arc_count
-        shares = [resize_with_zeros(each.share, arc_count) for each in self.deployments]
-        return RunContext.from_history(history, np.max(shares, axis=0))
-
     def evaluate_cycles(
         self,
         directory: RunDirectory,
@@ -277,7 +295,7 @@ class _Evaluation:
         if not selected_cycles:
             raise InputError(f"the logs in {directory.log_directory} cover no cycle to evaluate")
         traffic, cycle_count = self.scenario.traffic, len(selected_cycles)
-        context = self.build_context(history)
+        context = RunContext.from_history(history, self.deployments.share)
         if has_trace:
             directory.trace_directory.mkdir(exist_ok=True)
         sample_count = min(self.options.breakdown_cycle_count, cycle_count)
@@ -339,12 +357,12 @@ def _read_router_log(
     spill_directory: Path,
     topology: Topology,
     site: int,
-    safe_tables: Sequence[PolicyTable],
+    safe_digests: set[str],
     has_digests: bool,
 ) -> NodeLog:
     def summarize_log(has_refit_arrays: bool) -> NodeLog:
         events = read_history_events(path, has_refit_arrays=has_refit_arrays)
-        return summarize_router_log(events, topology, site, safe_tables, has_digests)
+        return summarize_router_log(events, topology, site, safe_digests, has_digests)
 
     try:
         log = summarize_log(has_refit_arrays=has_digests)

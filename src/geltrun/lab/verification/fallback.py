@@ -68,7 +68,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
     The whole allowance ends at the bridge time, which keeps clock errors from causing an overload.
     """
     settings = history.manifest.settings
-    log, outages = history.logs.get_router_log(site), history.find_router_faults(site)
+    log = history.logs.get_router_log(site)
     expires_at_s: dict[int, float] = {}
     bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
@@ -87,9 +87,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
                 deadline_s = min(deadline_s, bridge_at_s.get(state.version, math.inf))
             start_s = max(state.time_s, deadline_s)
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
-            down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
-            down_s += sum_gaps(merge_gaps(history.unknown_periods[site], start_s, end_s))
-            overdue_s = end_s - start_s - down_s
+            overdue_s = _compute_known_time(history, site, start_s, end_s) if start_s < end_s else 0
             tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
             if overdue_s > tolerance_s and not _is_timer_delay(log, start_s, end_s - tolerance_s):
                 held = f"version {state.version}" if state.version else "no policies"
@@ -97,6 +95,14 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
         state = None
         if isinstance(event, ForwardingState) and event.lease_state is not ForwardingKind.SAFE:
             state = event
+
+
+def _compute_known_time(history: History, site: int, start_s: float, end_s: float) -> float:
+    """Return for how long between the two times the log shows that the router was running."""
+    outages = history.find_router_faults(site)
+    down_s = sum(outage.compute_possible_overlap(start_s, end_s) for outage in outages)
+    unknown_s = sum_gaps(merge_gaps(history.unknown_periods[site], start_s, end_s))
+    return end_s - start_s - down_s - unknown_s
 
 
 def _is_timer_delay(log: NodeLog, start_s: float, end_s: float) -> bool:

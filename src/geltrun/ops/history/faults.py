@@ -83,7 +83,7 @@ def find_faults(
         if fault.kind not in PROCESS_FAULTS
     ]
     skew_s = 2 * settings.clock_error_s
-    faults += [_correct_end(fault, logs, skew_s) for fault in _pair_fault_changes(logs)]
+    faults += [_correct_end(fault, logs, manifest) for fault in _pair_fault_changes(logs)]
     faults += list(_infer_router_outages(interruptions, faults))
     if not manifest.is_simulated:
         topology = network.topology
@@ -305,7 +305,7 @@ def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
         yield from active.values()
 
 
-def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultInterval:
+def _correct_end(fault: FaultInterval, logs: NodeLogs, manifest: RunManifest) -> FaultInterval:
     """A killed node is down until it logs its start. A router that logs anything is not paused."""
     if fault.kind in ROUTER_FAULTS:
         log = logs.get_router_log(fault.target)
@@ -317,9 +317,11 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, skew_s: float) -> FaultIn
         events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
         times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
         # A supervisor that lost power with a paused router never logs the end of the pause.
-        times_s += [e.time_s for e in events if isinstance(e, RouterStarted)]
+        if not manifest.is_simulated:  # A simulated pause continues across a restart.
+            times_s += [e.time_s for e in events if isinstance(e, RouterStarted)]
         return dataclasses.replace(fault, end_s=min([fault.end_s, *times_s]))
     # On the node's clock, a fast restart can precede the supervisor's record of the crash.
+    skew_s = 2 * manifest.settings.clock_error_s
     starts = [
         event
         for event in log.select_events(ControllerStarted, RouterStarted)

@@ -4,7 +4,7 @@ import hashlib
 import heapq
 import math
 from collections import Counter
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Collection, Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from functools import cached_property
 from operator import attrgetter
@@ -147,17 +147,16 @@ def summarize_router_log(
     events: Iterable[Event],
     topology: Topology,
     site: int,
-    safe_tables: Iterable[PolicyTable],
+    safe_digests: Collection[str],
     has_digests: bool = True,
 ) -> NodeLog:
     """Replace each ``ForwardingChanged`` by a ``ForwardingState``, and add each ``DrainUse``.
 
-    ``safe_tables`` holds the router's safe policies in each deployment of the run. Only a
+    ``safe_digests`` are those of the router's safe paths in each deployment of the run. Only a
     comparison with a reference run needs the states' digests. With digests or drains, ``events``
     must hold no ``RefitSummary``.
     """
     summary: list[Event] = []
-    safe_digests = {compute_digest(table.paths) for table in safe_tables}
     policies, intent, kind = NO_POLICIES, _NO_INTENT, ForwardingKind.EMPTY
     state = ForwardingState(-math.inf, kind, kind, 0, "", compute_digest(policies.paths))
     for event in events:
