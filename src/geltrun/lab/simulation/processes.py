@@ -11,18 +11,15 @@ from abc import ABC, abstractmethod
 from collections.abc import Sequence
 from contextlib import suppress
 from functools import partial
-from typing import Protocol
+from typing import TYPE_CHECKING
 
 from geltrun.controller.core import BuildController
 from geltrun.controller.read_schedule import Read, ReadSchedule
-from geltrun.lab.emulator.feed import TelemetryFeed
-from geltrun.lab.simulation.environment import Environment, Machine, WriteOutcome
-from geltrun.lab.simulation.flooding import LinkLayer, Step
-from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S, Action, Scheduler
-from geltrun.lab.simulation.share_network import ShareNetwork
+from geltrun.lab.simulation.environment import Machine, WriteOutcome
+from geltrun.lab.simulation.flooding import Step
+from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
-from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.events import CycleTimed, Event, RolloutFinished
 from geltrun.model.messages import (
     Advertisement,
@@ -31,47 +28,22 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
-from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
-from geltrun.model.scenario import Scenario
-from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
 from geltrun.router.throttle import AdvertisementThrottle
+
+if TYPE_CHECKING:
+    from geltrun.lab.simulation.cluster import SimulatedCluster
 
 
 class _CrashError(BaseException):
     """Unwinds a core from the middle of a step. A core cannot catch it."""
 
 
-class ProcessHost(Protocol):
-    """What a process uses of its ``SimulatedCluster``."""
-
-    scenario: Scenario
-    deployment: Deployment
-    settings: ClusterSettings
-    environment: Environment
-    scheduler: Scheduler
-    link_layer: LinkLayer
-    share_network: ShareNetwork | None
-    feeds: dict[int, TelemetryFeed]
-    machines: dict[NodeId, Machine]
-    routers: dict[int, RouterProcess]
-    controllers: dict[int, list[ControllerProcess]]
-    partitioned_controllers: set[NodeId]
-
-    def create_nonce(self, node: NodeId) -> int: ...
-
-    def load_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig: ...
-
-    def send_message(self, sender: Machine, receiver: Machine, deliver_message: Action) -> None: ...
-
-    def crash_process(self, process: Process) -> None: ...
-
-
 class Process(ABC):
-    def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
+    def __init__(self, cluster: SimulatedCluster, machine: Machine) -> None:
         self.cluster = cluster
         self.machine = machine
         self.node = machine.node
@@ -156,7 +128,7 @@ class Process(ABC):
 
 
 class RouterProcess(Process):
-    def __init__(self, cluster: ProcessHost, machine: Machine, is_first_start: bool) -> None:
+    def __init__(self, cluster: SimulatedCluster, machine: Machine, is_first_start: bool) -> None:
         super().__init__(cluster, machine)
         config = cluster.deployment.build_router_config(self.node.index)
         boot_nonce, now_s = cluster.create_nonce(self.node), self.read_clock()
@@ -260,7 +232,7 @@ class RouterProcess(Process):
 
 
 class ControllerProcess(Process):
-    def __init__(self, cluster: ProcessHost, machine: Machine) -> None:
+    def __init__(self, cluster: SimulatedCluster, machine: Machine) -> None:
         super().__init__(cluster, machine)
         self._wall_s = 0.0  # spent in the core since the last rollout finished
 
