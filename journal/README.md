@@ -9,7 +9,9 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Shares and provisioning
 
 - [The share rule: logit claims over all walks](share-rule.md)
-- [Dynamic shares as expiring loans](expiring-loans.md)
+- [Dynamic shares as expiring loans](expiring-loans.md) (partly reversed)
+- [Resets and revocations without timers](causal-resets.md)
+- [Transfers after a failure or a heal](transfers-after-faults.md)
 - [What a slice lends](what-a-slice-lends.md)
 - [Moving shares: relays, revisions and leases](share-transfer.md) (partly reversed)
 - [Shares that change at run time](dynamic-shares.md) (reversed)

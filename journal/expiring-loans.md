@@ -1,5 +1,7 @@
 # Dynamic shares as expiring loans
 
+**Partly reversed:** [flooded records](causal-resets.md) have replaced the timers of resets and revocations.
+
 ## The problem
 
 In 0.3.0 a headend without a grant fell to a tenth of its provisioned share. So one protocol could stop every slice: a silent relay cost

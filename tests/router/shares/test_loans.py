@@ -38,7 +38,6 @@ def test_a_rare_schedule_keeps_every_invariant(seed, kinds):
 @pytest.mark.parametrize(
     ("plant_bug", "seed", "kinds", "invariant"),
     [
-        (planted_bugs.acknowledge_from_a_minority, 32, PARTITIONS, "division"),
         (planted_bugs.omit_hold_time_of_a_region, 46, ["one_sided_partition"], "division"),
         (planted_bugs.omit_hold_time_of_the_floor, 2891, (), "division|policer"),
         (planted_bugs.omit_flooding_time_of_an_isolation, 262, ["successive_failures"], "policer"),
@@ -56,3 +55,15 @@ def test_a_recorded_schedule_detects_a_planted_bug(monkeypatch, plant_bug, seed,
     plant_bug(monkeypatch)
     with pytest.raises(InvariantError, match=invariant):
         LoanSchedule(seed, kinds).run()
+
+
+def test_some_partition_detects_a_minority_that_acknowledges_for_the_others(monkeypatch):
+    """Most do not, because a router that finds itself marked as isolated resets."""
+
+    def run_schedules():
+        for seed in range(30, 130):
+            LoanSchedule(seed, PARTITIONS).run()
+
+    planted_bugs.acknowledge_from_a_minority(monkeypatch)
+    with pytest.raises(InvariantError, match=r"division|policer"):
+        run_schedules()

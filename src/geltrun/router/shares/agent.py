@@ -12,7 +12,7 @@ from typing import NamedTuple, cast
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
@@ -137,13 +137,9 @@ class ShareAgent:
 
     def update_inputs(self, inputs: ShareInputs, now_s: float) -> None:
         """Do what safety needs at once. It takes little time, and sends nothing."""
-        if (
-            self._inputs.is_synchronized > inputs.is_synchronized
-            and now_s > self._ran_at_s + MAX_HOLD_TIME_S
-        ):
-            # It was suspended.
-            self._held.reset_grants(np.ones_like(self._view.is_reachable), now_s)
-            self._start_reset(now_s)
+        is_resuming = self._inputs.is_synchronized > inputs.is_synchronized
+        if is_resuming and now_s > self._ran_at_s + MAX_HOLD_TIME_S:  # It was suspended.
+            self._reset_grants(now_s)
         self._ran_at_s = now_s
         if inputs != self._inputs or now_s >= self._get_advertisement_deadline():
             self._apply_inputs(inputs, now_s)
@@ -158,31 +154,26 @@ class ShareAgent:
         return min(self._shares_change_at_s, self._get_advertisement_deadline())
 
     def _apply_inputs(self, inputs: ShareInputs, now_s: float) -> None:
-        previous, previous_view, self._inputs = self._inputs, self._view, inputs
+        previous, previous_relay, self._inputs = self._inputs, self._relay_site, inputs
         self._shares_change_at_s = now_s
         self._owner.request_division(now_s)
-        if (inputs.config, inputs.selections) != (
-            previous.config,
-            previous.selections,
-        ):
+        if inputs.config != previous.config or inputs.selections != previous.selections:
             self._config = ShareConfig.from_config(inputs.config, inputs.selections)
             if self._held.set_config(self._config):
                 # After a rollback, a grant from before the migration would be intact again.
                 self._resets.accepted_digests.clear()
             self._owner.set_config(self._config)
-        is_new = inputs.resets is not previous.resets
-        resets = inputs.resets.items() if is_new else ()
+        resets = inputs.resets.items() if inputs.resets is not previous.resets else ()
         self._update_view({s: e for s, e in resets if e is not previous.resets.get(s)}, now_s)
-        if previous != inputs._replace(
-            link_state=previous.link_state, revocations=previous.revocations
-        ):
+        # A change of link state or revocations needs a report only if it changes a grant.
+        unchanged = previous._replace(link_state=inputs.link_state, revocations=inputs.revocations)
+        if inputs != unchanged:
             self._reports.is_urgent = True
             self._resets.set_records(inputs.resets, inputs.intent_records)
             if self._resets.is_superseded:
                 self._restart(now_s)
         if self._relay:
             self._relay.set_view(self._config, self._view, now_s)
-        previous_relay = previous_view.relays[self._config.slice_index]
         if previous_relay == self._config.site != self._relay_site:
             self._relay = None
         self._reports.is_urgent |= previous_relay != self._relay_site
@@ -194,12 +185,7 @@ class ShareAgent:
         self._update_advertisements(now_s)
 
     def _update_advertisements(self, now_s: float) -> None:
-        inputs, view, revocation, site = (
-            self._inputs,
-            self._view,
-            self._revocation,
-            self._config.site,
-        )
+        inputs, view, revocation = self._inputs, self._view, self._revocation
         if now_s >= self._revoke_at_s:
             self._revoke_at_s = math.inf
             is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
@@ -207,10 +193,8 @@ class ShareAgent:
                 revocation.revoke_loans(self._held.floor_end_s)
         is_awaited = view.is_reachable | (self._isolation.is_unaware > view.is_isolated)
         revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
-        self._shares_change_at_s = now_s
-        resets = (
-            inputs.resets.get(s, GrantReset(s)) for s in np.flatnonzero(view.is_isolated).tolist()
-        )
+        site, isolated_sites = self._config.site, np.flatnonzero(view.is_isolated).tolist()
+        resets = [inputs.resets.get(each, GrantReset(each)) for each in isolated_sites]
         self.advertisements = [replace(e, is_isolated=True) for e in resets if not e.is_isolated]
         if self._resets.is_unflooded:
             self.advertisements.append(self._resets.own_reset)
@@ -233,21 +217,21 @@ class ShareAgent:
         was_foreign = resize_with_zeros(previous.is_foreign, len(is_foreign))
         own_reset = self._resets.own_reset
         is_marked = inputs.resets.get(own_reset.origin) == replace(own_reset, is_isolated=True)
-        if is_marked and not (was_foreign | is_foreign).any():
-            was_foreign = ~is_foreign  # It has missed its isolation.
-        if (is_reset := was_foreign | is_foreign).any():
-            self._held.reset_grants(is_reset, now_s)
         if (was_foreign > is_foreign).any():
-            self._start_reset(now_s)
+            self._reset_grants(now_s, was_foreign | is_foreign)
+        elif is_foreign.any():
+            self._held.reset_grants(is_foreign, now_s)
+        elif is_marked:  # It has missed its isolation.
+            self._reset_grants(now_s)
 
     def _restart(self, now_s: float) -> None:
-        self._held.reset_grants(np.ones_like(self._view.is_reachable), now_s)
-        self._start_reset(now_s)
+        self._reset_grants(now_s)
         # A reset can date from a clock so far ahead that no headend has accepted its grants.
         issued_at_s = min(self._resets.own_reset.time_s, now_s + 2 * self._timing.clock_margin_s)
         self._owner = ShareOwner(self._config, self._timing, issued_at_s, is_first_start=False)
 
-    def _start_reset(self, now_s: float) -> None:
+    def _reset_grants(self, now_s: float, is_reset: BoolArray | bool = True) -> None:
+        self._held.reset_grants(np.full_like(self._view.is_reachable, is_reset), now_s)
         self._resets.start_reset(now_s)
         self._revoke_at_s = now_s + GRANT_TIMEOUT_S
         self._reports.is_urgent = True
