@@ -30,6 +30,7 @@ from geltrun.lab.simulation.flooding import LinkLayer
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.lab.simulation.scheduler import Scheduler
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.intent import SHARE_MODE_KEY
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import SHARE_UNIT_COUNT, ShareMode, decode_granted_share
@@ -43,7 +44,7 @@ from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
 # A lender renews its lease for 0.4 leases after the last grant, whose clock may have been ahead.
 MAX_EXPIRY_S = 1.4 * SETTINGS.share_lease_s + 2 * SETTINGS.clock_error_s + 0.1
-# After a start, a pause, or a change of its link state or share mode, a router may use the floor.
+# After a start, a pause, a change of link state or a `shares` command, a router may use the floor.
 MAX_FLOOR_S = 6.0
 MAX_RELEASE_DELAY_S = REGION_DELAY_S + FLOODING_BOUND_S
 
@@ -128,7 +129,8 @@ class LoanCluster(SimulatedCluster):
         state: list[object] = [int(now_s), self.link_layer.adjacency_change_count]
         for site, router in self.routers.items():
             core, link_state = router.core, router.synchronizer.database.link_state
-            inputs = router, router.is_paused, core.admits_traffic, core.share_mode, link_state
+            mode_record = router.synchronizer.database.advertisements.get(SHARE_MODE_KEY)
+            inputs = router, router.is_paused, core.admits_traffic, mode_record, link_state
             if self._inputs.get(site) != inputs:
                 self._inputs[site], self._inputs_changed_at_s[site] = inputs, now_s
             state += self._inputs[site], core.shares, core.config

@@ -53,7 +53,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Stores that are rolled back or cloned](rolled-back-stores.md) (partly reversed)
 - [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md) (reversed for the store and the clock)
 - [Verifying a store after everything has rebooted](durable-write-marker.md)
-- [A clock that does not step](node-clock.md)
+- [A clock that does not step](node-clock.md) (reversed in who may correct a clock)
+- [Confirming the time by a vote of the whole network](clock-voting.md)
 - [A first start after cycle 0 has begun](late-first-start.md)
 - [A cluster that is short of CPU time](scarce-cpu.md)
 - [Detecting a silent neighbour, and surviving the flood](failure-detection.md) (partly reversed)
