@@ -114,7 +114,7 @@ def print_results(results: dict[DayPart, RunResult]) -> None:
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--cycles", type=int, default=288)
-    parser.add_argument("--part-cycles", type=int, default=24, help="per simulation")
+    parser.add_argument("--part-cycles", type=int, default=12, help="per simulation")
     add_run_arguments(parser)
     arguments = parser.parse_args(argv)
     day = build_workload(arguments.workload, arguments.seed, arguments.cycles)
