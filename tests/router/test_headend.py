@@ -87,3 +87,10 @@ def test_random_policies_always_fit_random_budgets():
         budget_gbps = rng.choice([0, 1e-9, 1, 400], 8)
         offered_gbps = rng.choice([0, 1e-6, 2, 1e4], 6)
         assert np.all(fit_and_admit(policies, budget_gbps, offered_gbps) >= 0)
+
+
+@pytest.mark.parametrize(("budget_gbps", "expected_gbps"), [(10.001, 10), (8.0002, 8.0001)])
+def test_only_the_headroom_of_a_limit_is_rounded(budget_gbps, expected_gbps):
+    policies = build_policies([[[0]]], [1], [5])
+    fitted = fit_policies(policies, np.array([budget_gbps + 0.001]), np.array([8.0001]))
+    assert expected_gbps <= fitted.rate_limit_gbps[0] < expected_gbps + 1e-5

@@ -23,10 +23,15 @@ from geltrun.model.topology import Topology
 
 # The weights of a computed policy sum to at most this value.
 WEIGHT_TOTAL = 2**16
-# Computed rate limits keep the 24 significant bits of a float32, so that event logs compress.
-_FLOAT32_PRECISION_MASK = -(1 << 29)
+# Computed rate limits keep the significant bits of a float32, so that event logs compress.
+LIMIT_BIT_COUNT = 24
 
 _Rates = TypeVar("_Rates", FloatArray, IntArray)  # rates, or their counters
+
+
+def round_down(rate_gbps: FloatArray, bit_count: int = LIMIT_BIT_COUNT) -> FloatArray:
+    """Keep ``bit_count`` of the 53 significant bits of each float64."""
+    return (rate_gbps.view(np.int64) & -(1 << (53 - bit_count))).view(np.float64)
 
 
 @dataclass(frozen=True, eq=False)
@@ -53,8 +58,7 @@ class PolicyTable:
         """Round weights and limits down, so that no path can exceed its ``flow_gbps``."""
         unit_gbps = paths.sum_by_demand(flow_gbps) / WEIGHT_TOTAL
         weight = np.floor(flow_gbps / np.where(unit_gbps > 0, unit_gbps, 1.0)[paths.path_demand])
-        limit_gbps = unit_gbps * paths.sum_by_demand(weight)
-        limit_gbps = (limit_gbps.view(np.int64) & _FLOAT32_PRECISION_MASK).view(np.float64)
+        limit_gbps = round_down(unit_gbps * paths.sum_by_demand(weight))
         return cls(endpoint, limit_gbps, paths, weight.astype(np.uint32), traffic_class)
 
     @property

@@ -27,7 +27,7 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import WEIGHT_TOTAL, PolicyTable
+from geltrun.model.plan import LIMIT_BIT_COUNT, WEIGHT_TOTAL, PolicyTable, round_down
 
 MAX_SCALING_ROUNDS = 22
 SCALING_TOLERANCE = 2e-3  # of the demand, on the loads' distance from their budgets
@@ -36,6 +36,8 @@ MAX_MOMENTUM_STEP = 0.7
 MAX_ARC_PRICE = 70.0
 FILL_ROUNDS = 3
 GROWTH_ROUNDS = 2
+# A limit above its traffic needs a precision of only 0.2%. More bits would be noise in the log.
+HEADROOM_BIT_COUNT = 10
 # A headend meters its traffic one second late, and drops what exceeds a rate limit until then. So
 # interactive limits exceed the traffic by a margin that bulk pays for (journal/traffic-classes.md).
 INTERACTIVE_MARGIN = 0.1
@@ -110,9 +112,16 @@ def fit_policies(
         idle_gbps = np.where(demand_gbps > 0, 0.0, limit_gbps)
         flow_gbps += traffic.reserve_idle_flows(idle_gbps, flow_gbps, budget_gbps)
     flow_gbps = grow_flows(paths, flow_gbps, budget_gbps, GROWTH_ROUNDS)
-    return PolicyTable.from_flows(
+    fitted = PolicyTable.from_flows(
         policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
     )
+    return replace(fitted, rate_limit_gbps=_round_headroom(fitted.rate_limit_gbps, demand_gbps))
+
+
+def _round_headroom(limit_gbps: FloatArray, demand_gbps: FloatArray) -> FloatArray:
+    """Return limits that are no higher, and that admit as much of ``demand_gbps``."""
+    ceiling_gbps = round_down(demand_gbps * np.float64(1 + 2.0 ** (2 - LIMIT_BIT_COUNT)))
+    return ceiling_gbps.clip(round_down(limit_gbps, HEADROOM_BIT_COUNT), limit_gbps)
 
 
 class _LocalPaths(PathSet):
