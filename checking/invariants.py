@@ -331,8 +331,8 @@ class CheckedCluster(SimulatedCluster):
                 fraction = self.compute_usable_allowance(router)[is_live]
             is_confined = status.kind is ForwardingKind.BRIDGE or not fraction.any()
             is_paused = self._is_paused(router)
-            is_excused = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
-            self._check_invariant(is_confined and is_excused, "lease", status)
+            is_exempt = is_paused or is_clock_behind or not router.synchronizer.is_synchronized
+            self._check_invariant(is_confined and is_exempt, "lease", status)
         return status.safe_at_s
 
     def _check_share(self, slice_index: int) -> None:
@@ -396,7 +396,6 @@ def _compute_flow(policies: PolicyTable) -> FloatArray:
 @lru_cache(maxsize=4096)
 def _find_reachable_arcs(topology: Topology, site: int, down_links: frozenset[int]) -> BoolArray:
     """Return for each arc whether a path without ``down_links`` leads from ``site`` to its tail."""
-    down_links &= set(range(topology.link_count))  # A link that a migration adds stays down.
     links = [link for link in down_links if link < topology.link_count]  # a migration can add some
     is_live, sites = topology.compute_arc_capacity(links) > 0, [site]
     for each in sites:

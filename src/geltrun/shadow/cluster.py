@@ -8,9 +8,8 @@ from collections.abc import Callable
 from dataclasses import replace
 
 from geltrun.lab.evaluation.report import write_slices
-from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, reserve_loopback_ports
+from geltrun.lab.supervisor.local_run import MIN_CONNECT_TIME_S, create_loopback_inventory
 from geltrun.lab.supervisor.machine import supervise_nodes
-from geltrun.lab.supervisor.processes import raise_descriptor_limit
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import RunError
 from geltrun.model.node import Role
@@ -18,7 +17,6 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.node.authentication import write_cluster_key
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import list_nodes
-from geltrun.node.monitoring.targets import write_targets
 from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
 from geltrun.shadow.archive import ArchiveRow, add_comparison
@@ -32,7 +30,6 @@ from geltrun.storage.run_directory import (
     RunDirectory,
     RunManifest,
     format_json,
-    write_json,
 )
 
 SUPERVISOR_NAME = f"{RUN_SUPERVISOR_NAME}-shadow"
@@ -63,7 +60,6 @@ async def run_cluster(
     on_sample: OnSample,
 ) -> None:
     """Run every node, and sample their state, until the task is cancelled."""
-    raise_descriptor_limit()
     manifest = directory.read_manifest()
 
     def write_settings(router_load_s: float) -> None:
@@ -74,9 +70,7 @@ async def run_cluster(
         replace_file(directory.manifest_path, format_json(replace(manifest, settings=settings)))
 
     nodes = list_nodes(read_network(directory.deployment_directory))
-    with reserve_loopback_ports(nodes) as inventory:
-        write_json(inventory, directory.inventory_path)
-        write_targets(directory)
+    with create_loopback_inventory(directory, nodes) as inventory:
         options = [
             NodeOptions(directory, inventory, node, retained_log_mib=retained_log_mib)
             for node in nodes

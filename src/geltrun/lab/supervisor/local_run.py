@@ -38,7 +38,6 @@ async def run_local_cluster(
     directory: RunDirectory, on_cycle_end: Callable[[int], None], controllers_per_slice: int = 1
 ) -> None:
     """Run the prepared ``directory``, and set the epoch in its manifest."""
-    raise_descriptor_limit()
     manifest, network = directory.read_manifest(), read_network(directory.deployment_directory)
 
     def set_epoch(router_load_s: float) -> None:
@@ -52,9 +51,7 @@ async def run_local_cluster(
     # An inventory without this log marks a configured cluster, which no later run may replace.
     directory.log_directory.mkdir(exist_ok=True)
     directory.get_event_log_path(RUN_SUPERVISOR_NAME).touch()
-    with reserve_loopback_ports(nodes) as inventory:
-        write_json(inventory, directory.inventory_path)
-        write_targets(directory)
+    with create_loopback_inventory(directory, nodes) as inventory:
         options = [NodeOptions(directory, inventory, node) for node in nodes]
         async with supervise_nodes(options, RUN_SUPERVISOR_NAME, set_epoch) as supervisor:
             settings = directory.read_manifest().settings
@@ -81,6 +78,15 @@ async def _report_cycles(directory: RunDirectory, on_cycle_end: Callable[[int], 
     for cycle in range(manifest.cycle_count):
         await asyncio.sleep(manifest.settings.get_cycle_start(cycle + 1) - node_clock.read_time())
         await asyncio.to_thread(on_cycle_end, cycle)
+
+
+@contextmanager
+def create_loopback_inventory(directory: RunDirectory, nodes: list[NodeId]) -> Iterator[Inventory]:
+    raise_descriptor_limit()
+    with reserve_loopback_ports(nodes) as inventory:
+        write_json(inventory, directory.inventory_path)
+        write_targets(directory)
+        yield inventory
 
 
 @contextmanager
