@@ -46,6 +46,7 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of tho
 | An instance without listed standbys sent a restarted router its first heartbeat after up to 100 s. A second copy under the same name took over after each restart. | Every instance sends it at once. |
 | The last report of a dead router held an advertisement with a higher sequence than its restarted origin used. Its links seemed up, so it was never revoked. | A silent or isolated router counts only for its own links. |
 | A leader heard its successor's generation from a router that had never replied to it, and campaigned instead of yielding. The two alternated every 6 s. | It ignores the generations of such a router. |
+| The plans of a frozen slice kept the allowance of a revoked router, which then admitted nothing until the freeze ended. | They yield its safe allowance. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
 | With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
 

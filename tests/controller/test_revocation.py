@@ -7,6 +7,7 @@ import pytest
 
 from checking.invariants import InvariantError
 from geltrun.model.events import FenceAccepted, RoutersRevoked
+from geltrun.model.intent import IntentKind
 from geltrun.model.messages import LinkAdvertisement
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
@@ -21,6 +22,7 @@ from tests.controller.scripted_cluster import (
     run_seconds,
     start_cluster,
     start_second_controller,
+    write_intent,
 )
 from tests.lab.simulation import planted_bugs
 
@@ -295,3 +297,16 @@ def test_outdated_link_state_of_a_disconnected_router_does_not_prevent_its_revoc
     cluster.stop_router(3)
     run_seconds(cluster, 3)
     assert compute_used_share(cluster, [2]) == pytest.approx(1)
+
+
+def test_router_that_was_down_at_a_freeze_gets_its_safe_allowance():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    write_intent(cluster, IntentKind.FREEZE, 0)
+    restart_controller(cluster)
+    run_seconds(cluster, 5)
+    cluster.start_router(4)
+    run_seconds(cluster, 5)
+    assert compute_used_share(cluster, [4]) == pytest.approx(0.333)
+    assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)

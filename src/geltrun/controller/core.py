@@ -294,6 +294,8 @@ class Controller:
         """A frozen slice renews them. So does one with empty routers, during a cold solve."""
         link_state = self._link_state.database.link_state
         self._last_routings.avoid_drained_sites(link_state.drained_sites)
+        if self.is_frozen:
+            self._last_routings.fit_share()
         routings = self._last_routings.by_site
         self._scheduler.set_frozen_routings(routings if self.is_frozen else None, now_s)
         kinds = {session.status and session.status.kind for session in self._sessions.values()}

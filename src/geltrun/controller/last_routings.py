@@ -9,12 +9,13 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec import UNSET
 
+from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import BoolArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.messages import RouterReply
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import ForwardingKind, PolicyTable, Routing
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 
 
 class LastRoutings:
@@ -48,6 +49,24 @@ class LastRoutings:
             ).any():
                 routing = self._build_interim_routing(site, drained_sites - {site})
                 self.by_site = {**self.by_site, site: routing}
+
+    def fit_share(self) -> None:
+        """Make room for interim routings, out of what the others hold above their safe plans."""
+        share, total = self._config.share, np.zeros(len(self._config.share))
+        for routing in self.by_site.values():
+            total[routing.allowance.arc] += routing.allowance.fraction
+        if (total <= share + ROUNDING_MARGIN).all():
+            return
+        held = np.array([each.allowance.to_dense(len(share)) for each in self.by_site.values()])
+        safe = [self._config.safe_allowances[site].to_dense(len(share)) for site in self.by_site]
+        surplus = (held - safe).clip(min=0.0)
+        excess = np.where(total > share, total - share + ROUNDING_MARGIN, 0.0)
+        if np.minimum(surplus, excess).max() > ROUNDING_MARGIN:
+            held -= surplus * excess / np.maximum(surplus.sum(axis=0), excess + ROUNDING_MARGIN)
+            self.by_site = {
+                site: Routing(routing.policies, Allowance.from_dense(fraction))
+                for (site, routing), fraction in zip(self.by_site.items(), held, strict=True)
+            }
 
     def _find_transit_paths(self, paths: PathSet, sites: frozenset[int]) -> BoolArray:
         is_outgoing = np.isin(self._config.network.topology.arc_tail, list(sites))
