@@ -52,3 +52,23 @@ The second row saves no bytes, but halves the tables whose paths a reader must d
 - Rate limits of 16 bits: 542 bytes per refit, but a limit could then fall below the demand that it was fitted to.
 
 The rest must come from fewer plans and refits.
+
+## Near the entropy
+
+We re-encoded a later run of processes with link failures. A refit changes 147 weights and most of its 177 rate limits. These are mean bytes without
+the header, of 15 routers. None of the encodings was kept, because each saves under a tenth of the log for a longer decoder or a slower writer.
+
+| Part | Today | Tried |
+| --- | --- | --- |
+| a refit | 804 | 781 as zigzag differences of words; 735 with a bitmap of those that are not 0 |
+| a table's weights and limits | 2,004 | 1,694 with such a bitmap and byte planes |
+| a table's paths, of which 91 in 750 are new | 998 | 872 at zstd's level 9, in three times the time; 953 against the last four tables at level 5 |
+
+Most of a limit's bits are noise in its headroom, which every refit grows anew. So the headend now rounds a limit down, but never below its
+traffic. That answers the objection to limits of 16 bits above. The policy records of all routers, in MiB per cycle:
+
+| Significant bits | 24 | 16 | 12 | **10** | 8 |
+| --- | --- | --- | --- | --- | --- |
+| MiB | 6.17 | 5.53 | 5.41 | 5.26 | 5.00 |
+
+Ten bits cost 0.06% of the sum of the limits. `fluctuation` and `demo-step` (seed 101) print the same throughput and churn as before.

@@ -28,6 +28,8 @@ One router core in memory, receiving them evenly over 1 s (three alternating run
 | merge each | 303 | 87 | 1.78 to 1.96 s |
 | token bucket: a burst of 6, then one per 200 ms | 11 | 9 | 0.12 to 0.15 s |
 
+The interval is [now 50 ms](scarce-cpu.md#a-partition-and-its-heal), unless the router is overloaded.
+
 A plain hold-down timer would add its delay at every hop, and the overload promise allows one second
 in all. But only a bundle that keeps some members can be overloaded, and a partition takes whole
 bundles. So partial failures bypass the bucket, and only they still trigger the data plane's 20 ms steps.
@@ -74,3 +76,6 @@ until the hold time of 3 s had passed, and the `limits` invariant had been relax
 
 Hellos now cost five times the CPU: about 3% of a core with ten neighbours, by the 0.6 ms above. The hold time grows with a neighbour's
 lateness before any timeout, and not only after a false one. Routers on one host keep their hellos at 1 s.
+
+The hold time of a new connection used to decay from 3 s by 1% per hello. For 25 s after a neighbour's restart, its pause therefore took over a second
+to detect. The 3 s now last only until the second message.

@@ -58,6 +58,10 @@ Avoiding all hubs would lengthen a round on `backbone` from 54 to 86 ms, so the 
 With classes the target is missed by 2 MiB. A connection costs roughly 150 KiB, so one per pair of routers, not one in
 each direction, should save about 10 MiB. We have not tried it.
 
+**Later, both cases missed it.** On a deployment whose largest slice has 51 routers, a relay peaked at 135 MiB, and at 152 with classes (173 at
+commit 2174d26). Of the 152, 63 are imports and the deployment, and about 45 are arrays. Most of the rest belongs to
+its 190 connections. Keeping only the newest claims of a burst of rounds gained nothing, and single precision in the bid filter 2 MiB, which is within the noise.
+
 ## Reconnecting after the heal
 
 Most links returned within 2 s, the last after 5 s. We suspected the connection timeout of 8 s. Against a

@@ -78,4 +78,21 @@ the run has 8 plans and 22 changes of the policies per router and cycle. The res
 The cycle latency is 0.28 s at the median and 0.72 s at p99, against a goal of 0.4 s. With 39 rollouts the p99 is nearly the slowest, and one
 run of each version had one of 2 s. We did not find its cause.
 
-Each renewal of a loan starts a new generation of the borrower's flows. So the emulated data plane never rests while there are loans.
+## A partition and its heal
+
+We cut all 392 links around one slice of `backbone` for one cycle. In the simulation, merging advertisements every 50 ms instead of every 200 ms
+more than halved the loss of a heal. On 180 processes it did the opposite: in cycles of 12 s on 32 idle cores, the heal's cycle carried 78.4%, 78.9% and
+79.0% of central, against 79.2%, 92.0% and 93.4%. About half of the routers declared themselves overloaded. In all six runs the rate limits also exceeded
+the shares, by 2% to 9% of a link, although no link was overloaded.
+
+This was one more feedback loop. A router merged inside the handler of each update, and on a busy machine a merge took longer than the interval,
+so nothing was ever batched. The excess came from revocations that relied on timers. One run each, on 8 idle cores in cycles of 40 s:
+
+| Step | The heal's cycle, of central | Promise 3 |
+| --- | --- | --- |
+| merging in the handler | 77% | violated |
+| revocations wait for every router's echo | 88% | held |
+| only the timer task merges | 92.6% | |
+| also 0.5 s instead of 0.2 s between an overloaded router's merges (not kept) | 92.0% | |
+
+That is still below promise 5. A hub answers its neighbours' synchronizations one at a time, each with two refits.
