@@ -112,3 +112,13 @@ def test_a_late_step_of_the_data_plane_postpones_only_the_next(lateness_s, skipp
     pacer.start_step(step_at_s)
     pacer.request_step(step_at_s, is_urgent=False)
     assert pacer.get_next_deadline() == step_at_s + 1
+
+
+@pytest.mark.parametrize("lateness_s", [2, 3600])
+def test_a_pause_or_a_clock_correction_postpones_no_step_unless_it_repeats(lateness_s):
+    pacer = StepPacer(ClusterSettings(), max_segment_depth=8)
+    pacer.request_step(0.5, is_urgent=False)
+    for skipped_count in 0, MAX_BACKOFF_STEPS:
+        pacer.start_step(now_s := pacer.get_next_deadline() + lateness_s)
+        pacer.request_step(now_s, is_urgent=False)
+        assert pacer.get_next_deadline() == now_s + 1 + skipped_count

@@ -16,6 +16,8 @@ MAX_STEP_INTERVAL_S = 1.0
 TOLERATED_LATENESS_S = 0.03
 BACKOFF_STEPS_PER_S = 30
 MAX_BACKOFF_STEPS = 8
+# After a punctual step, a larger lateness shows a pause or a correction of the clock instead.
+MAX_FIRST_LATENESS_S = 1.0
 # An urgent step, between two full ones, sends only the flows that cross a newly failed link.
 URGENT_STEP_INTERVAL_S = 0.02
 
@@ -27,7 +29,7 @@ class StepPacer:
         self._interval_s = min(hop_s, MAX_STEP_INTERVAL_S)
         # Flows are renewed this long before they expire, so that none expires in transit.
         self.renewal_margin_s = (max_segment_depth + MAX_BACKOFF_STEPS) * self._interval_s
-        self.backoff_s = 0.0
+        self.backoff_s, self._was_late = 0.0, False
         self._full_step_at_s = self._urgent_step_at_s = math.inf
 
     def request_step(self, now_s: float, is_urgent: bool) -> None:
@@ -50,7 +52,9 @@ class StepPacer:
         self._urgent_step_at_s = math.inf
         lateness_s = now_s - self._full_step_at_s
         if lateness_s >= 0:
-            excess_s = max(lateness_s - TOLERATED_LATENESS_S, 0.0)
+            is_pause = lateness_s > MAX_FIRST_LATENESS_S and not self._was_late
+            self._was_late = lateness_s > TOLERATED_LATENESS_S
+            excess_s = 0.0 if is_pause else max(lateness_s - TOLERATED_LATENESS_S, 0.0)
             step_count = min(BACKOFF_STEPS_PER_S * excess_s, MAX_BACKOFF_STEPS)
             self.backoff_s = step_count * self._interval_s
             self._full_step_at_s = math.inf
