@@ -79,6 +79,6 @@ which exceeds 1% until the headends have measured it. The times per kind of faul
 
 One simulation of the day advanced by a cycle every 20 to 40 s, because one process simulates the share protocol of all 180 routers, and one router's
 failure floods about 17,000 updates. The heal of a partition takes about six minutes. The day is now 36 independent parts of 8 cycles. No fault starts in a part's first cycle, and a fault
-that would outlast its part does not end, so the day has fewer heals than starts.
+that would outlast its part does not end, so the day has fewer heals than starts. [A later entry](measuring-a-day-of-faults.md) reverses that.
 
 The [audit of 0.3.0 on separate machines](audit-of-dynamic-shares.md#a-third-round-on-virtual-machines) is a record of its own.
