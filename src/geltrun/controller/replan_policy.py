@@ -27,7 +27,7 @@ RECENT_PLAN_COUNT = 3
 # less than the interval apart on average.
 MIN_PACED_LOSS = 0.005
 PACED_PLAN_COUNT = 8
-PACED_INTERVAL_S = 16.0
+PACED_INTERVAL_S = 18.0
 PACED_REPLAN_COST_S = 0.2
 SHARE_DELAY_S = 3.3  # from a read that shows a change of traffic to the transfer that it causes
 # A partial replan may leave a loss of this part of its gain, within these fractions of the traffic.

@@ -42,6 +42,7 @@ _BOUNDED_SEARCH_FACTOR = 30.0
 _MIN_WIDTH = 0.5  # of its rate; a pair whose paths are all narrower gets a wide path too
 _MAX_PENALTY_FACTOR = 1000.0
 _MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
+_MIN_OVERLOAD = 1e-3  # the unserved fraction of the traffic
 _ANCHORED_HEADROOM = 0.5  # of the headroom that fits; more of it would displace unserved traffic
 
 
@@ -64,6 +65,12 @@ class Allocation:
     def load_gbps(self) -> FloatArray:
         """[arc], of all classes."""
         return self.paths.compute_arc_load(self.class_flow_gbps.sum(axis=0), len(self.budget_gbps))
+
+    @property
+    def unserved_fraction(self) -> float:
+        rate_gbps = self.traffic.demands.rate_gbps
+        unserved_gbps = rate_gbps - self.paths.sum_by_demand(self.class_flow_gbps.sum(axis=0))
+        return float(np.maximum(unserved_gbps, 0.0).sum() / (rate_gbps.sum() + EPSILON_GBPS))
 
     @property
     def price(self) -> FloatArray:
@@ -140,8 +147,12 @@ def _compute_churn_penalty(
     is_same_graph = np.array_equal(old_gbps > 0, new_gbps > 0)
     if not is_same_graph or change_gbps > 2 * _MAX_STEADY_CHANGE * budget_gbps.sum():
         return settings.churn_penalty
-    factor = 1 + (anchor.lost_fraction / settings.steady_loss_fraction)
-    return max(settings.steady_churn_penalty / factor, settings.churn_penalty)
+    penalty = settings.steady_churn_penalty / (
+        1 + anchor.lost_fraction / settings.steady_loss_fraction
+    )
+    if previous.unserved_fraction > _MIN_OVERLOAD:
+        penalty = min(penalty, settings.overload_churn_penalty)
+    return max(penalty, settings.churn_penalty)
 
 
 def _divide_classes(

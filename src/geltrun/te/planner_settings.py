@@ -18,6 +18,7 @@ class PlannerSettings:
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
     steady_churn_penalty: float = 6.0  # replaces churn_penalty while those splits lose nothing
     steady_loss_fraction: float = 0.0025  # the loss at which that has halved
+    overload_churn_penalty: float = 0.4  # its maximum while even the last plan lost traffic
     protected_value: float = 3.0  # of the protected part of each demand
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom

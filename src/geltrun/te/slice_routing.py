@@ -73,10 +73,9 @@ def route_slice(
     routings = build_routings(sites, traffic, selection, capacity_gbps, share, settings)
     verify_routings(network, routings, capacity_gbps, share)
     rate_gbps, solutions = traffic.demands.rate_gbps, allocation.solutions
-    served_gbps = allocation.paths.sum_by_demand(allocation.class_flow_gbps.sum(axis=0))
     diagnostics = {
         "estimated_gbps": rate_gbps.sum(),
-        "planned_gbps": np.minimum(served_gbps, rate_gbps).sum(),
+        "planned_gbps": (1 - allocation.unserved_fraction) * rate_gbps.sum(),
         "path_count": selection.paths.path_count,
         "slice_gap": max(solution.gap for solution in solutions),
         "slice_iteration_count": sum(solution.iteration_count for solution in solutions),
