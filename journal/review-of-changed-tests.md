@@ -52,8 +52,62 @@ Another reader, who wrote none of them, reviewed these. The old checker rejects 
 | d6135ab, two restart tests discard the checkpoint | Their setup no longer lost the grants | Yes: same assertions. The new restart test checks only which grants are nonzero; exact equality fails |
 | d6135ab, the two share restart faults discard the checkpoint | Likewise | Yes for lost grants, but only random crashes resume a checkpoint. With it kept, 90 schedules had no violation |
 
-## Still weaker
+## Left weaker in 0.3.0
 
-- The schedules do not draw two clocks with the same error, after such a seed broke an invariant. Those clocks confirm each other.
-- Bytes that are no protobuf reach the gNMI reader as a stub's `None`, and no longer through gRPC.
-- No schedule completes a migration after the faults have healed.
+Bytes that are no protobuf reach the gNMI reader as a stub's `None`, and no longer through gRPC. The schedules also drew no two clocks with
+the same error, and completed no migration after the faults had healed. They now do both.
+
+## The checks that were loosened for loans, recovery and standbys
+
+Between 918a7ab and 2174d26, these checks were loosened without a second reader. A model that wrote none of the product then tested them in three ways.
+
+1. **Without the exemption.** The stricter check ran beside the accepted one in 167 mixed schedules from seed 5000000. So did a new measure, which
+   follows each path's rate limit hop by hop until a link is down at either end, and compares the sum with the capacity.
+2. **With a planted bug** that the exemption could hide, in 20 or 30 schedules of the faults that expose it.
+3. **With a scripted execution,** where random schedules do not reach the exempted case.
+
+### They hid a fault of the system
+
+| Change | Evidence | Now |
+| --- | --- | --- |
+| `floor`: 7 s in place of 5 s | 3 schedules fail at 5 s, and one at 7 s. The deadline had been fitted to a wait of 3.25 s in the protocol. | The wait is gone, and the deadline is 5 s. |
+| Loans: one exempt second after an undetected break | In a scripted cut of 7 s, the shares sum to 163% of an arc for 93 ms. Of 176 random schedules with such cuts, none reached that. | A revocation waits for echoes, and the exemption is gone. |
+| `limits`: back at 1 s, with pauses detected in 0.7 s | The simulation has a constant delay. A real connection began with 3 s and needed 25 s to get near it. A delay of 3.5 s fails 2 of 30 schedules. | Fixed from the second hello on. Overloaded routers and those on one machine still wait longer. |
+| `verify`: no policer drop counts in a cycle with a restart | It printed "no healthy slice was policed" while restarted owners policed loans for 2 s. | Only that owner's arcs are exempt, for 1 s. |
+| Audit: three reboots use three routers | That changed the workload. One router's third reboot took 9.1 s, because its links were damped. | Reboots are not damped, and a drill repeats them. |
+
+### It could hide a fault
+
+Liveness restarted its deadlines whenever a node corrected its clock, and exempted routers near a wrong *node* clock. Both are reactions of the system, not faults.
+A planted bug stops a router for 4 s at each step of its wall clock. `continuity` found it in 10 of 20 schedules, and in none once it also logged a correction.
+The premise is now computed from the injected faults. `continuity` also paused for 5 s after any router's fault, and the new invariant `containment` covers that time.
+
+### Accepted
+
+| Change | Why the old check was wrong | Why the new one suffices |
+| --- | --- | --- |
+| `share`, `capacity` and `policer` count only reachable arcs | 13 schedules fail without this, and in none does the hop-by-hop load exceed a capacity. | A router that ignores its revocation is found in 23 of 30. The further exemption for arcs that a router believes unreachable was never needed. |
+| `limits` omits paths over links that the next router refuses | 4 schedules fail without this, again with no overload. | Detecting failures in 1.05 s is found in 11 of 20. |
+| `lease` excuses a stopped clock while nobody accepts the router's traffic | Such a router cannot know the time. No schedule of the 167 needed it. | Policies that never expire are found in 6 of 30, and accepting any clock in 12 of 30. |
+| `resumption` excuses a revoked router | Its allowance belongs to others. No schedule needed it. | It is a stated limit: without a controller, that router admits nothing for up to a lease. |
+| `takeover` allows an unlisted instance one more cycle | It had six. | Listed standbys have 10 s. |
+| `verify`: a safe state before a clock correction is no fallback | The router admits nothing in it. | A safe state that admits traffic still counts. |
+| `verify`: any share after a lost record of a grant | The log cannot show what was granted. | The sum must still fit the link, which is the promise. |
+| Audit: an `empty` router may report an older version | A restored store is kept in quarantine. | A new check requires the latest version whenever it admits traffic. |
+| Audit: shares below the provisioned ones just after `shares static` | Lenders must wait for borrowers. | Shares above them still fail. |
+| Audit: no takeover from a controller that cannot write | A controller has no store. | Every other fault still needs one. |
+| Audit: 10 s for a router that missed a migration step | It waits by design, and the target of 5 s is for reboots. | It is wider than needed, since it covers any lost disk after any migration. |
+
+A verdict without a count rests on reading alone.
+
+### Changes that were read as they landed
+
+| Change | Verdict |
+| --- | --- |
+| Without a time source, `lease` and `recovery` count on the router's own clock | Accepted, since the new invariant `clock` is stricter everywhere else. It allows 2 s for a correction, and a residual error of twice `clock_error_s`. |
+| A router pushes its status when a blocked channel reopens | Accepted: TCP or the reconnect does that. |
+| `provisioned` waits 15 s after any break, and starts over at every `shares` command | Accepted as a limit of the product, not as a false alarm. Without grants, a restarted router can stay on the floor that long. It also exempts breaks that disconnect nobody. |
+| `verify` attributes drops in the second after an owner's start to that restart | Accepted: the same drops occur in cycles without a rogue controller. They are 0.02 to 0.3 Gbps in a cycle's mean. |
+| `containment` omits a router whose clock is not yet set | Accepted: the invariant is new. |
+| The ring's heal may take 4 replans in place of 2 | Accepted: heals now replan at once, and the test also requires full traffic after 2 s. |
+| The plan check imports the solver's numba options | Accepted: they hold no logic. |
