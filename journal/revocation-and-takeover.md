@@ -47,6 +47,7 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of tho
 | The last report of a dead router held an advertisement with a higher sequence than its restarted origin used. Its links seemed up, so it was never revoked. | A silent or isolated router counts only for its own links. |
 | A leader heard its successor's generation from a router that had never replied to it, and campaigned instead of yielding. The two alternated every 6 s. | It ignores the generations of such a router. |
 | The plans of a frozen slice kept the allowance of a revoked router, which then admitted nothing until the freeze ended. | They yield its safe allowance. |
+| A successor in a frozen slice renewed the empty allowance of an interrupted first phase. | That router gets an interim routing. A partial allowance is still renewed as it is. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
 | With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
 

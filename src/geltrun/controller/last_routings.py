@@ -17,6 +17,8 @@ from geltrun.model.messages import RouterReply
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 
+MIN_ALLOWANCE_FRACTION = 1e-9  # a smaller one is a rounding error
+
 
 class LastRoutings:
     def __init__(self, config: ControllerConfig) -> None:
@@ -37,8 +39,11 @@ class LastRoutings:
         if kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
             self._leaseless_sites.add(site)
         if site not in self.by_site:
-            is_empty = kind is ForwardingKind.EMPTY
-            if routing := self._build_interim_routing(site) if is_empty else reply.routing:
+            routing = reply.routing
+            if kind is ForwardingKind.EMPTY or (routing and _is_withheld(routing.allowance)):
+                routing = self._build_interim_routing(site)
+                self._leaseless_sites.add(site)
+            if routing:
                 self.by_site = {**self.by_site, site: routing}
 
     def avoid_drained_sites(self, drained_sites: frozenset[int]) -> None:
@@ -89,3 +94,8 @@ class LastRoutings:
             model.forecast.target[pairs], rate_gbps, paths, weight, traffic_class
         )
         return Routing(policies, self._config.safe_allowances[site])
+
+
+def _is_withheld(allowance: Allowance) -> bool:
+    """Return whether an unfinished rollout has granted none of the router's target."""
+    return len(allowance.arc) > 0 and bool(allowance.fraction.max() < MIN_ALLOWANCE_FRACTION)
