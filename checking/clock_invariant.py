@@ -7,7 +7,7 @@ A router cannot know its error in the following cases (see docs/design/time.md).
 ``recovery`` then count on the router's own clock. No other invariant has an exemption.
 
 - It has no *time source*: it is connected neither to a majority of all routers with right wall
-  clocks, nor to a router that has kept the time of such a majority. The routers that it reaches
+  clocks, nor to a router that has run on their time without a pause. The routers that it reaches
   could then be the faulty ones. A stop of its clocks removes it until its wall clock is set.
 - It was connected to a faulty router while it had no source. A right wall clock votes for any time
   within twice ``clock_error_s`` of itself, so the tolerance grows by that much.
@@ -71,6 +71,7 @@ class ClockChecker:
         self._drift_rate = SLEW_RATE * any(
             2 * len(each & faulty_sites) > len(each) for each in neighbours.values()
         )
+        self._time_sources -= set(map(speakers.get, link_layer.paused_at_s))
         for site in speakers:
             sites = [site]
             for each in sites:

@@ -161,6 +161,9 @@ class LivenessChecker:
         has_controller = {count for count in reach.values() if 2 * count >= len(routers)} == {
             len(routers)
         }
+        # An instance takes its time from its routers.
+        linked_sites = [r.node.index for r in routers if self._neighbours[r.node.index]]
+        has_controller &= self._states["clocks"].isdisjoint(linked_sites)
         if not has_controller or any(r.node in self._environment.full_disks for r in routers):
             return
         for router in routers:

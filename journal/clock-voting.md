@@ -36,7 +36,7 @@ at the instant of a resume. With `clock`, the same schedules showed five more er
 | Running routers without a confirmed time followed the local median exactly. | Each change of a neighbour stopped their traffic (5 of 1,200 schedules). | They hold within the tolerance, and step once when a time is confirmed. |
 | Routers counted the voters of any time within the tolerance. | The first region after a blackout had its error of 1.5 s confirmed. | An unset clock accepts half the tolerance. |
 | Any response could confirm a clock. | One that was in flight across a stop confirmed the stopped clock, and every router took that time. | A response must follow the last step of the wall clock. |
-| Two confirmed times were decided by the local median alone. | Stopped neighbours whose wall clocks were not set pulled a healthy router back, on 7 of 25 random graphs. | A confirmed clock never steps back against its own wall clock. |
+| Two confirmed times were decided by the local median alone. | Stopped neighbours whose wall clocks were not set pulled a healthy router back, on 7 of 25 random graphs. | A confirmed clock never steps back. |
 | A node slewed only as far as its peers' votes certainly reached. | Healthy clocks would lag by a link's latency. | It slews unless the votes contradict it. |
 
 ## Other findings

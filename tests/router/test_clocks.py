@@ -182,6 +182,16 @@ def test_stopped_clocks_whose_wall_clocks_are_not_set_outvote_no_healthy_router(
     assert ring.routers[1].status.boot_nonce == boot_nonce
 
 
+def test_a_wall_clock_near_a_stopped_clock_moves_no_confirmed_clock_back():
+    ring = Ring()
+    ring.step_wall_clocks([1], -2.0)
+    ring.run_for(1)
+    boot_nonce = ring.routers[1].status.boot_nonce
+    ring.stop_clocks([0, 9], 2.5, stops_wall_clocks=True)
+    ring.run_for(5)
+    assert ring.routers[1].status.boot_nonce == boot_nonce
+
+
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
     clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
     for neighbour, clock_s in (0, -100.0), (2, 0.0):

@@ -194,7 +194,7 @@ class ClockVoting(PeerClocks):
     their votes. If there is none, it takes that median. The states::
 
         UNSET, HOLDOVER --most routers vote for it, or a neighbour has it confirmed--> CONFIRMED
-        CONFIRMED --the wall clock moves ahead, or the process was paused--> HOLDOVER
+        CONFIRMED --the wall clock steps, or the process was paused--> HOLDOVER
         any state --a correction by more than the tolerance--> UNSET
     """
 
@@ -242,11 +242,10 @@ class ClockVoting(PeerClocks):
         """Return whether the wall clock has moved so far that the neighbours must respond again."""
         if abs(wall_offset_s - self._wall_offset_s) > VOTE_RESOLUTION_S:
             self._wall_offset_s = wall_offset_s
-        if abs(step_s := wall_offset_s - self._wall_step.wall_offset_s) <= MIN_STEP_S:
+        if abs(wall_offset_s - self._wall_step.wall_offset_s) <= MIN_STEP_S:
             return False
-        if step_s > 0:
-            self.start_holdover()
-        self._wall_step, self._samples = _WallStep(now_s, wall_offset_s), {}
+        self.start_holdover()
+        self._wall_step = _WallStep(now_s, wall_offset_s)
         return True
 
     def start_holdover(self) -> None:
@@ -298,9 +297,9 @@ class ClockVoting(PeerClocks):
         is_final = bool(confirmed_s) or has_majority
         # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
         stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
-        # A time that is behind both of a running router's clocks may be that of a stopped machine.
-        is_behind = offset_s < min(-self.tolerance_s, 2 * self._wall_offset_s) and not is_starting
-        if is_behind and (not self.is_provisional or len(self._samples) < live_peer_count):
+        # An earlier time may be that of a stopped machine. No fault puts a confirmed clock ahead.
+        may_step_back = self.is_provisional and len(self._samples) >= live_peer_count
+        if offset_s < -self.tolerance_s and not (is_starting or may_step_back):
             self.correction_s = 0.0
             return
         if abs(offset_s) > self._get_step_threshold(is_final, is_starting):
