@@ -62,6 +62,12 @@ class SlowDetectionLinkLayer(LinkLayer):
     def last_detected_at_s(self) -> float:
         return max(self._detected_at_s.values(), default=0.0)
 
+    def set_paused(self, site: int, is_paused: bool) -> None:
+        """A router detects the breaks that have happened during its pause when it resumes."""
+        if not is_paused and not all(self.find_adjacent_arcs()):
+            self._detected_at_s[site, site] = self._scheduler.now_s
+        super().set_paused(site, is_paused)
+
     def _update_adjacency(self, site: int, neighbour: int) -> None:
         generator, was_up = self._generator, (site, neighbour) in self._adjacencies
         super()._update_adjacency(site, neighbour)

@@ -33,7 +33,7 @@ exempt anything of this kind from `division`.
 ## Remembering an isolation
 
 A restarted relay did not know how long a member had been down, and waited 2 or 14 s again. Meanwhile its peers timed out and revoked all loans, which cost healthy slices 2 to 3% of all traffic.
-Routers now mark an isolated router's reset record, and a starting router trusts the marks that it finds.
+Routers now mark an isolated router's reset record, and a router that starts or returns trusts the marks that it finds.
 
 Our first version used the marks at all times, and a schedule broke it. A router that returns resets only the owners that it could not reach, so a mark says nothing
 about a later cut inside its own region. Each router therefore still times the links that it sees fail.

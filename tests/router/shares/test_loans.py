@@ -28,6 +28,7 @@ def test_loans_on_a_sparse_network_keep_every_invariant(seed):
         pytest.param(41168, (), id="only the revoking router has detected a cut"),
         pytest.param(60279, (), id="a minority revokes its loans"),
         pytest.param(10125, (), id="a router starts with static shares in a partition"),
+        pytest.param(102965, (), id="a router resumes while others are isolated"),
         pytest.param(3952, (), id="a relay returns from a minority"),
     ],
 )

@@ -178,7 +178,7 @@ def test_a_router_that_reboots_in_an_outage_revokes_the_loans_to_leave_the_floor
     restart_router(ring, 1)
     ring.run_until(LOAN_AT_S + 2.5)
     assert not ring.get_granted_share(1).any()
-    ring.run_until(LOAN_AT_S + 3.5)
+    ring.run_until(LOAN_AT_S + 4)
     assert all(has_provisioned_shares(ring, site) for site in range(6))
 
 

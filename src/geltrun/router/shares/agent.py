@@ -39,7 +39,7 @@ from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import ShareConfig, build_view
 
 # After a reset, a headend waits this long for its grants. Then it revokes all loans.
-GRANT_TIMEOUT_S = 2.75
+GRANT_TIMEOUT_S = 3.5
 
 
 class ShareInputs(NamedTuple):
@@ -191,7 +191,7 @@ class ShareAgent:
             is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
             if self._is_active and is_ungranted.any() and self._held.floor_end_s > now_s:
                 revocation.revoke_loans(self._held.floor_end_s)
-        is_awaited = view.is_reachable | (self._isolation.is_unaware > view.is_isolated)
+        is_awaited = view.is_reachable | self._isolation.is_unaware
         revocation.merge_advertisements(inputs.revocations, is_awaited, now_s)
         site, isolated_sites = self._config.site, np.flatnonzero(view.is_isolated).tolist()
         resets = [inputs.resets.get(each, GrantReset(each)) for each in isolated_sites]
@@ -208,11 +208,13 @@ class ShareAgent:
     def _update_view(self, new_resets: Mapping[int, GrantReset], now_s: float) -> None:
         inputs, previous, topology = self._inputs, self._view, self._config.network.topology
         view = build_view(self._config, inputs.link_state)
-        is_isolated = self._isolation.find_isolated_sites(topology, view, new_resets, now_s)
-        self._view = replace(view, is_isolated=is_isolated)
         if origins := [site for site, each in new_resets.items() if not each.is_isolated]:
-            # After a restart, an owner polices at the provisioned shares.
-            self._held.end_loans(np.isin(range(topology.site_count), origins))
+            has_reset = np.isin(range(topology.site_count), origins)
+            self._held.end_loans(has_reset)  # A restarted owner polices at the provisioned shares.
+            if (has_reset > view.is_reachable).any():
+                self._isolation.record_return()
+        is_isolated = self._isolation.find_isolated_sites(topology, view, inputs.resets, now_s)
+        self._view = replace(view, is_isolated=is_isolated)
         is_foreign = self._view.is_foreign
         was_foreign = resize_with_zeros(previous.is_foreign, len(is_foreign))
         own_reset = self._resets.own_reset

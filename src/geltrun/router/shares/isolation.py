@@ -1,7 +1,7 @@
 """When a router that is cut off is certain to reset its grants before its traffic returns.
 
-From then on it is *isolated*, and nobody awaits it. That is flooded, so that a router which starts
-later need not wait again.
+From then on it is *isolated*, and nobody awaits it. A flooded *mark* says so, and spares a router
+that starts or returns later most of the wait.
 """
 
 import math
@@ -30,33 +30,42 @@ class IsolationTimer:
         self._started_at_s = now_s
         self._down_at_s: dict[int, float] = {}  # by link, when this router heard of its failure
         self._cut_at_s: FloatArray = np.zeros(0)  # [site]; inf while it is reachable
+        self._joined_at_s = -math.inf  # when it returned to the majority; inf while outside
         self.is_unaware: BoolArray = np.zeros(0, bool)  # [site], it may not know of a recent cut
         self.next_deadline_s = math.inf
+
+    def record_return(self) -> None:
+        """An unreachable router has reset, so it has returned since its links failed."""
+        self._down_at_s = {}
 
     def find_isolated_sites(
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
     ) -> BoolArray:
-        """``resets`` are those that are new since the last call."""
         is_reachable, site_count = view.is_reachable, topology.site_count
-        cut_at_s = resize_with_zeros(self._cut_at_s, site_count).clip(self._started_at_s, now_s)
-        self._cut_at_s = np.where(is_reachable, math.inf, cut_at_s)
-        is_majority = is_reachable.mean() >= MIN_PROXY_REACH
-        cut_resets = [each for s, each in resets.items() if s < site_count and not is_reachable[s]]
-        if not len(self.is_unaware):
-            sites = [each.origin for each in cut_resets if each.is_isolated]
-            is_old = np.isin(topology.link_source, sites) | np.isin(topology.link_target, sites)
+        is_majority, is_marked = is_reachable.mean() >= MIN_PROXY_REACH, np.zeros(site_count, bool)
+        for site in resets.keys() & np.flatnonzero(~is_reachable).tolist():
+            is_marked[site] = resets[site].is_isolated
+        cut_at_s = resize_with_zeros(self._cut_at_s, site_count)
+        if self._joined_at_s == math.inf or not len(self._cut_at_s):
+            # A mark says nothing about a cut between its site and this router's own minority.
+            ends = np.array([topology.link_source, topology.link_target])
+            is_old = is_marked[ends].any(axis=0) & (cut_at_s[ends] < math.inf).all(axis=0)
             self._down_at_s = dict.fromkeys(np.flatnonzero(is_old).tolist(), -math.inf)
-        elif not all(each.is_isolated for each in cut_resets):
-            self._down_at_s = {}  # The origin has returned since its links failed.
         # The majority may hear of a minority's failures only after the heal.
         down_links = view.link_state.down_links if is_majority else ()
         self._down_at_s = {link: self._down_at_s.get(link, now_s) for link in down_links}
+        self._joined_at_s = min(self._joined_at_s, now_s) if is_majority else math.inf
+        self._cut_at_s = np.where(is_reachable, math.inf, cut_at_s.clip(self._started_at_s, now_s))
         times_s = np.array([np.full(site_count, math.inf), self._cut_at_s + REGION_DELAY_S])
+        isolated_at_s, aware_at_s = times_s
         if is_majority and not is_reachable.all():
-            times_s[0] = self._compute_isolation_times(topology, is_reachable)
-        self.is_unaware = (times_s[1] > now_s) & (self._cut_at_s > self._started_at_s)
+            earliest_s = self._joined_at_s + SINGLE_DELAY_S
+            isolated_at_s[:] = self._compute_isolation_times(topology, is_reachable).clip(
+                earliest_s
+            )
+        self.is_unaware = (aware_at_s > now_s) & (self._cut_at_s > self._started_at_s) & ~is_marked
         self.next_deadline_s = float(times_s.min(where=times_s > now_s, initial=math.inf))
-        is_isolated: BoolArray = times_s[0] <= now_s
+        is_isolated: BoolArray = isolated_at_s <= now_s
         return is_isolated
 
     def _compute_isolation_times(self, topology: Topology, is_reachable: BoolArray) -> FloatArray:
