@@ -21,7 +21,7 @@ from geltrun.te.replan_gain import MIN_SERVED_FRACTION
 
 # A partial replan tries these fractions of the routers in turn, and then all of them.
 PARTIAL_FRACTIONS = (0.18, 0.4)
-MIN_PARTIAL_SITE_COUNT = 2
+MIN_PARTIAL_SLICE_SIZE = 8
 _SHARE_TOLERANCE = 1e-6  # a smaller part of an arc's share is left over only by rounding
 
 logger = logging.getLogger(__name__)
@@ -99,9 +99,9 @@ class PlanningJob:
         if (frozen := self.inputs.frozen_routings) is not None:
             routings = {site: frozen[site] for site in self.sites if site in frozen}
             return self.planner, SliceRouting(routings, {"is_frozen": 1.0})
-        if partial := self.partial:
+        if (partial := self.partial) and len(self.sites) >= MIN_PARTIAL_SLICE_SIZE:
             for fraction in PARTIAL_FRACTIONS:
-                count = max(math.ceil(fraction * len(self.sites)), MIN_PARTIAL_SITE_COUNT)
+                count = math.ceil(fraction * len(self.sites))
                 planner, solution = self._plan_around(dict(list(partial.routings.items())[count:]))
                 if self._predict_loss(solution.routings) <= partial.max_loss_fraction:
                     return planner, solution

@@ -145,7 +145,7 @@ def _compute_churn_penalty(
     old_gbps, new_gbps = previous.finder.capacity_gbps, finder.capacity_gbps
     change_gbps = np.abs(1 - old_gbps / (new_gbps + EPSILON_GBPS)) @ budget_gbps
     is_same_graph = np.array_equal(old_gbps > 0, new_gbps > 0)
-    if not is_same_graph or change_gbps > 2 * _MAX_STEADY_CHANGE * budget_gbps.sum():
+    if not is_same_graph or change_gbps > _MAX_STEADY_CHANGE * budget_gbps.sum():
         return settings.churn_penalty
     penalty = settings.steady_churn_penalty / (
         1 + anchor.lost_fraction / settings.steady_loss_fraction

@@ -85,7 +85,7 @@ def _divide_budget(
     selection: PolicyPaths,
     settings: PlannerSettings,
 ) -> FloatArray:
-    """Return each entry's Gbps: its load, a margin, parts for backups and bursts, and the rest.
+    """Return each entry's Gbps: its load, parts for backups, noise and bursts, and the rest.
 
     The backups' parts can exceed the budget of a full arc. The caller then scales that arc.
     """
@@ -101,11 +101,6 @@ def _divide_budget(
     entry_gbps = entry_paths.compute_arc_load(flow_gbps, len(entry_arc))
     spare_gbps = np.maximum(budget_gbps - sum_by_arc(entry_gbps), 0.0)
     variance, deviation = _compute_variance(traffic, entry_paths, flow_gbps, spare_gbps[entry_arc])
-    error_gbps = np.sqrt(entry_paths.compute_arc_load((flow_gbps * deviation) ** 2, len(entry_arc)))
-    margin_gbps = settings.margin_deviations * sum_by_arc(error_gbps)
-    margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
-    entry_gbps += divide_by_claim(margin_gbps, error_gbps)
-    spare_gbps -= margin_gbps
     # An allowance scales with the slice's share, so a backup needs a part of the arc beforehand.
     backup_gbps = np.maximum(
         settings.backup_fraction * spare_gbps, settings.min_backup_fraction * budget_gbps
@@ -115,6 +110,11 @@ def _divide_budget(
     backup_claim *= (backup_claim + EPSILON_GBPS) ** (settings.backup_exponent - 1)
     entry_gbps += divide_by_claim(backup_gbps, backup_claim)
     spare_gbps *= 1 - settings.backup_fraction
+    error_gbps = np.sqrt(entry_paths.compute_arc_load((flow_gbps * deviation) ** 2, len(entry_arc)))
+    margin_gbps = settings.margin_deviations * sum_by_arc(error_gbps)
+    margin_gbps = np.minimum(margin_gbps, settings.margin_fraction * spare_gbps)
+    entry_gbps += divide_by_claim(margin_gbps, error_gbps)
+    spare_gbps -= margin_gbps
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
