@@ -24,6 +24,7 @@ class ContainmentChecker:
         self._environment = environment
         self._checked_length = 0  # of the history
         self._up_since_s: dict[tuple[int, int], float] = {}  # by site and connected neighbour
+        self._exempt_until_s: dict[int, float] = {}  # by site
         self._protected_routers: set[RouterProcess] = set()
 
     def check_state(self) -> None:
@@ -31,7 +32,6 @@ class ContainmentChecker:
         has_migration = self._environment.disturbed_until_s == math.inf
         if self._checked_length == len(cluster.history) or has_migration:
             return
-        self._checked_length = len(cluster.history)
         speakers = cluster.link_layer.speakers
         down_links = cluster.link_layer.failed_links.union(
             *(each.synchronizer.damper.suppressed_links for each in speakers.values())
@@ -48,6 +48,8 @@ class ContainmentChecker:
         for site in component:
             component.extend(neighbours[site] - set(component))
         returning_sites = {key[0] for key, at_s in self._up_since_s.items() if at_s == now_s}
+        # A resumed router reads its buffered generations without logging anything.
+        self._checked_length = 0 if returning_sites else len(cluster.history)
         for site, router in cluster.routers.items():
             databases = (speakers[each].synchronizer.database for each in returning_sites)
             generations = (each.generations.get(router.slice_index) for each in databases)
@@ -58,9 +60,9 @@ class ContainmentChecker:
                 or cluster.clock_tolerances_s.get(site) == math.inf
                 or (is_unset and router not in self._protected_routers)
             ):
-                self._up_since_s |= {(site, other): now_s for other in neighbours.get(site, ())}
-                stable_sites.discard(site)
-            self._check_router(router, site in stable_sites)
+                self._exempt_until_s[site] = now_s + STABLE_S
+            is_exempt = now_s <= self._exempt_until_s.get(site, 0.0)
+            self._check_router(router, site in stable_sites and not is_exempt)
 
     def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
         if not is_stable:

@@ -47,7 +47,7 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of tho
 | The last report of a dead router held an advertisement with a higher sequence than its restarted origin used. Its links seemed up, so it was never revoked. | A silent or isolated router counts only for its own links. |
 | A leader heard its successor's generation from a router that had never replied to it, and campaigned instead of yielding. The two alternated every 6 s. | It ignores the generations of such a router. |
 | The plans of a frozen slice kept the allowance of a revoked router, which then admitted nothing until the freeze ended. | They yield its safe allowance. |
-| A successor in a frozen slice renewed the empty allowance of an interrupted first phase. | That router gets an interim routing. A partial allowance is still renewed as it is. |
+| A successor in a frozen slice renewed the empty allowance of an interrupted first phase. | That router gets an interim routing. An allowance that is only reduced is still renewed as it is. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
 | With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
 
@@ -82,6 +82,8 @@ the instance has the reply. A scripted run with a slow third neighbour violates 
 
 Delays of 0.25 s per instance were too close together: at a start, all three instances took over in turn. They are now 0.75 s apart,
 and a new leader sends its first heartbeat with its fences.
+
+On processes, 2 of 12 takeovers were needless: a standby reached a restarted router about 1.5 s before the leader's first heartbeat did. The delay is now 1.5 s longer while other routers have heartbeats.
 
 A standby solves as often as the leader. Solving only at the takeover would save that CPU time, but would add a cold solve to the repair of a cut.
 

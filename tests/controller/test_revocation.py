@@ -317,6 +317,8 @@ def test_successor_in_a_frozen_slice_does_not_renew_the_empty_allowance_of_a_fir
     cluster.stop_router(4)
     run_seconds(cluster, 5)
     write_intent(cluster, IntentKind.FREEZE, 0)
+    restart_controller(cluster)
+    run_seconds(cluster, 5)
     cluster.start_router(4)
     version = cluster.routers[4].status.version
     while cluster.routers[4].status.version == version and cluster.get_cycle() == 0:

@@ -126,11 +126,16 @@ def test_slow_router_is_polled_no_more_often(monkeypatch, instance_count, max_po
     assert count_takeovers(cluster) == instance_count - 1
 
 
-def test_restart_of_a_router_causes_no_takeover():
+@pytest.mark.parametrize("reconnection_s", [0.0, 1.5])
+def test_restart_of_a_router_causes_no_takeover(reconnection_s):
     cluster = start_cluster(len(SITES), instance_count=2)
     cluster.stop_router(4)
     run_seconds(cluster, 30)
     cluster.start_router(4)
+    block_messages(cluster, 0, [4])
+    run_seconds(cluster, reconnection_s)
+    cluster.environment.blocked_channels.clear()
+    cluster.connect_controller(cluster.find_controller(CONTROLLER))
     run_seconds(cluster, 30)
     assert count_takeovers(cluster) == 1
 

@@ -18,6 +18,7 @@ from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
 
 MIN_ALLOWANCE_FRACTION = 1e-9  # a smaller one is a rounding error
+MAX_WITHHELD_FRACTION = 0.05  # of a reported plan's traffic
 
 
 class LastRoutings:
@@ -40,7 +41,8 @@ class LastRoutings:
             self._leaseless_sites.add(site)
         if site not in self.by_site:
             routing = reply.routing
-            if kind is ForwardingKind.EMPTY or (routing and _is_withheld(routing.allowance)):
+            is_withheld = routing and len(routing.allowance.arc) and self._is_withheld(routing)
+            if kind is ForwardingKind.EMPTY or is_withheld:
                 routing = self._build_interim_routing(site)
                 self._leaseless_sites.add(site)
             if routing:
@@ -73,6 +75,14 @@ class LastRoutings:
                 for (site, routing), fraction in zip(self.by_site.items(), held, strict=True)
             }
 
+    def _is_withheld(self, routing: Routing) -> bool:
+        """Return whether an unfinished rollout has left much of the traffic without allowance."""
+        policies, paths = routing.policies, routing.policies.paths
+        fraction = paths.compute_path_minimum(routing.allowance.to_dense(len(self._config.share)))
+        flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
+        withheld_gbps = flow_gbps[fraction < MIN_ALLOWANCE_FRACTION].sum()
+        return bool(withheld_gbps > MAX_WITHHELD_FRACTION * flow_gbps.sum())
+
     def _find_transit_paths(self, paths: PathSet, sites: frozenset[int]) -> BoolArray:
         is_outgoing = np.isin(self._config.network.topology.arc_tail, list(sites))
         return paths.sum_along_paths(is_outgoing.astype(np.float64)) > 0
@@ -94,8 +104,3 @@ class LastRoutings:
             model.forecast.target[pairs], rate_gbps, paths, weight, traffic_class
         )
         return Routing(policies, self._config.safe_allowances[site])
-
-
-def _is_withheld(allowance: Allowance) -> bool:
-    """Return whether an unfinished rollout has granted none of the router's target."""
-    return len(allowance.arc) > 0 and bool(allowance.fraction.max() < MIN_ALLOWANCE_FRACTION)

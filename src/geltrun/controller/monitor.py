@@ -23,9 +23,10 @@ HEARTBEAT_TIMEOUT_INTERVALS = 1.75
 MIN_POLL_INTERVAL_S = 0.5
 POLL_TIMEOUT_S = 1.0
 MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
-# The reason for a takeover must last this long, which lets a leader reach a restarted router.
+# The reason for a takeover must last this long.
 # By instance: each has time to see an earlier one's takeover. Further ones use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
+RECONNECTION_DELAY_S = 1.5  # added while the leader runs, so that it can reach a restarted router
 
 
 @dataclass
@@ -106,7 +107,9 @@ class RouterMonitor:
             self._update_connectivity()
         can_lead = can_plan and self.is_quorum(self._reached_sites)
         if can_lead and not election_id and self._reaches_more_than_leader():
-            self.takeover_at_s = min(self.takeover_at_s, now_s + self._takeover_delay_s)
+            has_leader = any(self._contacts[site].has_heartbeats for site in self._reached_sites)
+            delay_s = self._takeover_delay_s + RECONNECTION_DELAY_S * has_leader
+            self.takeover_at_s = min(self.takeover_at_s, now_s + delay_s)
         else:
             self.takeover_at_s = math.inf
         is_new_role, self._is_standby = self._is_standby == bool(election_id), not election_id
