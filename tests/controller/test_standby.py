@@ -1,6 +1,7 @@
 """Several instances of one slice's controller."""
 
 import random
+from dataclasses import replace
 
 import pytest
 
@@ -228,3 +229,21 @@ def test_status_of_a_router_that_never_replied_does_not_make_the_leader_campaign
     standby.set_paused(False)
     run_seconds(cluster, 60)
     assert (list_leaders(cluster), count_takeovers(cluster)) == ([1], 2)
+
+
+def test_standby_with_a_wrong_clock_polls_until_most_routers_agree():
+    cluster = start_cluster(router_count=2)
+    standby = cluster.find_controller(CONTROLLER)
+    start_second_controller(cluster)
+    run_cycles(cluster, 1)
+    standby.clock.correct_offset(-20.0)
+    router = cluster.routers[2]
+    get_status, poll_count = router.core.get_status, standby.core._monitor._contacts[2].request_id
+    router.core.get_status = lambda: replace(get_status(), clock_s=standby.read_clock())
+    while standby.core._monitor._contacts[2].request_id == poll_count:
+        run_seconds(cluster, 1)
+    run_seconds(cluster, 1)
+    assert standby.read_clock() < cluster.scheduler.now_s - 19
+    del router.core.get_status
+    run_seconds(cluster, 3)
+    assert standby.read_clock() == pytest.approx(cluster.scheduler.now_s, abs=0.5)

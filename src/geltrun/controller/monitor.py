@@ -70,9 +70,9 @@ class RouterMonitor:
         if (was_live_arc != self._is_live_arc).any():
             self.expedite_polls()
 
-    def expedite_polls(self) -> None:
+    def expedite_polls(self, delay_s: float = MIN_POLL_INTERVAL_S) -> None:
         for contact in self._contacts.values():
-            contact.poll_delay_s = MIN_POLL_INTERVAL_S
+            contact.poll_delay_s = min(contact.poll_delay_s, delay_s)
 
     def record_push(self, status: RouterStatus) -> None:
         """A restarted router needs a heartbeat soon. Without standbys, any status is an answer."""
@@ -96,6 +96,8 @@ class RouterMonitor:
         if self._is_standby:  # It polls again when the heartbeat would time out.
             interval_count = math.ceil(max(remaining_s / MIN_POLL_INTERVAL_S, 1))
             contact.poll_delay_s = interval_count * MIN_POLL_INTERVAL_S
+        if not self.clocks.agrees_with(reply.status.site):  # The other samples may be outdated.
+            self.expedite_polls(HEARTBEAT_INTERVAL_S)
         return contact.polled_at_s
 
     def advance(self, election_id: int, can_plan: bool, now_s: float) -> list[Fence]:
