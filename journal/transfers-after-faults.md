@@ -25,13 +25,14 @@ For a quarter of the sites, the throttle of advertisements was the largest cost.
 
 For 300 s after a failure the deadband is narrow, so noise in the readings causes transfers, and moved capacity is idle between the two phases of each.
 
-| Change (seed 202) | Outcome |
+| Change | Outcome |
 | --- | --- |
 | The narrow deadband for 10 s only | The busiest site's failure stayed 1.4% below the optimum |
 | A change inside the wide deadband goes halfway (built) | The two slowest of eight sites took 6.9 and 2.9 s instead of 14 and 113 s, with 3 to 28% less loss |
 | It goes 30% of the way | No better, with more plans |
 | Updates to the members that slow down after the event | A third fewer refits, but 4 to 10% more loss |
 | Owners move shares only as far as a claim needs | Churn on `peak` went from 4.2 to 4.0%, and on `heavy-drift-1.3` from 22.9 to 22.8% |
+| A deadband four times as wide for 25 s after a transfer | Churn on `on-off-1.3` fell from 154 to 140%, but the worst cycle of `heavy-drift-1.3` from 98.3 to 97.8% of the optimum |
 
 ## A limit that only processes checked
 

@@ -101,14 +101,14 @@ class SliceLending:
         return bid_gbps
 
     def publish_bids(
-        self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool, widening: float
+        self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool
     ) -> None:
         """Overwrite ``bid_gbps``, and publish it if it differs enough."""
         self.is_recalling = False
         divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
         self.published_bid = apply_deadband(
-            self.published_bid, bid, self._config.min_share, capacity_gbps, is_repair, widening
+            self.published_bid, bid, self._config.min_share, capacity_gbps, is_repair
         )
         claim, index = bid[:-1].sum(axis=0), self._config.slice_index
         unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)

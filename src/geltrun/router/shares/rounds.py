@@ -34,9 +34,6 @@ FAILURE_ROUNDS = (3, 12, *HEAL_ROUNDS)
 MAX_RESIDUAL = 0.004
 MAX_REPAIR_RESIDUAL = 0.0015
 REPAIR_INTERVAL_COUNT = 30  # of renewals after a change of link state, with a narrower deadband
-# For this many readings after a transfer the deadband is wider, since traffic may change again.
-HOLD_DOWN_DURATION = 2.5
-HOLD_DOWN_WIDENING = 4.0
 # After this many renewal intervals without a round, one checks that the published bids still hold.
 MAX_IDLE_INTERVAL_COUNT = 9
 MAX_ROUNDS_PER_S = 1e5  # since time 0; a faulty relay cannot exhaust the indexes
@@ -75,8 +72,7 @@ class PricingRounds:
             self._prices.price = resize_with_zeros(previous._prices.price, arc_count)
             self._finished_at_s = previous._finished_at_s
         self._participants: Participants | None = None
-        self._is_settled = False
-        self._repair_until_s = self._hold_down_until_s = -math.inf
+        self._is_settled, self._repair_until_s = False, -math.inf
         self._publication_rounds: set[int] = set()
         self._claims: dict[int, list[SliceClaims]] = {}  # by slice: at most two, oldest first
         self._late_slices: set[int] = set()
@@ -202,17 +198,11 @@ class PricingRounds:
         is_converged = residual <= (MAX_REPAIR_RESIDUAL if is_repair else MAX_RESIDUAL)
         self.lending.bidder.record_bids(bid_gbps, capacity_gbps)
         is_converged &= self.lending.view.link_state == participants.view.link_state
-        is_held_down = now_s < self._hold_down_until_s and not is_repair
         if index in self._publication_rounds or is_converged:
-            previous_bid = self.lending.published_bid
-            widening = HOLD_DOWN_WIDENING if is_held_down else 1.0
-            self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair, widening)
-            if self.lending.published_bid is not previous_bid:
-                duration_s = HOLD_DOWN_DURATION * self._timing.reading_interval_s
-                self._hold_down_until_s = now_s + duration_s
+            self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)
         self._publication_rounds -= self._publication_rounds if is_converged else {index}
         # A late relay may have decided otherwise, and so published other bids.
-        self._is_settled = is_converged and len(current) == len(round_claims) and not is_held_down
+        self._is_settled = is_converged and len(current) == len(round_claims)
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s
 
     def _collect_bids(

@@ -21,17 +21,15 @@ def apply_deadband(
     provisioned_share: FloatArray,
     capacity_gbps: FloatArray,
     is_repair: bool,
-    widening: float = 1.0,
 ) -> FloatArray:
     """Return the bid to publish. All are ``[row, slice, arc]``, as fractions of capacity.
 
-    ``widening`` multiplies the deadband.
     A repair's small corrections go halfway, since the moved capacity is idle during a transfer.
     """
     if published_bid is None or published_bid.shape != bid.shape:
         return bid
     is_exceeded = partial(_exceeds_deadband, published_bid, bid, provisioned_share, capacity_gbps)
-    if not is_exceeded(is_repair=is_repair, widening=widening):
+    if not is_exceeded(is_repair=is_repair):
         return published_bid
     return (published_bid + bid) / 2 if is_repair and not is_exceeded(is_repair=False) else bid
 
@@ -42,7 +40,6 @@ def _exceeds_deadband(
     provisioned_share: FloatArray,
     capacity_gbps: FloatArray,
     is_repair: bool,
-    widening: float = 1.0,
 ) -> bool:
     row_count, slice_count, arc_count = bid.shape
     excess_gbps = np.zeros(row_count - 1)
@@ -54,7 +51,7 @@ def _exceeds_deadband(
         cumulative_claim = bid[:-1, :, arcs].cumsum(axis=0)
         needed = READING_MARGIN * cumulative_claim
         np.maximum(needed[-1], bid[-1, :, arcs], out=needed[-1])
-        unmet = np.maximum(np.minimum(needed, proposed) - present, 0.0) / widening
+        unmet = np.maximum(np.minimum(needed, proposed) - present, 0.0)
         if (unmet > np.maximum(MIN_UNMET_ARC_CLAIM, 0.0 if is_repair else present / 2)).any():
             return True
         excess = (
