@@ -123,3 +123,13 @@ def test_an_invalid_value_is_named(case, field_name, array, expected_error):
     setattr(owner, field_name, array.tobytes())
     with pytest.raises(InputError, match=expected_error):
         decode(message)
+
+
+def test_the_transition_of_an_older_router_reads_as_static_shares():
+    status = RouterStatus(1, "id", 5, 6, 7, ForwardingKind.PLAN, 0.0, 0.0, ())
+    message = control_messages.encode_status(status)
+    record = message.intent.add(kind="share_mode", sequence=1, share_mode="transition")
+    assert control_messages.decode_status(message).advertisements[0].share_mode == "static"
+    record.share_mode = "other"
+    with pytest.raises(InputError, match="unknown value 'other'"):
+        control_messages.decode_status(message)

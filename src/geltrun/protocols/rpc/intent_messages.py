@@ -32,9 +32,14 @@ def decode_intent(messages: Iterable[control_pb2.IntentRecord]) -> tuple[IntentR
     return tuple(_decode_record(message) for message in messages if message.kind in _KNOWN_KINDS)
 
 
+def decode_share_mode(name: str) -> ShareMode:
+    try:
+        return ShareMode(name or ShareMode.STATIC)
+    except ValueError as error:
+        raise InputError(f"field share_mode holds the unknown value {name!r}") from error
+
+
 def _decode_record(message: control_pb2.IntentRecord) -> IntentRecord:
-    if message.share_mode not in ("", *ShareMode):
-        raise InputError(f"field share_mode holds the unknown value {message.share_mode!r}")
     return IntentRecord(
         IntentKey(IntentKind(message.kind), message.target),
         Version(message.sequence, message.nonce, message.step),
@@ -43,5 +48,5 @@ def _decode_record(message: control_pb2.IntentRecord) -> IntentRecord:
             LoadedDeployments(each.active_id, each.other_id, each.is_prepared)
             for each in message.selections
         ),
-        ShareMode(message.share_mode or ShareMode.STATIC),
+        decode_share_mode(message.share_mode),
     )

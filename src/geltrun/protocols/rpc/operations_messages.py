@@ -3,9 +3,8 @@
 from geltrun.model.errors import InputError
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.migration import LoadedDeployments
-from geltrun.model.shares import ShareMode
 from geltrun.protocols.rpc.generated import operations_pb2
-from geltrun.protocols.rpc.intent_messages import decode_intent, encode_intent
+from geltrun.protocols.rpc.intent_messages import decode_intent, decode_share_mode, encode_intent
 from geltrun.protocols.rpc.packed_arrays import encode_fields
 
 
@@ -43,6 +42,6 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         decode_intent(message.records),
         message.boot_nonce,
         frozenset(message.live_neighbours),
-        ShareMode(message.share_mode or ShareMode.STATIC),
+        decode_share_mode(message.share_mode),
         message.software_version,
     )
