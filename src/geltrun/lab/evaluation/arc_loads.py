@@ -35,6 +35,7 @@ _ARC = np.dtype(  # Rates are in Gbps. The peaks count since the conditions last
         ("peak_limit", "f8"),
         ("policed_count", "i2"),  # of the slices that the policer limits
         ("exceeding_count", "i2"),  # of the healthy slices whose rate limits exceed their shares
+        ("is_changed", "?"),  # since the last apply_changes
         ("is_share_unknown", "?"),
         ("is_first_second", "?"),
         ("is_above_capacity", "?"),
@@ -42,7 +43,8 @@ _ARC = np.dtype(  # Rates are in Gbps. The peaks count since the conditions last
         ("excess", "f8"),  # of the counted load over the capacity
         ("peak_limit_excess", "f8"),  # of healthy slices' rate limits over their shares, summed
         ("peak_slice_excess", "f8"),  # the same of one slice
-    ]
+    ],
+    align=True,
 )
 
 
@@ -70,25 +72,24 @@ class ArcLoads:
         entries, arc_count = np.zeros(share.shape, _ENTRY), share.shape[1]
         self._arcs, self._slices = np.zeros(arc_count, _ARC), np.zeros(len(share), _SLICE)
         self._slices["has_policer"] = has_policer
-        self._state = entries, self._arcs, self._slices
         self.share, self.held_share = entries["share"], entries["held_share"]  # [slice, arc]
         self.share[:], self.held_share[:] = share, held_share
         self.policed_arc_count = self._slices["policed_arc_count"]  # [slice], of live arcs
-        self._is_changed = np.zeros(arc_count, bool)  # since the last apply_changes
+        self._changed_arcs, self._changed_count = np.zeros(arc_count + 1, np.uint32), 0
+        self._state = entries, self._arcs, self._slices, self._changed_arcs
         self._peaks = Peaks(np.zeros(arc_count))  # until the conditions last changed
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
         self.is_overloaded = False  # whether any arc is
         self.set_conditions(conditions)
 
     def add_load(self, slice_index: int, load: Records, sign: float) -> None:
-        _add_load(slice_index, load, sign, *self._state, self._is_changed)
+        self._changed_count = _add_load(slice_index, load, sign, *self._state, self._changed_count)
 
     def set_share(self, arcs: IntArray, share: FloatArray, held_share: FloatArray) -> None:
         shape = len(self.share), len(arcs)
         if not share.shape == held_share.shape == shape:
             raise ValueError(f"share has shape {share.shape}, expected {shape}")
-        _set_shares(arcs, share, held_share, *self._state)
-        self._is_changed[arcs] = True
+        self._changed_count = _set_share(arcs, share, held_share, *self._state, self._changed_count)
 
     def set_conditions(self, conditions: NetworkConditions) -> None:
         self._peaks, arcs = self.compute_peaks(), self._arcs
@@ -96,8 +97,8 @@ class ArcLoads:
         arcs["capacity"], self._slices["is_rogue"] = conditions.capacity_gbps, conditions.is_rogue
         arcs["is_share_unknown"] = conditions.is_share_unknown
         arcs["is_first_second"] = conditions.is_first_second
-        self.excess_gbps, self.is_overloaded, self._is_changed[:] = 0.0, False, True
-        _sum_entries(*self._state)
+        self.excess_gbps, self.is_overloaded = 0.0, False
+        self._changed_count = _sum_entries(*self._state)
 
     def find_congested_arcs(self) -> BoolArray:
         """Return whether each arc would drop traffic if no other arc did."""
@@ -106,10 +107,10 @@ class ArcLoads:
 
     def apply_changes(self) -> None:
         """Record the peaks of the new state."""
-        if _record_peaks(self._is_changed.nonzero()[0], *self._state):
+        if _record_peaks(*self._state, self._changed_count):
             self.excess_gbps = float(self._arcs["excess"].sum())
             self.is_overloaded = bool(self._arcs["is_overloaded"].any())
-        self._is_changed.fill(False)
+        self._changed_count = 0
 
     def compute_peaks(self) -> Peaks:
         names = "peak_counted", "peak_limit", "peak_limit_excess", "peak_slice_excess"
@@ -146,6 +147,13 @@ def _add_entry(entry: Record, arc: Record, owner: Record, sign: int) -> None:
             arc.exceeding_count += sign
 
 
+@compile_inline
+def _mark_changed(arc: Record, index: int, changed: IntArray, count: int) -> int:
+    """Append ``index`` to the ``count`` arcs in ``changed`` if it is new. Return their number."""
+    changed[np.uint32(count)], is_new, arc.is_changed = index, not arc.is_changed, True
+    return count + is_new
+
+
 @compile_in_place
 def _add_load(
     slice_index: int,
@@ -154,12 +162,16 @@ def _add_load(
     entries: Records,
     arcs: Records,
     slices: Records,
-    is_changed: BoolArray,
-) -> None:
+    changed: IntArray,
+    count: int,
+) -> int:
     owner, own_entries = slices[slice_index], entries[slice_index]
     is_healthy = owner.has_policer and not owner.is_rogue
     for added in load:
-        entry, arc, is_changed[added.arc] = own_entries[added.arc], arcs[added.arc], True
+        prefetch_row(own_entries, added.arc)
+    for added in load:
+        entry, arc = own_entries[added.arc], arcs[added.arc]
+        count = _mark_changed(arc, added.arc, changed, count)
         admitted_gbps, limit_gbps = sign * added.admitted, sign * added.limit
         if is_healthy and entry.limit + max(limit_gbps, 0.0) <= entry.share * arc.capacity:
             # Nearly every entry stays within its share, and then only these two sums change.
@@ -169,17 +181,20 @@ def _add_load(
             _add_entry(entry, arc, owner, -1)
             entry.admitted, entry.limit = entry.admitted + admitted_gbps, entry.limit + limit_gbps
             _add_entry(entry, arc, owner, 1)
+    return count
 
 
 @compile_in_place
-def _set_shares(
+def _set_share(
     indexes: IntArray,
     share: FloatArray,
     held_share: FloatArray,
     entries: Records,
     arcs: Records,
     slices: Records,
-) -> None:
+    changed: IntArray,
+    count: int,
+) -> int:
     for row, column in np.ndindex(share.shape):
         prefetch_row(entries[row], int(indexes[column]))
     for row, column in np.ndindex(share.shape):
@@ -187,20 +202,29 @@ def _set_shares(
         _add_entry(entry, arc, slices[row], -1)
         entry.share, entry.held_share = share[row, column], held_share[row, column]
         _add_entry(entry, arc, slices[row], 1)
+    for index in indexes:
+        count = _mark_changed(arcs[index], index, changed, count)
+    return count
 
 
 @compile_in_place
-def _sum_entries(entries: Records, arcs: Records, slices: Records) -> None:
+def _sum_entries(entries: Records, arcs: Records, slices: Records, changed: IntArray) -> int:
     for row, column in np.ndindex(entries.shape):
         _add_entry(entries[row, column], arcs[column], slices[row], 1)
+    for index in range(len(arcs)):
+        _mark_changed(arcs[index], index, changed, index)
+    return len(arcs)
 
 
 @compile_in_place
-def _record_peaks(indexes: IntArray, entries: Records, arcs: Records, slices: Records) -> bool:
+def _record_peaks(
+    entries: Records, arcs: Records, slices: Records, changed: IntArray, count: int
+) -> bool:
     """Return whether an arc is or was above its capacity."""
     has_excess = False
-    for index in indexes:
-        arc = arcs[np.uint32(index)]
+    for index in changed[:count]:
+        arc = arcs[index]
+        arc.is_changed = False
         arc.peak_counted = max(arc.peak_counted, arc.counted)
         arc.peak_limit = max(arc.peak_limit, arc.limit)
         is_above_capacity = arc.counted > arc.capacity > 0  # traffic on a dead arc is loss

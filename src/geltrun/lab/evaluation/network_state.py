@@ -11,30 +11,24 @@ from geltrun.lab.dataplane.links import (
     limit_by_priority,
     schedule_by_priority,
 )
-from geltrun.lab.evaluation.arc_loads import LOAD, NO_LOAD, ArcLoads, Records
+from geltrun.lab.evaluation.arc_loads import NO_LOAD, ArcLoads
 from geltrun.lab.evaluation.changes import Change, TableChange
 from geltrun.lab.evaluation.conditions import NetworkConditions, RunContext
 from geltrun.lab.evaluation.forwarding import (
-    ABOVE_BOUND,
-    DELAY,
-    DELIVERED,
     MAX_SWEEP_COUNT,
     NO_FLOW_CLASSES,
     FlowClasses,
-    PathFlows,
     compute_damping,
 )
+from geltrun.lab.evaluation.headend_traffic import HeadendTraffic, Workspace
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
-from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
+from geltrun.model.classes import CLASS_COUNT, TrafficClass
 from geltrun.model.plan import NO_POLICIES, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.traffic import Demands
-from geltrun.solver.compilation import compile_kernel
 from geltrun.solver.paths import compute_distances
 
 LATENCY_TOLERANCE_MS = 1e-6
-# By arc. Between calls of _route_traffic the rates are 0. A dead arc's latency is infinite.
-_SCRATCH = np.dtype([("admitted", "f8"), ("limit", "f8"), ("latency_ms", "f8")])
 
 
 class Rates(NamedTuple):
@@ -48,61 +42,6 @@ class Rates(NamedTuple):
     restart_policer_drop: float = 0.0  # the part of that on the arcs of a restarted router
     rogue_policer_drop: float = 0.0
     rogue_damage: float = 0.0
-
-
-class _Headend:
-    """One router's policies, and the traffic that they carry of its pairs."""
-
-    def __init__(self, site: int, demands: Demands, pair_totals: FloatArray) -> None:
-        self._site, self._demands, self._pair_totals = site, demands, pair_totals
-        self.load = NO_LOAD
-        self._counted_until_s = 0.0
-        self._map_pairs(NO_POLICIES)
-
-    def _map_pairs(self, table: PolicyTable) -> None:
-        own, source = self._demands, np.full(len(table.endpoint), self._site)
-        traffic_class = own.traffic_class if table.has_classes else NO_CLASSES
-        policy = Demands(own.source, own.target, own.rate_gbps, traffic_class).find_pairs_in(
-            Demands(source, table.endpoint, table.rate_limit_gbps, table.traffic_class)
-        )
-        self._table, self._pairs = table, np.flatnonzero(policy >= 0)
-        self._policies = policy[self._pairs]
-        self._policy_totals, output = np.zeros((2, len(self._pair_totals), len(source)))
-        self.flows = PathFlows(table.paths, table.weight, 0.0 * source, NO_FLOW_CLASSES, output)
-        self.set_rates(own.rate_gbps)
-
-    def set_rates(self, rate_gbps: FloatArray) -> None:
-        """Set what is offered to each pair. A policy without a class can carry several."""
-        self._demands, rate_gbps = self._demands.build_demands(rate_gbps), rate_gbps[self._pairs]
-        self._offered_gbps = sum_by_index(self._policies, rate_gbps, len(self._table.endpoint))
-
-    def route_traffic(
-        self, table: PolicyTable, classes: FlowClasses, max_limit_gbps: float, scratch: Records
-    ) -> tuple[float, float]:
-        """Set ``flows`` and ``load``. Return the admitted Gbps, and those that dead arcs drop."""
-        if not _has_equal_policy_keys(self._table, table):
-            self.add_pair_totals()
-            self._map_pairs(table)
-        self._table, paths, (_, _, unit_gbps, _, output) = table, table.paths, self.flows
-        self.flows = PathFlows(paths, table.weight, unit_gbps, classes, output)
-        admitted_gbps, drop_gbps, self.load = _route_traffic(
-            paths.demand_offset, paths.path_offset, paths.arc, table.weight, table.rate_limit_gbps,
-            max_limit_gbps, self._offered_gbps, classes.max_latency_ms, scratch, unit_gbps, output,
-        )  # fmt: skip
-        return admitted_gbps, drop_gbps
-
-    def count_deliveries(self, until_s: float) -> None:
-        """Call this before the output of ``flows`` changes."""
-        if until_s != self._counted_until_s:
-            self._policy_totals += self.flows.output * (until_s - self._counted_until_s)
-            self._counted_until_s = until_s
-
-    def add_pair_totals(self) -> None:
-        """Move the counted deliveries from the policies to their pairs."""
-        offered_gbps = self._offered_gbps[self._policies]
-        fraction = self._demands.rate_gbps[self._pairs] / (offered_gbps + (offered_gbps == 0))
-        self._pair_totals[:, self._pairs] += self._policy_totals[:, self._policies] * fraction
-        self._policy_totals[:] = 0.0
 
 
 class Configuration(NamedTuple):
@@ -140,9 +79,8 @@ class NetworkState:
         self._context = context
         self._has_classes = demands.has_classes
         self._site_slice = context.network.site_slice.tolist()
-        self._scratch = np.zeros(share.shape[1], _SCRATCH)
+        self._workspace = Workspace(context.network.topology)
         self._load_conditions(conditions)
-        self._max_limit_gbps = float(context.network.topology.compute_arc_capacity().sum()) + 1
         shape = len(share), CLASS_COUNT if demands.has_classes else 1, share.shape[1]
         self._live_fraction = np.ones(shape[1:]) * self._is_live
         self._pass_fraction = np.ones(shape) * self._is_live
@@ -158,7 +96,7 @@ class NetworkState:
         offsets = np.searchsorted(demands.source, np.arange(len(tables) + 1)).tolist()
         self._site_pairs = list(map(slice, offsets, offsets[1:]))
         self._headends = [
-            _Headend(site, demands.select_pairs(pairs), self._pair_totals[:, pairs])
+            HeadendTraffic(site, demands.select_pairs(pairs), self._pair_totals[:, pairs])
             for site, pairs in enumerate(self._site_pairs)
         ]
         for site, table in enumerate(tables):
@@ -203,7 +141,7 @@ class NetworkState:
             self._forward_site(site, -1.0)
         self.loads.add_load(slice_index, headend.load, -1.0)
         self._site_admitted_gbps[site], self.site_drop_gbps[site] = headend.route_traffic(
-            table, self._classify_flows(site, table), self._max_limit_gbps, self._scratch
+            table, self._classify_flows(site, table), self._workspace
         )
         if self.conditions.is_unknown[site]:
             headend.load = NO_LOAD  # Its last policies estimate deliveries, but prove no overload.
@@ -245,7 +183,7 @@ class NetworkState:
     def _load_conditions(self, conditions: NetworkConditions) -> None:
         self.conditions: NetworkConditions = conditions
         self._is_live: BoolArray = conditions.capacity_gbps > 0
-        self._scratch["latency_ms"] = np.where(self._is_live, conditions.latency_ms, np.inf)
+        self._workspace.arcs["latency_ms"] = np.where(self._is_live, conditions.latency_ms, np.inf)
         is_healthy = ~conditions.is_rogue[self._site_slice]
         self._site_weight = np.column_stack([np.ones(len(is_healthy)), is_healthy])
 
@@ -335,92 +273,3 @@ class NetworkState:
             rogue_policer_drop=policer_drop_gbps[is_rogue].sum(),
             rogue_damage=congestion_drop_gbps[~is_rogue].sum() if is_rogue.any() else 0.0,
         )
-
-
-def _has_equal_policy_keys(first: PolicyTable, second: PolicyTable) -> bool:
-    if first.paths is second.paths:  # a refit
-        return True
-    return (
-        np.array_equal(first.endpoint, second.endpoint)
-        and first.has_classes == second.has_classes
-        and np.array_equal(first.policy_class, second.policy_class)
-    )
-
-
-@compile_kernel
-def _route_traffic(
-    policy_offset: IntArray,
-    path_offset: IntArray,
-    arc: IntArray,
-    weight: IntArray,
-    rate_limit_gbps: FloatArray,
-    max_limit_gbps: float,
-    offered_gbps: FloatArray,
-    max_latency_ms: FloatArray,
-    scratch: Records,
-    unit_gbps: FloatArray,
-    output: FloatArray,
-) -> tuple[float, float, Records]:
-    """Set ``unit_gbps`` and ``output`` as if only dead arcs dropped traffic, in one pass.
-
-    Return the admitted and the dropped total, and the ``LOAD`` of each loaded arc.
-    """
-    used, used_policy, total_weight = _list_weighted_paths(policy_offset, weight)
-    unit_limit_gbps = np.empty(len(unit_gbps))
-    for policy in range(len(unit_gbps)):
-        divisor = max(total_weight[policy], 1.0)
-        unit_gbps[policy] = min(offered_gbps[policy], rate_limit_gbps[policy]) / divisor
-        unit_limit_gbps[policy] = min(max_limit_gbps, rate_limit_gbps[policy]) / divisor
-    output[:] = total_gbps = dropped_gbps = 0.0
-    for index in range(len(used)):
-        path, policy, latency_ms = used[index], used_policy[index], 0.0
-        gbps, limit_gbps = weight[path] * unit_gbps[policy], weight[path] * unit_limit_gbps[policy]
-        for hop in range(np.uint32(path_offset[path]), np.uint32(path_offset[path + 1])):
-            row = scratch[np.uint32(arc[hop])]
-            row.admitted += gbps
-            row.limit += limit_gbps
-            latency_ms += row.latency_ms
-        total_gbps += gbps
-        if latency_ms == np.inf:
-            dropped_gbps += gbps
-            continue
-        output[DELIVERED, policy] += gbps
-        output[DELAY, policy] += gbps * latency_ms
-        if len(max_latency_ms) and latency_ms > max_latency_ms[policy]:
-            output[ABOVE_BOUND, policy] += gbps
-    arcs, arc_count = np.empty(len(scratch) + 1, np.uint32), 0
-    for index in range(len(scratch)):
-        arcs[np.uint32(arc_count)] = index
-        arc_count += scratch[index].limit != 0
-    load = np.empty(arc_count, LOAD)
-    for index in range(arc_count):
-        row, entry = scratch[arcs[index]], load[index]
-        entry.arc, entry.admitted, entry.limit = arcs[index], row.admitted, row.limit
-        row.admitted = row.limit = 0.0
-    return total_gbps, dropped_gbps, load
-
-
-@compile_kernel
-def _list_weighted_paths(
-    policy_offset: IntArray, weight: IntArray
-) -> tuple[IntArray, IntArray, FloatArray]:
-    """Return the paths that have a weight, their policies, and each policy's total weight.
-
-    The loops have no branch: one over each policy's few paths would mispredict its end.
-    """
-    start_count = np.zeros(len(weight) + 1, np.uint32)  # of the policies after the first, by path
-    for policy in range(1, len(policy_offset)):
-        start_count[np.uint32(policy_offset[policy])] += 1
-    used, used_policy = np.empty_like(start_count), np.empty_like(start_count)
-    cumulative = np.zeros(len(weight) + 1, np.int64)
-    policy = used_count = total = 0
-    for path in range(len(weight)):
-        policy += start_count[path]
-        used[np.uint32(used_count)], used_policy[np.uint32(used_count)] = path, policy
-        used_count += weight[path] != 0
-        cumulative[path + 1] = total = total + weight[path]
-    total_weight = np.empty(len(policy_offset) - 1)
-    for policy in range(len(total_weight)):
-        start, stop = np.uint32(policy_offset[policy]), np.uint32(policy_offset[policy + 1])
-        total_weight[policy] = cumulative[stop] - cumulative[start]
-    return used[:used_count], used_policy, total_weight
