@@ -115,6 +115,17 @@ def test_a_grant_whose_record_was_lost_may_hold_after_the_restart(
     assert run.compute_report().promises["overload"].status == expected_status
 
 
+@pytest.mark.parametrize(("used_at_s", "expected_status"), [(59, "held"), (57, "violated")])
+def test_a_lost_grant_counts_until_its_owner_logs_shares(tmp_path, used_at_s, expected_status):
+    run = RecordedRun(tmp_path, [[1, 1]])
+    run.log_router(2, events.LogGap(60, 58))
+    run.log_router(2, events.ForwardingChanged(60, ForwardingKind.SAFE, 0, NO_POLICIES))
+    run.log_router(2, events.SharesChanged(60.2, np.full((2, 3), 0.5), has_unknown_grants=True))
+    run.install_plan(0, used_at_s, 60)
+    run.install_plan(0, 61, 5)
+    assert run.compute_report().promises["overload"].status == expected_status
+
+
 @pytest.mark.parametrize("step_s", [20.0, -30.0])
 @pytest.mark.parametrize(("grown_at_s", "expected_status"), [(82, "held"), (78, "violated")])
 def test_a_reversed_clock_step_neither_adds_nor_hides_an_excess(

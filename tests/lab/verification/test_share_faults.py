@@ -141,3 +141,8 @@ def test_a_flooded_site_is_compared_with_static_shares(tmp_path, monkeypatch, ha
     verdict = check_simulated_isolation(tmp_path, build_scenario([ROGUE] * has_bug, (90, 5000)))
     assert verdict.status == ("violated" if has_bug else "held"), verdict
     assert "toward the flooded site" in verdict.detail
+
+
+def test_a_faulty_slice_has_no_guarantee_toward_a_flooded_site(tmp_path):
+    scenario = build_scenario([Fault(FaultKind.CONTROLLER_KILL, 1, 0)], (90, 5000))
+    assert "flooded" not in check_simulated_isolation(tmp_path, scenario).detail

@@ -135,10 +135,11 @@ def _add_held_shares(
     for event in itertools.chain(events, [SharesChanged(math.inf, share)]):
         if time_s < expires_at_s < event.time_s:
             yield PolicerChange(expires_at_s, arcs, share, share)
-        if event.has_unknown_grants and any(
-            time_s <= gap.since_s < event.time_s < gap.time_s + lifetime_s for gap in gaps
-        ):
-            assigned_share = np.ones_like(share)
+        for gap in gaps if event.has_unknown_grants else ():
+            if time_s <= gap.since_s < event.time_s < gap.time_s + lifetime_s:
+                # It logs no shares between its start and its synchronization.
+                assigned_share = np.ones_like(share)
+                yield PolicerChange(min(gap.time_s, event.time_s), arcs, share, assigned_share)
         time_s, share = max(event.time_s, time_s), resize_with_zeros(event.share, len(arcs))
         if event.has_unknown_grants:
             expires_at_s = min(expires_at_s, time_s + lifetime_s)

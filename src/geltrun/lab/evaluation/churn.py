@@ -1,11 +1,14 @@
 """How much traffic changes its path."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
 from geltrun.model.arrays import take_matches
+from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import match_paths
@@ -24,6 +27,14 @@ class ChurnMeter:
         previous, self._tables[site] = self._tables[site], table
         split = table.compute_splits()
         if table.paths is not previous.paths:
-            split = take_matches(split, match_paths(previous.paths, table.paths), 0.0)
+            match = match_paths(_separate_classes(previous), _separate_classes(table))
+            split = take_matches(split, match, 0.0)
         moved = previous.paths.sum_by_demand(np.maximum(previous.compute_splits() - split, 0.0))
         self.churn += float(moved @ previous.select_rates(self._offered_fraction[site]))
+
+
+def _separate_classes(table: PolicyTable) -> PathSet:
+    """Return the paths with other arc indexes for each class, so that they match only within it."""
+    paths = table.paths
+    hop_class = table.policy_class.repeat(np.diff(paths.path_offset[paths.demand_offset]))
+    return replace(paths, arc=paths.arc * CLASS_COUNT + hop_class)

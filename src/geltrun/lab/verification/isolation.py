@@ -26,6 +26,7 @@ DAMAGE_TOLERANCE = 1e-9  # of offered traffic
 # Of what a slice delivers with static shares: beside a faulty slice, and in its own share outage.
 MIN_VS_STATIC = 0.98
 MIN_OUTAGE_VS_STATIC = 0.97
+FLOOD_FACTOR = 2.0  # a flood is one slice's traffic to a site, above this times the site's capacity
 # A lender renews its lease for 0.4 leases after its last grant.
 MAX_UNGRANTED_LEASES = 1.4
 
@@ -77,11 +78,12 @@ def needs_static_reference(scenario: Scenario, deployment: Deployment) -> bool:
 
 
 def _list_flooded_pairs(network: Network, demands: Demands) -> list[tuple[int, int]]:
-    """Return each (slice, site) where only other slices offer more than the site's links carry."""
+    """Return each (slice, site) where the site is flooded, but not by that slice."""
     topology = network.topology
     capacity_gbps = topology.compute_arc_capacity()
     site_gbps = sum_by_index(topology.arc_head, capacity_gbps, topology.site_count)
-    is_flood = (_sum_by_slice_and_target(network, demands) > site_gbps) & (site_gbps > 0)
+    offered_gbps = _sum_by_slice_and_target(network, demands)
+    is_flood = (offered_gbps > FLOOD_FACTOR * site_gbps) & (site_gbps > 0)
     return [(index, site) for index, site in np.argwhere(is_flood.any(axis=0) & ~is_flood).tolist()]
 
 
@@ -97,7 +99,9 @@ def _check_floods(history: History, references: References) -> Verdict:
     for cycle, static in references.static_deliveries.items():
         delivered_gbps.update(references.deliveries[cycle].flooded_gbps)
         static_gbps.update(static.flooded_gbps)
-    if not (ratios := {key: delivered_gbps[key] / static_gbps[key] for key in +static_gbps}):
+    faulty_slices = {fault.target for fault in history.faults if fault.kind.target_key == "slice"}
+    keys = [(index, site) for index, site in +static_gbps if index not in faulty_slices]
+    if not (ratios := {key: delivered_gbps[key] / static_gbps[key] for key in keys}):
         return Verdict(PromiseStatus.NOT_EXERCISED, "no site was flooded")
     (index, site), ratio = min(ratios.items(), key=lambda item: item[1])
     evidence = (
