@@ -31,6 +31,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [The speed of a planning step and of a refit](planner-speed.md)
 - [Fewer plans and less churn](replan-deadband.md)
 - [Faster planning and evaluation with equal results](speed-with-equal-results.md)
+- [Generating paths inside the solve](paths-inside-the-solve.md)
 - [The weights of the regularizer](regularizer.md) (partly reversed)
 - [Estimating demand from counters](counter-estimator.md)
 - [Traffic classes](traffic-classes.md) (partly reversed)
