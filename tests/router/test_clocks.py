@@ -192,6 +192,14 @@ def test_a_wall_clock_near_a_stopped_clock_moves_no_confirmed_clock_back():
     assert ring.routers[1].status.boot_nonce == boot_nonce
 
 
+@pytest.mark.parametrize(("stop_s", "stops_wall_clocks"), [(0.24, False), (1.5, True)])
+def test_a_short_stop_leaves_no_bundle_down_between_skewed_clocks(stop_s, stops_wall_clocks):
+    ring = Ring([1.0, -1.0, -1.0])
+    ring.stop_clocks([1], stop_s, stops_wall_clocks)
+    ring.run_for(310)
+    assert not ring.routers[0].synchronizer.database.link_state.down_links
+
+
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
     clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
     for neighbour, clock_s in (0, -100.0), (2, 0.0):

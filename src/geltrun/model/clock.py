@@ -304,6 +304,8 @@ class ClockVoting(PeerClocks):
             return
         if abs(offset_s) > self._get_step_threshold(is_final, is_starting):
             self.correction_s = offset_s
+        elif VOTE_RESOLUTION_S < median_s <= self.tolerance_s < max(confirmed_s, default=0.0):
+            self.correction_s = median_s  # towards a neighbour whose bundle would stay down
         else:
             self.correction_s = stop_s if stop_s > MIN_STEP_S else 0.0
         if is_final and not self.correction_s:
