@@ -50,7 +50,8 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [One reservation rule for allowances and shares](one-reservation-rule.md)
 - [Continuing without a router or a controller](revocation-and-takeover.md)
 - [Checking the protocol by simulation](fault-simulation.md) (partly reversed)
-- [Checking liveness while faults last](liveness-during-faults.md)
+- [Checking liveness while faults last](liveness-during-faults.md) (partly reversed)
+- [Measuring a day of faults](measuring-a-day-of-faults.md)
 - [Stores that are rolled back or cloned](rolled-back-stores.md) (partly reversed)
 - [Failing closed on a doubtful store, clock or timer](fail-closed-recovery.md) (reversed for the store and the clock)
 - [Verifying a store after everything has rebooted](durable-write-marker.md)

@@ -1,5 +1,7 @@
 # Checking liveness while faults last
 
+**Partly reversed.** The day of faults now has [longer parts, in which every fault ends](measuring-a-day-of-faults.md).
+
 ## Problem
 
 Version 0.3.0 passed 105,000 [fault schedules](fault-simulation.md), yet a slice could admit nothing for 19 minutes while its controller was up.
