@@ -33,6 +33,11 @@ VARIANTS = {
     "link penalty 0.3": (Mode.REGULARIZED, PlannerSettings(link_penalty=0.3), True),
     "budgeted": (Mode.BUDGETED, PlannerSettings(), True),
     "budgeted, no link penalty": (Mode.BUDGETED, PlannerSettings(link_penalty=0), True),
+    "budgeted, no churn penalty": (
+        Mode.BUDGETED,
+        PlannerSettings(churn_penalty=0, steady_churn_penalty=0),
+        True,
+    ),
     "budgeted, no pruning": (Mode.BUDGETED, PlannerSettings(), False),
     "budgeted, no link or budget penalty": (
         Mode.BUDGETED,
