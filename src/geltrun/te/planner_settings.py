@@ -13,7 +13,7 @@ class PlannerSettings:
     # The objective.
     latency_cost: float = 0.05  # of a path with the mean latency between sites
     link_penalty: float = 0.02  # the marginal cost of squared utilization on a full regularized arc
-    budget_penalty: float = 0.025  # the same on every arc; it spreads the headroom for bursts
+    budget_penalty: float = 0.015  # the same on every arc; it spreads the headroom for bursts
     churn_penalty: float = 0.1  # on the squared distance from the headends' present splits
     split_penalty: float = 0.02  # the same in the whole-network solve, from the shortest paths
     steady_churn_penalty: float = 6.0  # replaces churn_penalty while those splits lose nothing

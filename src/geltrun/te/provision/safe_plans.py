@@ -20,7 +20,6 @@ FORECAST_MARGIN = 1.1
 LOG_DEVIATION = 0.27
 # No replan follows a failure, and the time to compute is no concern.
 SAFE_SETTINGS = PlannerSettings(
-    budget_penalty=0.015,
     headroom_deviations=2.0,
     margin_deviations=0.0,
     round_gain=1e-4,
