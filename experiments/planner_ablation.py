@@ -118,7 +118,7 @@ def spill_excess(policies, budget_gbps, offered_gbps):
 
 DIVISION = "te.allowances._divide_budget"
 SEVEN_TIERS = {
-    "te.objective._TIER_END_DEVIATIONS": np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2]),
+    "te.objective._TIER_END_DEVIATIONS": np.array([-2.0, -1.0, -0.4, 0.0, 0.5, 1.2, 2.5]),
     "te.objective._TIER_VALUE": np.array([1.0, 0.92, 0.77, 0.58, 0.39, 0.2, 0.07]),
 }
 # Name: (changes to the settings, replaced attributes under geltrun).
@@ -128,7 +128,7 @@ PLANNER_VARIANTS = {
     "sampled allowances": ({"refinement_steps": 40}, {}),
     "with the network solve": ({}, {"te.planner.Planner.compute_routings": plan_with_background}),
     "no headroom": ({"deviation_factor": 0}, {}),
-    "seven tiers": ({"headroom_deviations": 2.5}, SEVEN_TIERS),
+    "seven tiers": ({}, SEVEN_TIERS),
     "no budget penalty": ({"budget_penalty": 0}, {}),
     "no churn penalty": ({"churn_penalty": 0, "steady_churn_penalty": 0}, {}),
     "no limit on detours": ({"max_stretch": 1e9}, {}),

@@ -35,6 +35,7 @@ def accept_partial_grant(rollout, plan):
 
 
 SCHEDULER, POLICY = "controller.scheduler", "controller.replan_policy"
+NO_PARTIAL_REPLANS = {"controller.planning_job.PARTIAL_FRACTIONS": ()}
 # Name: (changes to the planner's settings, replaced attributes under geltrun).
 VARIANTS = {
     "default": ({}, {}),
@@ -44,13 +45,12 @@ VARIANTS = {
     "no proximal term": ({"churn_penalty": 0.0, "steady_churn_penalty": 0.0}, {}),
     "anchor at the last solution": (
         {"churn_penalty": 0.4},
-        {"te.slice_routing.predict_anchor": lambda *_: None},
+        {"te.slice_routing.predict_anchor": lambda *_: None} | NO_PARTIAL_REPLANS,
     ),
     "no link penalty": ({"link_penalty": 0.0}, {}),
     "no link or budget penalty": ({"link_penalty": 0.0, "budget_penalty": 0.0}, {}),
-    "headroom of 2 deviations": ({"headroom_deviations": 2.0}, {}),
     "no margin": ({"margin_deviations": 0.0}, {}),
-    "no partial replans": ({}, {"controller.planning_job.PARTIAL_FRACTIONS": ()}),
+    "no partial replans": ({}, NO_PARTIAL_REPLANS),
     "no pacing": ({}, {f"{POLICY}.PACED_INTERVAL_S": 0.0}),
     "no memory of idle pairs": ({}, {"te.pairs._IDLE_FRACTION": 0.0}),
     "new backup paths in every plan": ({}, {"te.policy_paths._BACKUP_LIFETIME": 1}),

@@ -275,3 +275,16 @@ def test_a_plan_keeps_the_splits_to_which_the_headend_has_moved():
         flow_gbps = table.compute_path_flow(offered_gbps)
         loads_gbps.append(table.paths.compute_arc_load(flow_gbps, LADDER.arc_count))
     assert loads_gbps[1] == pytest.approx(loads_gbps[0], abs=0.2)
+
+
+def test_a_new_headend_is_served_in_one_plan_and_moves_no_other_traffic():
+    estimate = build_estimate({(0, 3): 4, (1, 3): 4, (2, 3): 4})
+    planner = Planner(build_config(LADDER, estimate), Mode.BUDGETED)
+    inputs = estimate, LADDER.compute_arc_capacity(), np.ones(LADDER.arc_count)
+    first, _, last = (planner.compute_routings(*inputs, each) for each in ([0, 1], [1], [0, 1, 2]))
+    assert last.diagnostics["planned_gbps"] == pytest.approx(12, abs=0.05)
+    before_gbps, after_gbps = (
+        table.paths.compute_arc_load(table.compute_path_flow(4 * np.eye(6)[3]), LADDER.arc_count)
+        for table in (first.routings[0].policies, last.routings[0].policies)
+    )
+    assert after_gbps == pytest.approx(before_gbps, abs=0.05)

@@ -138,7 +138,7 @@ def _compute_churn_penalty(
     previous: Allocation | None,
     anchor: Anchor | None,
     settings: PlannerSettings,
-) -> float:
+) -> FloatArray | float:
     """It is high while the anchor loses little and the network is nearly unchanged."""
     if previous is None or anchor is None or finder.drained_sites != previous.finder.drained_sites:
         return settings.churn_penalty
@@ -152,7 +152,9 @@ def _compute_churn_penalty(
     )
     if previous.unserved_fraction > _MIN_OVERLOAD:
         penalty = min(penalty, settings.overload_churn_penalty)
-    return max(penalty, settings.churn_penalty)
+    # Restoring a pair's lost traffic must cost far less than that traffic is worth.
+    max_penalty = settings.churn_penalty / np.maximum(anchor.pair_lost_fraction, EPSILON_GBPS)
+    return np.minimum(max(penalty, settings.churn_penalty), max_penalty)
 
 
 def _divide_classes(
@@ -288,8 +290,8 @@ class _Classless(_Stage):
         protected_gbps = compute_protected_rate(
             self.rate_gbps, compute_width(paths, self.budget_gbps)
         )
-        value, headroom = self.settings.protected_value, self.settings.headroom_deviations
-        return build_utility(self.rate_gbps, self.log_deviation, protected_gbps, value, headroom)
+        value = self.settings.protected_value
+        return build_utility(self.rate_gbps, self.log_deviation, protected_gbps, value)
 
 
 @dataclass(frozen=True, eq=False)
@@ -299,8 +301,8 @@ class _LowerClasses(_Stage):
     def _build_utility(self, paths: PathSet) -> Utility:
         bulk_gbps, value = self.rate_gbps - self.default_gbps, self.settings.default_value
         floor_gbps = compute_floor(bulk_gbps, compute_width(paths, self.budget_gbps))
-        priority_gbps, headroom = self.default_gbps + floor_gbps, self.settings.headroom_deviations
-        return build_utility(self.rate_gbps, self.log_deviation, priority_gbps, value, headroom)
+        priority_gbps = self.default_gbps + floor_gbps
+        return build_utility(self.rate_gbps, self.log_deviation, priority_gbps, value)
 
     def _get_solver_settings(self) -> SolverSettings:
         """The gap is relative to an objective that ``default_value`` inflates."""

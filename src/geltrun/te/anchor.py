@@ -25,10 +25,14 @@ class Anchor(NamedTuple):
     flow_gbps: FloatArray  # [path]
     is_interactive: BoolArray  # [path]
     lost_fraction: float  # of all traffic
+    pair_lost_fraction: FloatArray  # [pair]
 
     def select_paths(self, is_selected: BoolArray) -> "Anchor":
-        arrays = self.flow_gbps.compress(is_selected), self.is_interactive.compress(is_selected)
-        return Anchor(self.paths.select_paths(is_selected), *arrays, self.lost_fraction)
+        return self._replace(
+            paths=self.paths.select_paths(is_selected),
+            flow_gbps=self.flow_gbps[is_selected],
+            is_interactive=self.is_interactive[is_selected],
+        )
 
     def sum_flows(self, paths: PathSet) -> FloatArray:
         """Return the flow on each of ``paths``."""
@@ -52,9 +56,14 @@ def predict_anchor(
     served_gbps = paths.sum_by_demand(flow_gbps)
     flow_gbps *= flow_gbps > _MIN_SPLIT * served_gbps.take(paths.path_demand)
     factor = served_gbps / (paths.sum_by_demand(flow_gbps) + EPSILON_GBPS)
+    endpoint = np.concatenate([routing.policies.endpoint for routing in routings.values()])
+    cell = np.searchsorted(list(routings), installed.policy_site) * site_count + endpoint
+    pair_gbps = sum_by_index(cell, served_gbps, row_count * site_count)
+    pair_gbps = pair_gbps.take(row * site_count + traffic.demands.target)
     return Anchor(
         paths,
         flow_gbps * factor.take(paths.path_demand),
         installed.is_interactive.take(paths.path_demand),
         max(1 - served_gbps.sum() / (rate_gbps.sum() + EPSILON_GBPS), 0.0),
+        1 - pair_gbps / traffic.demands.rate_gbps,
     ).select_paths(flow_gbps > 0)

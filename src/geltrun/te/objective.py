@@ -9,7 +9,7 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 
 # Expected delivered traffic is concave in a rate limit, with slope P(demand > limit). The tiers
 # approximate that slope for a heavy-tailed error. Each ends at a multiple of the log deviation.
-_TIER_END_DEVIATIONS = (-0.9, 0.0, 0.6)  # the last one is ``headroom_deviations``
+_TIER_END_DEVIATIONS = np.array([-0.9, 0.0, 0.6, 2.0])
 _TIER_VALUE = np.array([1.0, 0.8, 0.35, 0.13])
 MAX_LOG_HEADROOM = 1.5
 
@@ -24,10 +24,9 @@ def build_utility(
     log_deviation: FloatArray,
     priority_gbps: FloatArray,
     priority_value: float = DEFAULT_PLANNER_SETTINGS.protected_value,
-    headroom_deviations: float = 2.0,
 ) -> Utility:
     """Return the expected delivered traffic, with ``priority_value`` for the first part."""
-    log_end = np.outer([*_TIER_END_DEVIATIONS, headroom_deviations], log_deviation)
+    log_end = np.outer(_TIER_END_DEVIATIONS, log_deviation)
     end_gbps = rate_gbps * np.exp(log_end.clip(-MAX_LOG_HEADROOM, MAX_LOG_HEADROOM))
     np.maximum(end_gbps, priority_gbps, out=end_gbps)
     widths = priority_gbps, end_gbps[0] - priority_gbps, *(end_gbps[1:] - end_gbps[:-1])

@@ -22,7 +22,6 @@ class PlannerSettings:
     protected_value: float = 3.0  # of the protected part of each demand
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
-    headroom_deviations: float = 4.0  # the most headroom that a pair is planned with
 
     # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
     default_value: float = 16.0

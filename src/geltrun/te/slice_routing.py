@@ -8,7 +8,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import Network, PlanningModel
-from geltrun.model.plan import Routing
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, Routing
 from geltrun.model.traffic import DemandEstimate
 from geltrun.solver.problem import SolverStatus
 from geltrun.te.allocation import allocate_flows
@@ -57,14 +57,15 @@ def route_slice(
     best at ``expected_share``, which by default is ``share``.
     """
     old = previous.allocation if previous else None
-    if headends and sites and headends.keys() >= set(sites):
-        routings = {site: headends[site].routing for site in sorted(sites)}
-        active_gbps = np.concatenate([headends[site].active_gbps for site in routings])
-        traffic = complete_estimate(estimate, sites, network, active_gbps)
-        anchor = predict_anchor(routings, traffic, capacity_gbps)
-    else:
-        active_gbps = complete_estimate(model.build_estimate(), sites, network).active_gbps
-        traffic, anchor = complete_estimate(estimate, sites, network, active_gbps), None
+    states, sites = dict(headends or {}), sorted(sites)
+    if new_sites := [site for site in sites if site not in states]:
+        forecast_gbps = complete_estimate(model.build_estimate(), new_sites, network).active_gbps
+        for site, row_gbps in zip(new_sites, np.split(forecast_gbps, len(new_sites)), strict=True):
+            states[site] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps)
+    active_gbps = np.ravel([states[site].active_gbps for site in sites])
+    traffic, anchor = complete_estimate(estimate, sites, network, active_gbps), None
+    if new_sites != sites:
+        anchor = predict_anchor({s: states[s].routing for s in sites}, traffic, capacity_gbps)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
     budget_gbps = (share if expected_share is None else expected_share) * capacity_gbps
     curvature = compute_slice_curvature(budget_gbps, model.is_regularized, settings)

@@ -20,7 +20,6 @@ FORECAST_MARGIN = 1.1
 LOG_DEVIATION = 0.27
 # No replan follows a failure, and the time to compute is no concern.
 SAFE_SETTINGS = PlannerSettings(
-    headroom_deviations=2.0,
     margin_deviations=0.0,
     round_gain=1e-4,
     backup_path_count=6.0,
