@@ -35,7 +35,7 @@ during the whole outage, which is the common case.
 
 ## Revoking healthy routers
 
-In 1,860 `--machines` schedules, 13 violated an invariant, and at least 7 of those in the election. Each cause below has a scripted test in `tests/controller`.
+In 1,860 `--machines` schedules, 13 violated an invariant, and five of those were traced to the controller. Later schedules and scripted runs found the other causes below. Each has a scripted test in `tests/controller`.
 
 | Cause | Fix |
 | --- | --- |
