@@ -23,13 +23,15 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 
 ## Planner and headend
 
-- [Allowances and hedging](allowances-and-hedging.md)
+- [Allowances and hedging](allowances-and-hedging.md) (partly reversed)
 - [Dividing allowances on sampled demands](sampled-allowances.md) (reversed except for safe plans)
 - [How a headend fits its policies](headend-fitting.md) (partly reversed)
 - [Backup paths, their allowances, and detours](backup-paths.md)
 - [A floor that evicts nobody](starvation-floor.md)
 - [The speed of a planning step and of a refit](planner-speed.md)
-- [Fewer plans and less churn](replan-deadband.md)
+- [Fewer plans and less churn](replan-deadband.md) (partly reversed)
+- [The proximal term, and where churn comes from](proximal-term.md)
+- [Replanning some routers, and pacing under overload](partial-replans.md)
 - [Faster planning and evaluation with equal results](speed-with-equal-results.md)
 - [Generating paths inside the solve](paths-inside-the-solve.md)
 - [The weights of the regularizer](regularizer.md) (partly reversed)

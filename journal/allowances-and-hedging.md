@@ -1,5 +1,7 @@
 # Allowances and hedging
 
+**Partly reversed.** The forecast no longer reverts to a long-run mean. With a read every 10 s, that changed the loss by at most 0.002 points on `peak` and `heavy-drift-1.3`.
+
 ## The problem
 
 The first planner delivered 98.89% of the optimum at peak load (`backbone`, seed 1). We solved the true

@@ -1,5 +1,7 @@
 # Fewer plans and less churn
 
+**Partly reversed.** The proximal term has [another anchor and weight](proximal-term.md), and an overloaded slice now [paces its plans](partial-replans.md).
+
 ## The problem
 
 In release 0.3.0 a router got 11 plans per cycle on `peak` and 101 on `on-off-1.3`, which moved 8% and 534% of all traffic. A controller
