@@ -20,7 +20,7 @@ and so did four that a hypervisor had stopped. Of the first 34 cases in `tests/r
 | Move to the bridge while a forward step of the wall clock is checked | Not built. It would pass the checker, but a real data plane forwards before any code runs. |
 | **Count voters across the network once, and pass the confirmed time on** | All scripted cases pass. An update carries the voters only until the time is confirmed. |
 
-The rules of the time moved from `Synchronizer` to `ClockVoting`, and take about 120 more lines than before.
+The rules of the time moved from `Synchronizer` to `ClockVoting`, and take about 130 more lines than before.
 
 ## A direct invariant
 
