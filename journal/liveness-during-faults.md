@@ -72,6 +72,9 @@ Twenty-five mixed schedules gave identical histories with another hash seed, in 
 Version 0.3.0 listed cases that it did not draw. In 60 schedules of `--shares` and `--migrations`, a router's clock stepped by 1 to 5 s in 9, a clock drifted in 36, a controller's clock was wrong in 18,
 and two routers shared a large error in 5. Share messages were replayed to a restarted router in 11, and a migration had to be finished after the faults in 20.
 
+Two findings remain. A generation that survives only on a returning router, or in its input buffer, still revokes healthy routers until their next plan; `containment` exempts that case.
+And `--real-planner` violates `quiescence` in 7 of the 48 schedules from seed 8000000. In the two that were traced, a site was down and the controller replanned on 22 to 24 of a cycle's 30 reads.
+
 A profile found no cheap gain in speed. The checks take a quarter of the time, and no function of theirs over 7%.
 
 ## Measuring a day

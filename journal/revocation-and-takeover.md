@@ -48,6 +48,8 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and five of those wer
 | A leader heard its successor's generation from a router that had never replied to it, and campaigned instead of yielding. The two alternated every 6 s. | It ignores the generations of such a router. |
 | The plans of a frozen slice kept the allowance of a revoked router, which then admitted nothing until the freeze ended. | They yield its safe allowance. |
 | A successor in a frozen slice renewed the empty allowance of an interrupted first phase. | That router gets an interim routing. An allowance that is only reduced is still renewed as it is. |
+| A router that had just started, and still seemed disconnected, was told of a forgotten generation and spread it. | No disconnected router gets an announcement. |
+| A member was fenced again after the announcement, so the revoked router counted as missing, and its share stayed unused for a cycle. | The revocation is repeated at once. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
 | With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
 

@@ -327,3 +327,24 @@ def test_successor_in_a_frozen_slice_does_not_renew_the_empty_allowance_of_a_fir
     restart_controller(cluster)
     run_seconds(cluster, 5)
     assert compute_used_share(cluster, [4]) == pytest.approx(0.333)
+
+
+def test_expired_announcement_does_not_leave_a_revoked_router_reserved():
+    cluster = start_cluster()
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.stop_router(4)
+    run_seconds(cluster, 1)
+    cluster.environment.delays_s[NodeId(Role.ROUTER, 3)] = None
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_seconds(cluster, 10)
+    cluster.environment.delays_s = {NodeId(Role.ROUTER, 3): 0.1}
+    run_seconds(cluster, 20)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+
+
+def test_isolated_router_is_not_told_of_a_generation_that_it_could_spread_later():
+    cluster = start_cluster()
+    set_links_failed(cluster, [get_link(4, hub) for hub in (0, 1)], True)
+    run_cycles(cluster, 1)
+    assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
+    assert not cluster.routers[4].status.find_generation(0).generation_id

@@ -164,7 +164,11 @@ class Election:
         for site, session in self.sessions.items():
             is_fenced = self._has_stored_generation(site)
             needs_fence = not is_fenced or (needs_votes and is_outdated(session.confirmed))
-            if needs_fence and session.is_idle(now_s) and site not in self._revoked_sites:
+            # A disconnected router could later spread a generation that all others have forgotten.
+            is_excluded = site in self._revoked_sites or (
+                site in self.disconnected_sites and self._lacks_generation(site)
+            )
+            if needs_fence and session.is_idle(now_s) and not is_excluded:
                 stamp = self.take_stamp(now_s)
                 session.open_request(self._build_fence(site, stamp.sequence), stamp)
 
@@ -226,6 +230,7 @@ class Election:
             sites != self._revoking_sites | self._revoked_sites
             or self._campaign_cycle < self._settings.get_cycle(now_s)
             or (not self._has_quorum() and self._find_missing_sites() <= self._revoked_sites)
+            or self._reservation_table.lacks_report(self._revoked_sites)
         )
 
     def _advance_revocation(self, now_s: float) -> None:

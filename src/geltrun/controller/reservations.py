@@ -91,6 +91,9 @@ class ReservationTable:
         """Whether a plan would break rule 2, as a missing router may hold a later bridge time."""
         return self._missing is not None and self.bridge_at_s < self._missing.bridge_at_s
 
+    def lacks_report(self, sites: set[int]) -> bool:
+        return self._missing is not None and not self._missing.sites.isdisjoint(sites)
+
     def compute_bridge_time(self, safe_at_s: float) -> float:
         """Return the latest bridge time that precedes ``safe_at_s`` on every tolerated clock."""
         return safe_at_s - self._margin_s
