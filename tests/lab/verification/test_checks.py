@@ -362,6 +362,12 @@ def test_a_backward_clock_step_delays_a_plan_by_at_most_the_tolerated_error(run)
     assert [state.time_s for state in build_history(run).states[0][1:]] == [1, 24, 24]
 
 
+def test_a_controller_that_starts_on_a_fast_clock_delays_no_plan(run):
+    run.log_controller(0, events.ControllerStarted(26))
+    run.install_plan(0, 22, 40)
+    assert build_history(run).states[0][-1].time_s == 22
+
+
 def test_an_unacknowledged_plan_takes_effect_after_it_was_sent(run):
     run.install_plan(0, 10, 40)
     run.install_plan(0, 30, 40, clock_offset_s=-10)

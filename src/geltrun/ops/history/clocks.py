@@ -55,7 +55,8 @@ def align_forwarding_states(
     """Align the logs of one slice."""
     routers = {site: _RouterClock(log, clock_error_s) for site, log in router_logs.items()}
     now_s, has_offsets = -math.inf, False
-    for time_s, event in _date_events(controller_log, clock_error_s):
+    # A controller that starts on a clock that is ahead must not delay its routers' records.
+    for time_s, event in _date_events(controller_log, clock_error_s=0.0):
         now_s = max(now_s, time_s)
         if isinstance(event, PlanSent | PlanAcknowledged) and event.headend in routers:
             router, key = routers[event.headend], (event.election_id, event.version)
