@@ -92,6 +92,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Traffic, faults and reads inside a cycle](emulation-inside-a-cycle.md)
 - [A data plane that never double counts, and that stays out of the way](data-plane.md) (partly reversed)
 - [Keeping the emulator out of the router](emulator-boundary.md)
+- [The cost of a cycle on 180 processes](router-cpu.md)
 - [Starting and ending a thousand processes](supervisor.md)
 - [Why a router reached 176 MiB](router-memory.md)
 - [Event log format](event-log.md)

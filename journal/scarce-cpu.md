@@ -78,6 +78,8 @@ the run has 8 plans and 22 changes of the policies per router and cycle. The res
 The cycle latency is 0.28 s at the median and 0.72 s at p99, against a goal of 0.4 s. With 39 rollouts the p99 is nearly the slowest, and one
 run of each version had one of 2 s. We did not find its cause.
 
+[The cost of a cycle](router-cpu.md) continues from here.
+
 ## A partition and its heal
 
 We cut all 392 links around one slice of `backbone` for one cycle. In the simulation, merging advertisements every 50 ms instead of every 200 ms
