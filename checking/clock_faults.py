@@ -76,8 +76,9 @@ class ClockFaults:
                 cluster.set_process_paused(process, is_paused)
 
         def resume_machine() -> None:
-            stop_s = cluster.scheduler.now_s - start_s
             for process in filter(lambda each: each.is_paused and each.is_alive, processes):
+                # Another fault may have resumed it meanwhile, and no boot clock runs backwards.
+                stop_s = cluster.scheduler.now_s - process._paused_at_s
                 self._checker.record_change(process.node, was_stopped=True)
                 process.boot_offset_s -= stop_s
                 self._step_wall_clock(process.node, -stop_s)
@@ -95,7 +96,7 @@ class ClockFaults:
             if nodes and not self._checker.has_time_sources():
                 set_clocks()
 
-        cluster, nodes, start_s = self._cluster, self._choose_nodes(), self._cluster.scheduler.now_s
+        cluster, nodes = self._cluster, self._choose_nodes()
         processes = [p for p in map(cluster.find_process, nodes) if p and not p.is_paused]
         set_paused(True)
         return resume_machine

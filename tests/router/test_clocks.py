@@ -200,6 +200,21 @@ def test_a_short_stop_leaves_no_bundle_down_between_skewed_clocks(stop_s, stops_
     assert not ring.routers[0].synchronizer.database.link_state.down_links
 
 
+def test_a_short_stop_is_corrected_although_no_clock_was_confirmed_at_the_resume():
+    clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
+    clocks.detect_wall_step(1.8, 0.0)
+    response = LinkStateUpdate(
+        clock_s=2.8, is_clock_provisional=True, clock_voters=frozenset(SITES)
+    )
+    clocks.record_sample(0, response, 0.02, 1.0)
+    clocks.select_time(2, is_starting=False)
+    assert not clocks.is_provisional
+    assert clocks.record_update(0, LinkStateUpdate(clock_s=3.8), 2.0)
+    clocks.record_sample(0, LinkStateUpdate(clock_s=3.9), 0.02, 2.1)
+    clocks.select_time(2, is_starting=False)
+    assert clocks.correction_s == pytest.approx(1.8)
+
+
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():
     clocks = ClockVoting(1.0, TOPOLOGY, 1, is_first_start=True)
     for neighbour, clock_s in (0, -100.0), (2, 0.0):

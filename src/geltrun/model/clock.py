@@ -262,7 +262,10 @@ class ClockVoting(PeerClocks):
             if now_s < self._check_at_s:
                 return False
             self._check_at_s = now_s + CHECK_INTERVAL_S
-        can_confirm = self.is_provisional and not update.is_clock_provisional
+        # A short stop is corrected only by the response of a confirmed neighbour.
+        may_be_behind = self._wall_offset_s > MIN_STEP_S and offset_s > MIN_STEP_S
+        needs_sample = may_be_behind and self._samples.get(peer, _Sample()).is_provisional
+        can_confirm = (self.is_provisional or needs_sample) and not update.is_clock_provisional
         return can_confirm or abs(offset_s) > self.tolerance_s
 
     def record_sample(
