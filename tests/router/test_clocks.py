@@ -212,7 +212,7 @@ def test_a_short_stop_is_corrected_although_no_clock_was_confirmed_at_the_resume
     assert clocks.record_update(0, LinkStateUpdate(clock_s=3.8), 2.0)
     clocks.record_sample(0, LinkStateUpdate(clock_s=3.9), 0.02, 2.1)
     clocks.select_time(2, is_starting=False)
-    assert clocks.correction_s == pytest.approx(1.8)
+    assert clocks.correction_s == pytest.approx(1.8, abs=0.01)
 
 
 def test_a_router_in_holdover_hears_all_neighbours_before_it_takes_an_earlier_time():

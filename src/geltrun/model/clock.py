@@ -299,7 +299,7 @@ class ClockVoting(PeerClocks):
         has_majority = 2 * len(self.voters) > self._site_count and not is_starting
         is_final = bool(confirmed_s) or has_majority
         # A short stop of the boot clock puts the wall clock and the confirmed time ahead alike.
-        stop_s = min(offset_s, self._wall_offset_s) if confirmed_s else 0.0
+        stop_s = min(offset_s, self._wall_offset_s - VOTE_RESOLUTION_S) if confirmed_s else 0.0
         # An earlier time may be that of a stopped machine. No fault puts a confirmed clock ahead.
         may_step_back = self.is_provisional and len(self._samples) >= live_peer_count
         if offset_s < -self.tolerance_s and not (is_starting or may_step_back):
