@@ -46,6 +46,7 @@ about a later cut inside its own region. Each router therefore still times the l
 | No slice borrowed for an hour | Two routers revoked while their clocks were an hour ahead. Such a record is now ignored, and its origin withdraws it |
 | Shares summed to 1.54 in one of about 1,300 schedules | A router alone behind a cut that only it had detected needed no echo but its own |
 | Policing after a start with static shares | The router presumed that unreachable routers without a record were of version 0.3.0 |
+| On processes, `shares static` loaded a link to 106% | Emulated traffic takes a second per hop unless a control message carries the causal context that retires it. The timer had hidden that link state carried none |
 
 ## What we left
 

@@ -19,6 +19,7 @@ from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
+from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
 from geltrun.router import liveness, service
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
@@ -214,8 +215,9 @@ async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_
     assert merged_sites == [1]
 
 
+@pytest.mark.parametrize("carrier", ["grants", "revocations"])
 @run_in_event_loop
-async def test_share_messages_carry_the_causal_context_to_other_slices(tmp_path, monkeypatch):
+async def test_the_causal_context_reaches_other_slices(tmp_path, monkeypatch, carrier):
     def record_vector_clock(forwarder, generation):
         if forwarder._config.site == 3 and generation[0]:
             has_arrived.set()
@@ -223,6 +225,8 @@ async def test_share_messages_carry_the_causal_context_to_other_slices(tmp_path,
 
     has_arrived, merge_vector_clock = asyncio.Event(), Forwarder.merge_vector_clock
     monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
+    if carrier == "revocations":
+        monkeypatch.setattr(ShareTransport, "send_message", lambda *_: None)
     cluster = LoopbackCluster(tmp_path, ALL_SERVERS[:4])  # no traffic, and so no flow updates
     cluster.settings = dataclasses.replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
     async with cluster:

@@ -6,6 +6,8 @@ the causal context on each control message that lets one headend's traffic repla
 
 import asyncio
 import math
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 
 import numpy as np
 
@@ -17,9 +19,11 @@ from geltrun.lab.dataplane.causal_context import (
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.share_faults import apply_share_faults
 from geltrun.model.codec import encode_value
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.node.context import Call, NodeContext
+from geltrun.protocols.rpc.forwarding_messages import encode_link_state
 from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.packed_arrays import INT64, pack_array, unpack_array
 from geltrun.protocols.rpc.share_streams import ShareTransport
@@ -58,7 +62,30 @@ class EmulatedRouterService(RouterService):
     def _build_share_transport(self) -> ShareTransport:
         return _EmulatedShareTransport(self._data_plane)
 
+    @contextmanager
+    def _open_link_state(
+        self, neighbour: int
+    ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
+        def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
+            if message.loan_revocations:
+                suffix = forwarding_pb2.EmulatedLinkState.FromString(message.SerializeToString())
+                vector_clock = unpack_array(suffix, "vector_clock", INT64)
+                self._data_plane.forwarder.merge_vector_clock(vector_clock)
+            handle_link_state(message)
+
+        with super()._open_link_state(neighbour) as handle_link_state:
+            yield handle_update
+
+    def _encode_link_state(self, update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
+        message = encode_link_state(update)
+        if message.loan_revocations:
+            vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
+            suffix = forwarding_pb2.EmulatedLinkState(vector_clock=vector_clock)
+            message.MergeFromString(suffix.SerializeToString())
+        return message
+
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
+        client.encode_link_state = self._encode_link_state
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(adjacency.run_streams(client))
             tasks.create_task(self._data_plane.stream_flows(adjacency.neighbour, client))

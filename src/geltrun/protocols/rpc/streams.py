@@ -41,12 +41,13 @@ class ForwardingClient:
     def __init__(self, channel: grpc.aio.Channel, sender: NodeId) -> None:
         self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
+        self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
 
     async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
         await self._maintain_stream("StreamFlows", source, encode_flow_update)
 
     async def stream_link_state(self, source: ValueSource[LinkStateUpdate]) -> None:
-        await self._maintain_stream("StreamLinkState", source, encode_link_state)
+        await self._maintain_stream("StreamLinkState", source, self.encode_link_state)
 
     async def stream_conditions(self, source: ValueSource[SiteConditions]) -> None:
         await self._maintain_stream("StreamConditions", source, encode_conditions)

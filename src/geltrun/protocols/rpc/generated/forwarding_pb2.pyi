@@ -78,6 +78,12 @@ class EmulatedShareEnvelope(_message.Message):
     vector_clock: bytes
     def __init__(self, message: _Optional[bytes] = ..., vector_clock: _Optional[bytes] = ...) -> None: ...
 
+class EmulatedLinkState(_message.Message):
+    __slots__ = ("vector_clock",)
+    VECTOR_CLOCK_FIELD_NUMBER: _ClassVar[int]
+    vector_clock: bytes
+    def __init__(self, vector_clock: _Optional[bytes] = ...) -> None: ...
+
 class StreamSummary(_message.Message):
     __slots__ = ("discarded_count", "last_error")
     DISCARDED_COUNT_FIELD_NUMBER: _ClassVar[int]
