@@ -57,6 +57,9 @@ Pacing thus spends the estimator's gain on fewer plans, and no more than that. I
 lost 0.04 points on `heavy-drift-1.3`, whose plans last for minutes. On `fluctuation-1.3` and `step-1.3`, which have no such gain, a pacing interval of 20 s cost 0.04 and 0.05
 points, and one of 15 s cost 0.00 and 0.02. We chose 18 s. No rule reached 30 plans without a loss of throughput.
 
+In the fault simulation on `demo`, a slice that lost 15% to 25% to a failed site replanned at nearly every read, because noise in that loss counted as a gain.
+Nine of 48 schedules exceeded 60 plans per cycle. A paced slice now ignores gains under 4% of its loss, and those nine reach at most 41.
+
 The hold-down made the share deadband four times as wide for 25 s after a publication, which removes the second transfer. It was rejected because the worst cycle
 of `heavy-drift-1.3` fell from 98.3% to 97.8% on seed 101.
 

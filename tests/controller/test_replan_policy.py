@@ -74,6 +74,14 @@ def test_an_overloaded_slice_that_plans_often_waits_for_shares_unless_the_change
     assert plan_rates(scheduler, [10, 215, *[110] * 8], 90)
 
 
+def test_small_changes_of_a_large_loss_stop_causing_plans_also_during_a_repair():
+    scheduler = start_scheduler()
+    scheduler.set_link_state(LinkState(frozenset([9])), -1)
+    rows = [[150] * 9, [151] * 9]
+    is_planned = [bool(plan_rates(scheduler, rows[index % 2], 10 * index)) for index in range(12)]
+    assert is_planned == [True] * 8 + [False] * 4
+
+
 def test_an_idle_pair_resumes_on_a_full_link_without_a_new_plan():
     scheduler = start_scheduler()
     plan_rates(scheduler, [150] * 10, 0)

@@ -29,6 +29,7 @@ MIN_PACED_LOSS = 0.005
 PACED_PLAN_COUNT = 8
 PACED_INTERVAL_S = 18.0
 PACED_REPLAN_COST_S = 0.2
+NOISE_FRACTION = 0.04  # of that loss; a paced slice ignores a smaller gain, also in a repair
 SHARE_DELAY_S = 3.3  # from a read that shows a change of traffic to the transfer that it causes
 # A partial replan may leave a loss of this part of its gain, within these fractions of the traffic.
 RESIDUAL_FRACTION = 0.1
@@ -72,6 +73,9 @@ class ReplanPolicy:
         """Return from when the gain justifies a plan; ``math.inf`` if not within a cycle."""
         gain, scale = self._gain.gained_fraction, self._settings.reaction_scale
         cost_s, earliest_s = REPLAN_COST_S, now_s
+        is_noise = gain < NOISE_FRACTION * self._gain.planned_loss_fraction
+        if is_noise and self._is_paced(now_s):
+            return math.inf
         if self._has_new_link_state(now_s):
             cost_s = REPAIR_REPLAN_COST_S
         elif self._is_paced(now_s):
