@@ -10,8 +10,10 @@ import pytest
 from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.events import NeighbourLost
+from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
-from geltrun.model.messages import Fence, LinkAdvertisement, Refusal
+from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
+from geltrun.model.node import NodeId
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.shares import ShareMode, decode_granted_share
@@ -20,7 +22,7 @@ from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
 from geltrun.protocols.rpc.share_streams import ShareTransport
-from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY
+from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from geltrun.router import liveness, service
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.event_log import read_events
@@ -150,6 +152,22 @@ async def test_the_links_of_an_absent_neighbour_are_down_until_it_connects(tmp_p
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [])
         await cluster.stop_node("router-1")
         await cluster.wait_for_state("router-0", lambda state: list_down_links(state) == [0, 1])
+
+
+@run_in_event_loop
+async def test_each_watched_status_holds_the_earlier_advertisements(tmp_path):
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        await cluster.install_plan()
+        statuses = RouterClient(await cluster.connect("controller-0", "router-0")).watch_status()
+        first = await anext(statuses)
+        record = IntentRecord(SHARE_MODE_KEY, Version(1))
+        neighbour = NodeId.from_name("router-1")
+        client = ForwardingClient(await cluster.connect("router-1", "router-0"), neighbour)
+        await client.synchronize_database(LinkStateUpdate((record,), clock_s=time.time()))
+        while record not in (status := await anext(statuses)).advertisements:
+            pass
+        assert first.advertisements
+        assert set(first.advertisements) < set(status.advertisements)
 
 
 @run_in_event_loop

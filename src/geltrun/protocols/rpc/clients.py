@@ -5,10 +5,12 @@ response is malformed.
 """
 
 from collections.abc import AsyncGenerator
+from dataclasses import replace
 
 import grpc
 
 from geltrun.model.messages import (
+    Advertisement,
     ControllerState,
     RouterReply,
     RouterRequest,
@@ -46,9 +48,12 @@ class RouterClient:
     async def watch_status(self) -> AsyncGenerator[RouterStatus]:
         """Wait for a connection, then yield the status and its changes until it breaks."""
         call = self._stub.WatchStatus(control_pb2.WatchStatusRequest(), wait_for_ready=True)
+        advertisements: dict[object, Advertisement] = {}  # A message has only the new ones.
         try:
             async for message in call:
-                yield decode_status(message)
+                status = decode_status(message)
+                advertisements |= {each.key: each for each in status.advertisements}
+                yield replace(status, advertisements=tuple(advertisements.values()))
         finally:
             call.cancel()
 
