@@ -51,7 +51,7 @@ In 1,860 `--machines` schedules, 13 violated an invariant, and five of those wer
 | A router that had just started, and still seemed disconnected, was told of a forgotten generation and spread it. | No disconnected router gets an announcement. |
 | A member was fenced again after the announcement, so the revoked router counted as missing, and its share stayed unused for a cycle. | The revocation is repeated at once. |
 | An isolated router with the controller's clock error tied the vote on the time. | Only routers with a link vote. |
-| With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps what its bridge would. |
+| With a report missing, each router lost the whole excess of the reservations in the first phase, often all that it had. | A router keeps its bridge, or its safe plan if that is in force. |
 
 These alternatives were rejected by reasoning, and not built:
 
@@ -68,6 +68,10 @@ It also measured the 3 s on the controller's clock, which a suspend can stop.
 **A safety bug.** Scripting the case of [seed 53963](fault-simulation.md) exposed a violation of `share`, at 133%. Instance Y had deposed X and moved router B's allowance to A.
 B lost its disk and reported to X that it held nothing. X gave B's old allowance to C, because a quorum had acknowledged requests since *C* was fenced. Now a quorum must follow the latest fence
 of any router. No random schedule had found this: with the bug planted, 0 of 150 schedules of `split_brain`, `crash` and `empty_disk` fail, and 12 of 150 of the new kind `lost_fence`.
+
+**An open gap in safety.** Two of 18,000 schedules violated `capacity`, each for 1 ms. The argument assumes that the revoked router knows the echoed bundle to be down. When routers restart within tens of milliseconds
+of the echo, it can instead act on an older message that says the bundle is up, while the generation is one hop behind. In one case the router sent nothing; in the other the overlap could be real. A fix would grant members only
+the arcs inside the echoed boundary, and the others one flooding bound after their links return. It has not been built.
 
 **The echo is needed.** Its omission was never detected because both hubs of the test network are neighbours of every member. They witness each write, so they have the generation before
 the instance has the reply. A scripted run with a slow third neighbour violates `share` without it.

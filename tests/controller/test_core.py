@@ -15,7 +15,7 @@ from geltrun.model.events import PlanSent
 from geltrun.model.intent import IntentKind
 from geltrun.model.messages import RouterReply
 from geltrun.model.node import NodeId, Role
-from geltrun.model.plan import Allowance, Plan
+from geltrun.model.plan import NO_POLICIES, Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.te.planner import PlanningError
@@ -323,3 +323,15 @@ def test_first_plans_after_a_missing_report_stop_no_router():
     cluster.start_controller(cluster.machines[CONTROLLER])
     run_cycles(cluster, 0.1)
     assert list_bridge_cycles(cluster) == [5, 5, 5]
+
+
+def test_router_on_its_safe_plan_keeps_that_allowance_in_an_overbooked_table():
+    cluster = start_cluster()
+    config, status = cluster.deployment.build_controller_config(0), cluster.routers[2].status
+    table, target = ReservationTable(config, SETTINGS, 0), Allowance.from_dense(config.share)
+    routing = Routing(NO_POLICIES, target)
+    table.record_fenced(RouterReply(1, 0, status, routing=routing), False, 150.0)
+    safe_status = replace(status, site=3, kind=ForwardingKind.SAFE, bridge_at_s=0.0)
+    table.record_fenced(RouterReply(1, 0, safe_status), False, 150.0)
+    granted = dict(table.grant_allowances({3: target}, 150.0))[3]
+    assert granted.fraction == pytest.approx(config.safe_allowances[3].fraction)

@@ -14,7 +14,7 @@ Proof. For one arc and instant, take the most recently sent plan in force that u
 bridge time plus the clock error has passed, then by rule 2 each router holds at most its safe
 allowance, and these fit the share. Otherwise, by rule 3, no lease that was not reserved for has
 ended, so each other router holds at most what rule 1 reserved for it when that plan was sent.
-Rule 1 spares what a router would keep in its bridge: an earlier plan holds that much at all times.
+Rule 1 spares a router's bridge, or its safe plan if in force: it would hold that much at all times.
 
 The table is not stored, because no instance can tell whether another one has continued from the
 same store. Each election rebuilds it from the routers' reports. If some are missing, then for one
@@ -151,7 +151,9 @@ class ReservationTable:
         unreserved = self._compute_usable_share(confirmed_at_s) - reserved
         for site, target in targets.items():
             own = self._sum_reservations([site], bridge_at_s, confirmed_at_s)[target.arc]
-            kept = np.minimum(self._reservations[site].grant.share, self._reported_safe_share[site])
+            reservation, kept = self._reservations[site], self._reported_safe_share[site]
+            if reservation.lease_end_s > -math.inf or self._has_clock_fault(site):
+                kept = np.minimum(kept, reservation.grant.share)
             fraction = np.clip(own + unreserved[target.arc], kept[target.arc], target.fraction)
             unreserved[target.arc] -= np.maximum(fraction - own, 0.0)
             is_complete = np.array_equal(fraction, target.fraction)
