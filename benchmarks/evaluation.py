@@ -132,7 +132,9 @@ def main(argv: Sequence[str] | None = None) -> None:
     parser.add_argument("directory", type=Path, help="for both runs; an existing one is reused")
     parser.add_argument("--preset", default="growth")
     parser.add_argument("--cycles", type=int, default=2)
-    parser.add_argument("--large-faults", action="store_true", help="see add_large_faults")
+    parser.add_argument(
+        "--large-faults", action="store_true", help="a shift, a power loss and a partition"
+    )
     parser.add_argument("--workers", type=int, default=16, help="verify itself has one")
     arguments = parser.parse_args(argv)
     simulation, cluster = (

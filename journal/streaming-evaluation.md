@@ -40,7 +40,39 @@ CPU seconds and memory for one cycle, with start-up, on an idle machine; the med
 - Checking windows of the history, or thinning it to its unusual records, was rejected on paper. Each check would need its own rule for the window's edge,
   and a wrong one would hide a violation. With temporary files every check still sees whole logs. The price is memory for one slice's plan records.
 
+## Second attempt: cycles with large faults
+
+A cycle with a power loss and a partition has 222,000 tables, 30,000 of them with new paths, and 108,000 changes of shares. A table has 1,000 policies
+and 8,400 weighted hops, and loads 2,000 arcs. Its estimated floor is 40 µs: 20 for zstd, and 20 for the hops and arcs. That is 9 s per cycle.
+
+These logs were hard to get. After five minutes the simulator was 0.08 s into the flood of the power loss, so we delivered advertisements in batches
+every 0.1 s. The share protocol then still took 28 CPU minutes for two cycles, on one core.
+
+| Change | Effect |
+| --- | --- |
+| One network state per cycle instead of one per traffic row, records instead of columns, and a short path for an entry within its share | 40 to 32 s for one ordinary cycle, in single runs on a busy machine |
+| A refit's kind and version are in a skippable zstd frame of 18 bytes | The first pass decompresses no refit; not timed alone |
+| A running maximum of the shares within the clock skew | Its part of the profile fell from 18 to 7 s, but the total did not change measurably |
+| The routing kernel allocates nothing | 214 to 196 s for two cycles with large faults, side by side; `malloc` had been 14% |
+| The parent keeps only digests of the safe plans, and a worker no replaced table | 1.7 to 1.4 GiB |
+| `verify` solves the central baseline inside the worker, without the optimum | A cycle that loses over 5% is replayed once, not twice |
+
+| Logs | Before | After |
+| --- | --- | --- |
+| one ordinary cycle; three runs each, alternately, on an idle machine | 49 (46 to 52) s, 1.3 GiB | 38 (37 to 39) s, 1.1 GiB |
+| large faults, per cycle; one run each, side by side on a busy machine | 138 s, 1.8 GiB | 95 s, 1.4 GiB |
+
+The reports of 12 stored runs agree to a millionth, except for one event's avoidable loss in mode `lp`, which differs by two millionths.
+
+These did not help:
+
+- Routing only the policies that a refit changes. It changes 77% of them, so we did not build this.
+- Merging a table's old and new arcs, to visit each once: 74 µs against 63 µs for two passes.
+- Sorting the paths by length, against branch mispredictions: 47 against 53 µs per table, which is about 1% of the total.
+- Decoding 4 tables and 16 changes of shares of a router at a time: 197 against 196 s.
+
 ## What is left
 
-The time target is missed, and the profile is flat. Decoding the tables takes about a third, because it happens twice: the first pass must finish before clock
-offsets and faults are known. The next step is a refit whose version and kind can be read without its arrays, and then a compiled decoder.
+The time target is missed for a single cycle, and by a factor of three with large faults. There, decoding takes 40% and the replay of the tables 27%.
+A table takes about 1.6 times as long in order of time as with a warm cache, because each change belongs to another router. Replaying one slice at a time
+would keep a 32nd of the data in use, but the arcs' sums would then need a second merge.
