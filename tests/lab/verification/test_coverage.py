@@ -126,6 +126,16 @@ def test_a_lost_grant_counts_until_its_owner_logs_shares(tmp_path, used_at_s, ex
     assert run.compute_report().promises["overload"].status == expected_status
 
 
+@pytest.mark.parametrize(("grown_at_s", "expected_utilization"), [(50.1, 1.0), (45, 1.2)])
+def test_a_rogue_keeps_no_share_for_the_clock_skew(tmp_path, grown_at_s, expected_utilization):
+    run = RecordedRun(tmp_path, [[90, 70]], is_simulated=False)
+    run.log_fault(FaultKind.CONTROLLER_ROGUE, 0, 0)
+    run.install_plan(0, 1, 90, clock_offset_s=0.5)
+    run.log_router(2, events.SharesChanged(50, np.tile((0.3, 0.7), (3, 1)).T))
+    run.install_plan(1, grown_at_s, 70)
+    assert run.compute_report().max_utilization == pytest.approx(expected_utilization)
+
+
 @pytest.mark.parametrize("step_s", [20.0, -30.0])
 @pytest.mark.parametrize(("grown_at_s", "expected_status"), [(82, "held"), (78, "violated")])
 def test_a_reversed_clock_step_neither_adds_nor_hides_an_excess(

@@ -15,7 +15,9 @@ from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
 from geltrun.model.events import ForwardingChanged, SharesChanged
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import TIMER_LATENESS
+from geltrun.ops.history.faults import FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.node_logs import ForwardingState
 from geltrun.storage.run_directory import RunDirectory
@@ -63,6 +65,7 @@ class ChangeStream:
     ) -> None:
         since_s, skew_s = context.settings.get_cycle_start(cycles.start), context.skew_s
         since_s -= skew_s + _get_grant_lifetime(context)
+        rogues = [fault for fault in context.faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
         streams: list[Iterator[Change]] = []
         for site, position in enumerate(positions):
             tables = context.read_router_events(
@@ -71,7 +74,7 @@ class ChangeStream:
             events = context.read_router_events(directory, site, SharesChanged, since_s)
             shares = _add_held_shares(context, site, events)
             streams.append(_select_tables(tables, site, position))
-            streams.append(_allow_for_skew(shares, skew_s) if skew_s else shares)
+            streams.append(_allow_for_skew(shares, skew_s, rogues) if skew_s else shares)
         self._changes = iter(heapq.merge(*streams, key=_get_time))
         self._next_change = next(self._changes, None)
 
@@ -151,21 +154,37 @@ def _add_held_shares(
         yield PolicerChange(time_s, arcs, share, held_share)
 
 
-def _allow_for_skew(changes: Iterator[PolicerChange], skew_s: float) -> Iterator[PolicerChange]:
-    """Give each slice its largest share on any tolerated clock."""
+def _allow_for_skew(
+    changes: Iterator[PolicerChange], skew_s: float, rogues: Sequence[FaultInterval]
+) -> Iterator[PolicerChange]:
+    """Give each slice its largest share on any tolerated clock.
+
+    A rogue slice gets its smallest, because it fills its share while another may already have it.
+    """
+
+    def list_bounds(share: FloatArray, held_share: FloatArray) -> list[FloatArray]:
+        return [share, held_share, -share] if rogues else [share, held_share]
+
+    def build_change(time_s: float) -> PolicerChange:
+        share = maxima[0, 0].copy()
+        for fault in rogues:
+            if fault.start_s <= time_s < fault.end_s - 2 * skew_s:
+                share[fault.target] = -maxima[0, 2, fault.target]
+        return PolicerChange(time_s, first.arcs, share, maxima[0, 1])
+
     ends_s: deque[float] = deque()  # of each change in force on some clock, except the last
     first = next(changes)
-    # [change in force, share or held share, slice, arc], the maximum over it and the later ones
-    maxima = np.array([[first.share, first.held_share]])
+    # [change in force, bound, slice, arc], the maximum over it and the later ones
+    maxima = np.array([list_bounds(first.share, first.held_share)])
     yield first
-    for time_s, arcs, *shares in changes:
+    for time_s, _, share, held_share in changes:
         while ends_s and ends_s[0] <= time_s - skew_s:
             maxima = maxima[1:]
-            yield PolicerChange(ends_s.popleft(), arcs, maxima[0, 0], maxima[0, 1])
+            yield build_change(ends_s.popleft())
         ends_s.append(time_s + skew_s)
-        maxima = np.concatenate([maxima, [shares]])
+        maxima = np.concatenate([maxima, [list_bounds(share, held_share)]])
         np.maximum(maxima[:-1], maxima[-1], out=maxima[:-1])
-        yield PolicerChange(time_s - skew_s, arcs, maxima[0, 0], maxima[0, 1])
+        yield build_change(time_s - skew_s)
 
 
 def _get_grant_lifetime(context: RunContext) -> float:
