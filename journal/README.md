@@ -108,6 +108,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [An independent audit of the promises](promise-audit.md)
 - [An audit of dynamic shares, classes and replicated commands](audit-of-dynamic-shares.md)
 - [An audit of loans, recovery and standby controllers](audit-of-loans-and-standbys.md)
+- [An audit of machine faults](audit-of-machine-faults.md)
 - [Where traffic goes while routers fail](losses-under-faults.md)
 - [Auditing a run on 196 machines](real-machines.md)
 - [Repeating the run on 1,000 machines](thousand-machines.md)

@@ -56,6 +56,8 @@ These checks were changed after seeing records:
 
 ## Open
 
+[A later audit](audit-of-machine-faults.md) has the state of these findings after the next changes.
+
 - **A quick restart still drops other slices' loans.** A supervisor restarts a killed router before anyone sees it as unreachable, and its policer then
   drops borrowed traffic for up to 2 s. Under a rogue controller, `verify` reports that as a violation of promise 1, and the client agrees.
   On seed 215 the mean drop in the first such cycle was 41 Gbps before the fix above, and 12 Gbps after it.

@@ -62,7 +62,8 @@ the same error, and completed no migration after the faults had healed. They now
 Between 918a7ab and 2174d26, these checks were loosened without a second reader. A model that wrote none of the product then tested them in three ways.
 
 1. **Without the exemption.** The stricter check ran beside the accepted one in 167 mixed schedules from seed 5000000. So did a new measure, which
-   follows each path's rate limit hop by hop until a link is down at either end, and compares the sum with the capacity.
+   follows each path's rate limit hop by hop until a link is down at either end, and compares the sum with the capacity. It finds a router that ignores
+   its revocation in 13 of 20 schedules. It found no overload in those 167, or in 352 more at d5dc515.
 2. **With a planted bug** that the exemption could hide, in 20 or 30 schedules of the faults that expose it.
 3. **With a scripted execution,** where random schedules do not reach the exempted case.
 
@@ -111,3 +112,5 @@ A verdict without a count rests on reading alone.
 | `containment` omits a router whose clock is not yet set | Accepted: the invariant is new. |
 | The ring's heal may take 4 replans in place of 2 | Accepted: heals now replan at once, and the test also requires full traffic after 2 s. |
 | The plan check imports the solver's numba options | Accepted: they hold no logic. |
+| A router that was paused is no time source, and a slice has no deadline for plans while one of its routers lacks one | Accepted as limits of the product. `containment` still protects the other routers. |
+| `verify` allows any share from the end of a log's gap, and dates no router's record by a controller's uncorrected clock | Accepted: the sum must still fit the link, and the routers' own readings still count. |
