@@ -6,7 +6,22 @@ The warm planning step was 30 times faster than the fastest free solver. The tar
 The sweeps were a tenth of the step. Over half of it was column generation: each of three rounds built a new
 problem, matched its paths against the last ones, ran a warm-up and computed a certificate.
 
-**The target is missed.** [The benchmark](../docs/benchmarks/solver.md) has the present ratio.
+## Result
+
+**The target is missed.** These are the medians of three alternating runs of 2174d26 and 772a5b0, on `peak-1.3` with seed 101.
+They include the new anchor of the churn penalty, which took back about half of what the other changes gained.
+
+| Measure | Before | Now |
+| --- | --- | --- |
+| warm step, ms | 33 (40) | 26 (32) |
+| cold step, ms | 93 (113) | 54 (70) |
+| step after a failure, ms | 35 (46) | 29 (42) |
+| HiGHS `pdlp` over the warm step | 29 | 36 |
+| the fastest peer over the warm step | 30, in an earlier run | 33 |
+
+Each commit provisioned its own deployment, so the measured slice has 22 sites before and 19 now. On the earlier deployment the
+new step takes the same time, 26 ms. The peers' instance differs in a few paths, and that changes their times: `pdlp` takes 10% longer
+on it, which is half of the gain in its row, and `hipdlp` has become the fastest.
 
 ## What each change gains by itself
 
