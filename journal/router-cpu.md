@@ -45,7 +45,10 @@ and a restarted one to load its kernels faster. On an idle machine, three altern
 | logs per cycle | 7.5 to 8.0 MiB | 5.2 to 5.5 MiB |
 | cycle p99 | 0.64 to 2.03 s | 0.43 to 0.54 s |
 
-[Rounding the limits' headroom](event-log.md#near-the-entropy) came after that. The p99 of 2 s, whose cause we had not found before, is cycle 0 of a
+[Rounding the limits' headroom](event-log.md#near-the-entropy) came after that. In the next three pairs of runs, mostly on a busy host, 98d1b7d took 0.38 to
+0.46 s against 0.47 to 0.56 s, wrote 4.7 to 5.1 MiB against 8.1 to 8.8, and had a p99 of 0.64 to 0.94 s against 0.81 to 2.03 s.
+
+The p99 of 2 s, whose cause we had not found before, is cycle 0 of a
 checkout's first run, in which all eight controllers planned for 1.7 s. Later runs have numba's cache.
 
 ## What did not help
