@@ -14,7 +14,7 @@ Proof. For one arc and instant, take the most recently sent plan in force that u
 bridge time plus the clock error has passed, then by rule 2 each router holds at most its safe
 allowance, and these fit the share. Otherwise, by rule 3, no lease that was not reserved for has
 ended, so each other router holds at most what rule 1 reserved for it when that plan was sent.
-Rule 1 spares a router's bridge, or its safe plan if in force: it would hold that much at all times.
+Rule 1 exempts a router's bridge, or its safe plan if in force: it would always hold that much.
 
 The table is not stored, because no instance can tell whether another one has continued from the
 same store. Each election rebuilds it from the routers' reports. If some are missing, then for one

@@ -3,8 +3,8 @@
 Each merge costs a local repair, a log record, a status push and a message to every neighbour, and
 a partition originates hundreds of advertisements. See journal/failure-detection.md.
 
-The delay adds up at every hop, so it spares what must flood within a second: the failure of part of
-a bundle, the revocation of loans, and an operator's command.
+The delay adds up at every hop, so advertisements that must flood within a second are exempt: the
+failure of part of a bundle, and an operator's command.
 """
 
 import math

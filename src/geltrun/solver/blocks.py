@@ -95,8 +95,8 @@ def _interleave_paths(
         demand = np.uint32(path_demand[path])
         path_slot[path] = LANE_COUNT * demands.block_start[demand] + path - demand_offset[demand]
         block, lane = divmod(np.uint32(path_slot[path]), lane_count)
-        pull = demands.split_curvature[demand] * anchor_gbps[path]
-        blocks.cost[block, lane] = path_cost[path] - pull
+        anchor_term = demands.split_curvature[demand] * anchor_gbps[path]
+        blocks.cost[block, lane] = path_cost[path] - anchor_term
         blocks.hop_end[block] = max(
             blocks.hop_end[block], path_offset[path + 1] - path_offset[path]
         )

@@ -14,7 +14,6 @@ from geltrun.solver.compilation import compile_in_place, compile_kernel
 # A row is written in runs of this many elements, so that its length rarely decides a branch.
 _COPY_LENGTH = 8
 _PADDING = np.zeros(_COPY_LENGTH, np.int32)
-_MIN_TABLE_LENGTH = 2048  # of a hash table, so that the few paths of one demand rarely collide
 
 
 @dataclass(frozen=True, eq=False)

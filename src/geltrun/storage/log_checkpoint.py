@@ -4,7 +4,6 @@ Routers log only changes, so deleting old segments would otherwise lose a drain 
 """
 
 import msgspec
-import numpy as np
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import (
@@ -52,9 +51,7 @@ class LoggedState:
         """A starting router logs no event for its deployments, nor for the links that are up."""
         other_id = config.other.deployment_id if config.other else ""
         self.record_event(MigrationStepApplied(0.0, config.deployment_id, other_id))
-        topology = config.network.topology
-        is_own = (topology.link_source == config.site) | (topology.link_target == config.site)
-        for link in np.flatnonzero(is_own).tolist():
+        for link in config.network.topology.find_site_links(config.site):
             self.record_event(LinkStatusChanged(0.0, link, is_up=True))
 
     def build_checkpoint(self, time_s: float) -> Checkpoint:

@@ -55,7 +55,7 @@ class InstalledRoutings:
         )
 
     def predict_flows(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
-        """Return them by path."""
+        """Return ``flow_gbps[path]``."""
         paths, budget_gbps = self._entry_paths, self._compute_budget(capacity_gbps)
         planned_gbps = rate_gbps.take(paths.path_demand) * self._split
         flow_gbps = shrink_flows(paths, planned_gbps, budget_gbps)
@@ -63,7 +63,7 @@ class InstalledRoutings:
         return fill_flows(paths, flow_gbps, rate_gbps, budget_gbps, _FILL_ROUNDS)
 
     def predict_loss(self, rate_gbps: FloatArray, capacity_gbps: FloatArray) -> FloatArray:
-        """Return it by policy. Interactive traffic that leaves its planned paths counts as lost."""
+        """Return ``loss_gbps[policy]``, including interactive traffic off its planned paths."""
         paths, flow_gbps = self._entry_paths, self.predict_flows(rate_gbps, capacity_gbps)
         if self.is_interactive.any():
             planned_gbps = (rate_gbps * self.is_interactive).take(paths.path_demand) * self._split

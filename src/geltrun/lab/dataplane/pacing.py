@@ -16,7 +16,7 @@ MAX_STEP_INTERVAL_S = 1.0
 TOLERATED_LATENESS_S = 0.03
 BACKOFF_STEPS_PER_S = 30
 MAX_BACKOFF_STEPS = 8
-# After a punctual step, a larger lateness shows a pause or a correction of the clock instead.
+# After an on-time step, a larger lateness indicates a pause or a clock correction, not overload.
 MAX_FIRST_LATENESS_S = 1.0
 # An urgent step, between two full ones, sends only the flows that cross a newly failed link.
 URGENT_STEP_INTERVAL_S = 0.02

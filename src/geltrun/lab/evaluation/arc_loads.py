@@ -79,7 +79,7 @@ class ArcLoads:
         self._state = entries, self._arcs, self._slices, self._changed_arcs
         self._peaks = Peaks(np.zeros(arc_count))  # until the conditions last changed
         self.excess_gbps = 0.0  # load above capacity, summed over the arcs
-        self.is_overloaded = False  # whether any arc is
+        self.is_overloaded = False  # whether any arc drops traffic that its policer has passed
         self.set_conditions(conditions)
 
     def add_load(self, slice_index: int, load: Records, sign: float) -> None:

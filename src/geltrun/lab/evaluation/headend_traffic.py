@@ -1,6 +1,6 @@
 """The loads and deliveries of one router's policies.
 
-This runs for each of up to 200,000 changes per cycle, so it allocates no array. New memory misses
+This runs for each of up to 200,000 changes per cycle, so it reuses its buffers. New memory misses
 the cache, and ``malloc`` is slow in a heap that holds a thousand routers' tables.
 """
 
@@ -108,13 +108,6 @@ def _has_equal_policy_keys(first: PolicyTable, second: PolicyTable) -> bool:
         and first.has_classes == second.has_classes
         and np.array_equal(first.policy_class, second.policy_class)
     )
-
-
-@compile_in_place
-def _add_product(total: FloatArray, value: FloatArray, factor: float) -> None:
-    for row in range(len(total)):
-        for column in range(total.shape[1]):
-            total[row, column] += value[row, column] * factor
 
 
 @compile_in_place

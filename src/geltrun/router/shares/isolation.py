@@ -1,7 +1,7 @@
 """When a router that is cut off is certain to reset its grants before its traffic returns.
 
-From then on it is *isolated*, and nobody awaits it. A flooded *mark* says so, and spares a router
-that starts or returns later most of the wait.
+From then on it is *isolated*, and no router awaits it. A flooded *mark*
+(``GrantReset.is_isolated``) lets a router that starts or returns later skip most of the delay.
 """
 
 import math
