@@ -9,6 +9,7 @@ import pytest
 
 from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.lab.dataplane.forwarder import Forwarder
+from geltrun.lab.dataplane.service import EmulatedRouterService
 from geltrun.model.events import NeighbourLost
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
@@ -223,6 +224,7 @@ async def test_a_controller_relays_the_causal_context_of_its_own_slice_only(tmp_
     def record_vector_clock(_, generation):
         merged_sites.extend(np.flatnonzero(generation))
 
+    monkeypatch.setattr(EmulatedRouterService, "_merge_vector_clock", lambda *_: None)
     merged_sites, interceptor = [], ContextInterceptor()
     interceptor.entries[3] = np.array([(3, 10**17)], CONTEXT_ENTRY).tobytes()
     monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
@@ -249,6 +251,17 @@ async def test_the_causal_context_reaches_other_slices(tmp_path, monkeypatch, ca
     cluster.settings = dataclasses.replace(cluster.settings, share_mode=ShareMode.DYNAMIC)
     async with cluster:
         await has_arrived.wait()
+
+
+@run_in_event_loop
+async def test_a_synchronization_carries_the_causal_context(tmp_path, monkeypatch):
+    merged_sites = set()
+    monkeypatch.setattr(
+        Forwarder, "merge_vector_clock", lambda _, each: merged_sites.update(np.flatnonzero(each))
+    )
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        await cluster.install_plan()
+    assert 1 in merged_sites
 
 
 @run_in_event_loop

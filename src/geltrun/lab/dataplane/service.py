@@ -23,7 +23,7 @@ from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.node.context import Call, NodeContext
-from geltrun.protocols.rpc.forwarding_messages import encode_link_state
+from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
 from geltrun.protocols.rpc.packed_arrays import INT64, pack_array, unpack_array
 from geltrun.protocols.rpc.share_streams import ShareTransport
@@ -59,6 +59,11 @@ class EmulatedRouterService(RouterService):
         call.set_trailing_metadata(((CONTEXT_METADATA_KEY, entry.tobytes()),))
         return reply
 
+    async def ExchangeLinkState(  # noqa: N802 (gRPC dictates the name)
+        self, message: forwarding_pb2.LinkStateUpdate, call: Call
+    ) -> forwarding_pb2.LinkStateUpdate:
+        return self._append_vector_clock(await super().ExchangeLinkState(message, call))
+
     def _build_share_transport(self) -> ShareTransport:
         return _EmulatedShareTransport(self._data_plane)
 
@@ -68,9 +73,7 @@ class EmulatedRouterService(RouterService):
     ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
             if message.loan_revocations:
-                suffix = forwarding_pb2.EmulatedLinkState.FromString(message.SerializeToString())
-                vector_clock = unpack_array(suffix, "vector_clock", INT64)
-                self._data_plane.forwarder.merge_vector_clock(vector_clock)
+                self._merge_vector_clock(message)
             handle_link_state(message)
 
         with super()._open_link_state(neighbour) as handle_link_state:
@@ -78,14 +81,28 @@ class EmulatedRouterService(RouterService):
 
     def _encode_link_state(self, update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
         message = encode_link_state(update)
-        if message.loan_revocations:
-            vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
-            suffix = forwarding_pb2.EmulatedLinkState(vector_clock=vector_clock)
-            message.MergeFromString(suffix.SerializeToString())
+        return self._append_vector_clock(message) if message.loan_revocations else message
+
+    def _decode_response(self, message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
+        """The flows from before a neighbour's pause must be retired before its bundle is up."""
+        self._merge_vector_clock(message)
+        return decode_link_state(message)
+
+    def _append_vector_clock(
+        self, message: forwarding_pb2.LinkStateUpdate
+    ) -> forwarding_pb2.LinkStateUpdate:
+        vector_clock = pack_array(self._data_plane.forwarder.get_vector_clock(), INT64)
+        suffix = forwarding_pb2.EmulatedLinkState(vector_clock=vector_clock)
+        message.MergeFromString(suffix.SerializeToString())
         return message
+
+    def _merge_vector_clock(self, message: forwarding_pb2.LinkStateUpdate) -> None:
+        suffix = forwarding_pb2.EmulatedLinkState.FromString(message.SerializeToString())
+        self._data_plane.forwarder.merge_vector_clock(unpack_array(suffix, "vector_clock", INT64))
 
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
         client.encode_link_state = self._encode_link_state
+        client.decode_response = self._decode_response
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(adjacency.run_streams(client))
             tasks.create_task(self._data_plane.stream_flows(adjacency.neighbour, client))

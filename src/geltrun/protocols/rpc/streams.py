@@ -42,6 +42,7 @@ class ForwardingClient:
         self._stub = forwarding_pb2_grpc.ForwardingStub(channel)
         self._metadata = ((SENDER_METADATA_KEY, str(sender)),)
         self.encode_link_state: Callable[[LinkStateUpdate], Message] = encode_link_state
+        self.decode_response = decode_link_state
 
     async def stream_flows(self, source: ValueSource[FlowUpdate]) -> None:
         await self._maintain_stream("StreamFlows", source, encode_flow_update)
@@ -60,7 +61,7 @@ class ForwardingClient:
             timeout=SYNCHRONIZATION_TIMEOUT_S,
             wait_for_ready=True,
         )
-        return decode_link_state(response)
+        return self.decode_response(response)
 
     async def _maintain_stream(
         self, method_name: str, source: ValueSource[Value], encode: Callable[[Value], Message]
