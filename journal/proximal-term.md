@@ -38,7 +38,7 @@ Those of `on-off-1.3` also had the [hold-down of transfers](partial-replans.md#u
 | no link or budget penalty | 0.037, 3.6 | 0.054, 5.4 | |
 | no [partial replans](partial-replans.md) | 0.032, 3.0 | 0.045, 3.9 | |
 | the planner before this work | 0.032, 5.1 | 0.048, 7.9 | 3.31, 250 |
-| **as built** | 0.035, 3.2 | 0.053, 5.0 | 3.31, 167 |
+| **as built**, with a pacing interval of 18 s | 0.035, 3.2 | 0.053, 5.0 | 3.31, 167 |
 
 Added alone to the earlier planner, the anchor took `peak` from 5.1% to 4.3%, and a weight of 6.4 took it to 4.2%. The anchor with a weight of 4.8 gave 3.3%.
 Under overload the anchor gains almost nothing, because full arcs force most moves. There the gain is from fewer plans.
@@ -46,6 +46,9 @@ Under overload the anchor gains almost nothing, because full arcs force most mov
 ## Costs
 
 - Mean latency is 0.5% higher after seven cycles of `peak`, and was 1.1% higher over 40 cycles of `ordinary-day`.
+- On `conduit-cut`, 6 pairs have a needless detour in place of 2.
+- Failures on `longhaul` lose as much as before, within 2.5%. Of five shared-risk groups on `peak`, the worst lost 13,134 Gb in place of 5,905, so the mean rose from 4,655 to 6,043.
+  We did not find the cause.
 - The prediction added 45% to a warm planning step before it was optimized.
 - With classes, `heavy-drift-1.3` lost 1.605% in place of 1.581% (slices 0 and 3). It was 1.641% until we limited the weight to 0.4 under overload.
 

@@ -27,10 +27,12 @@ RECENT_PLAN_COUNT = 3
 # less than the interval apart on average.
 MIN_PACED_LOSS = 0.005
 PACED_PLAN_COUNT = 8
-PACED_INTERVAL_S = 18.0
+PACED_INTERVAL_S = 11.0
 PACED_REPLAN_COST_S = 0.2
-NOISE_FRACTION = 0.04  # of that loss; a paced slice ignores a smaller gain, also in a repair
 SHARE_DELAY_S = 3.3  # from a read that shows a change of traffic to the transfer that it causes
+# Below this mean interval, such a slice ignores gains under this part of its loss, also in repairs.
+NOISE_INTERVAL_S = 18.0
+NOISE_FRACTION = 0.04
 # A partial replan may leave a loss of this part of its gain, within these fractions of the traffic.
 RESIDUAL_FRACTION = 0.1
 MIN_RESIDUAL_LOSS, MAX_RESIDUAL_LOSS = 5e-5, 3e-4
@@ -74,11 +76,11 @@ class ReplanPolicy:
         gain, scale = self._gain.gained_fraction, self._settings.reaction_scale
         cost_s, earliest_s = REPLAN_COST_S, now_s
         is_noise = gain < NOISE_FRACTION * self._gain.planned_loss_fraction
-        if is_noise and self._is_paced(now_s):
+        if is_noise and self._is_overloaded_and_busy(NOISE_INTERVAL_S, now_s):
             return math.inf
         if self._has_new_link_state(now_s):
             cost_s = REPAIR_REPLAN_COST_S
-        elif self._is_paced(now_s):
+        elif self._is_overloaded_and_busy(PACED_INTERVAL_S, now_s):
             cost_s = PACED_REPLAN_COST_S
             if may_cause_transfer and gain * SHARE_DELAY_S < cost_s:
                 earliest_s += SHARE_DELAY_S * scale
@@ -98,8 +100,8 @@ class ReplanPolicy:
             np.clip(RESIDUAL_FRACTION * gain.gained_fraction, MIN_RESIDUAL_LOSS, MAX_RESIDUAL_LOSS),
         )
 
-    def _is_paced(self, now_s: float) -> bool:
-        duration_s = PACED_PLAN_COUNT * PACED_INTERVAL_S * self._settings.reaction_scale
+    def _is_overloaded_and_busy(self, interval_s: float, now_s: float) -> bool:
+        duration_s = PACED_PLAN_COUNT * interval_s * self._settings.reaction_scale
         is_overloaded = self._gain.planned_loss_fraction > MIN_PACED_LOSS
         return is_overloaded and now_s < self.start_times_s[0] + duration_s
 
