@@ -97,12 +97,12 @@ def allocate_flows(
     is_warm = previous is not None and len(previous.class_flow_gbps) == len(traffic.class_gbps)
     old = previous.solutions if previous and is_warm else (None, None)
     # Moving an idle pair costs as much as moving the traffic with which it may resume.
-    penalty = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
-    penalty *= _compute_churn_penalty(finder, budget_gbps, previous, anchor, settings)
-    common = finder, settings, curvature, deviation, penalty
+    idle_factor = np.clip(traffic.resume_factor * is_warm, 1.0, _MAX_PENALTY_FACTOR)
+    penalty = idle_factor * _compute_churn_penalty(finder, budget_gbps, previous, anchor, settings)
+    common = finder, settings, curvature, deviation
     if not traffic.has_classes:
         solution, flow_gbps = _Classless(
-            *common, anchor, old[0], budget_gbps, traffic.class_gbps[0]
+            *common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0]
         ).solve()
         return Allocation(
             solution.problem.paths, flow_gbps[None], (solution,), finder, traffic, is_steady, anchor
@@ -111,14 +111,17 @@ def allocate_flows(
     interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
     first_anchor = anchor and anchor.select_paths(anchor.is_interactive)
+    # A higher penalty would keep interactive traffic on paths above its latency bound.
+    first_penalty = np.minimum(penalty, idle_factor * _BOUND_COST / 4)
     first, first_gbps = _Interactive(
-        *common, first_anchor, old[0], budget_gbps, interactive_gbps, price
+        *common, first_penalty, first_anchor, old[0], budget_gbps, interactive_gbps, price
     ).solve()
     first_paths = first.problem.paths
     # The pair's lower classes use the headroom, and the headend takes it back for a burst.
     headroom_gbps = np.maximum(first_paths.sum_by_demand(first_gbps) - interactive_gbps, 0.0)
     second, second_gbps = _LowerClasses(
         *common,
+        penalty,
         anchor and anchor.select_paths(~anchor.is_interactive),
         old[1],
         compute_spare(first_paths, first_gbps, budget_gbps),
