@@ -50,7 +50,9 @@ Under overload the anchor gains almost nothing, because full arcs force most mov
 - Failures on `longhaul` lose as much as before, within 2.5%. Of five shared-risk groups on `peak`, the worst lost 13,134 Gb in place of 5,905, so the mean rose from 4,655 to 6,043.
   We did not find the cause.
 - The prediction added 45% to a warm planning step before it was optimized.
-- With classes, `heavy-drift-1.3` lost 1.605% in place of 1.581% (slices 0 and 3). It was 1.641% until we limited the weight to 0.4 under overload.
+- With classes, `heavy-drift-1.3` lost 1.589% in place of 1.581% (slices 0 and 3). Limiting the weight to 0.4 under overload had recovered 0.04 points.
+- On `peak`, 0.0017% of interactive traffic exceeds its latency bound, against 0.0008% before. It was 0.0096% at first, and 0.0066% with a weight of at most 0.3 for that class.
+  The rest came from releasing headroom, which also removed interactive flow that had just returned to a bounded path.
 
 ## What failed
 

@@ -124,14 +124,18 @@ def _compute_expected_flows(
     ``max_stretch`` then moves to its pair's lowest-latency path, if that has room for all such
     flow. A partial move would fill the path, which would overflow at the next change.
     """
-    paths, total_gbps = allocation.paths, allocation.class_flow_gbps.sum(axis=0)
-    anchor, rate_gbps = allocation.anchor, finder.demands.rate_gbps
-    flow_gbps = np.minimum(total_gbps, anchor.sum_flows(paths) if anchor else 0.0)
+    paths, anchor = allocation.paths, allocation.anchor
+    # The interactive row has no headroom, and must keep the allowance of its bounded paths.
+    class_flow_gbps = allocation.class_flow_gbps.copy()
+    interactive_rows, lower_rows = np.split(class_flow_gbps, [int(allocation.traffic.has_classes)])
+    fixed_gbps, total_gbps = interactive_rows.sum(axis=0), lower_rows.sum(axis=0)
+    rate_gbps = np.maximum(finder.demands.rate_gbps - paths.sum_by_demand(fixed_gbps), 0.0)
+    anchor_gbps = np.maximum(anchor.sum_flows(paths) - fixed_gbps, 0.0) if anchor else 0.0
+    flow_gbps = limit_flows(paths, np.minimum(total_gbps, anchor_gbps), rate_gbps)
     missing_gbps = np.maximum(rate_gbps - paths.sum_by_demand(flow_gbps) / USABLE_FRACTION, 0.0)
     flow_gbps += limit_flows(paths, total_gbps - flow_gbps, missing_gbps)
-    class_flow_gbps: FloatArray = allocation.class_flow_gbps * (
-        flow_gbps / (total_gbps + EPSILON_GBPS)
-    )
+    lower_rows *= flow_gbps / (total_gbps + EPSILON_GBPS)
+    flow_gbps += fixed_gbps
     shortest = paths.demand_offset.take(paths.path_demand)
     latency_ms = paths.sum_along_paths(finder.network.topology.arc_latency_ms)
     is_active = (flow_gbps > 0) & (allocation.traffic.resume_factor == 1).take(paths.path_demand)
