@@ -204,7 +204,8 @@ def test_a_slice_keeps_its_quorum_when_its_first_router_loses_all_links():
         cluster.log_external_fault(FaultKind.LINK_DOWN, link, is_active=True)
         cluster.link_layer.set_link_failure(link, True)
     run_for(cluster, 8 * SETTINGS.cycle_s)
-    assert [cluster.routers[site].status.kind for site in (2, 3)] == ["empty", "plan"]
+    assert [cluster.routers[site].status.kind for site in (2, 3)] == ["safe", "plan"]
+    assert not cluster.routers[2].core.policies.rate_limit_gbps.any()
     assert cluster.routers[3].status.safe_at_s == SETTINGS.get_cycle_start(8 + LEASE_CYCLES)
     cluster.link_layer.set_link_failure(2, False)
     run_for(cluster, 5)
