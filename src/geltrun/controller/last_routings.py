@@ -78,7 +78,9 @@ class LastRoutings:
     def _is_withheld(self, routing: Routing) -> bool:
         """Return whether an unfinished rollout has left much of the traffic without allowance."""
         policies, paths = routing.policies, routing.policies.paths
-        fraction = paths.compute_path_minimum(routing.allowance.to_dense(len(self._config.share)))
+        # After a migration's rollback, a path can use an arc that this deployment lacks.
+        arc_count = max(len(self._config.share), int(paths.arc.max(initial=0)) + 1)
+        fraction = paths.compute_path_minimum(routing.allowance.to_dense(arc_count))
         flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
         withheld_gbps = flow_gbps[fraction < MIN_ALLOWANCE_FRACTION].sum()
         return bool(withheld_gbps > MAX_WITHHELD_FRACTION * flow_gbps.sum())
