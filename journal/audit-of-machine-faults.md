@@ -52,8 +52,10 @@ No check of the client failed.
 | No slice borrowed for an hour. | Two routers revoked all loans while their clocks were an hour ahead. | a script |
 | A healthy router stepped its clock back by 100 s. | Two stopped neighbours outvoted it. The schedules always set a wall clock at the resume. | a script |
 | A policer passed a tenth of a slice's provisioned share. | The steps of a revocation kept their order only for floods under 0.4 s. | a script |
+| A resumed router's old flows loaded a link to 101.4%. | The emulator counted them from the synchronization until its next step. | `random`, seed 226 |
+| `verify` reported 102.6% where the routers had measured 99.8%. | It policed a rogue slice at its largest share within the clock skew. | seed 411 |
 
-The first two came from that day's changes, and the fault schedules cannot reach either.
+The first two were regressions, and the fault schedules cannot reach either.
 
 ## Why promise 5 failed under combined faults
 
@@ -68,8 +70,10 @@ Seed 226 of `random` had 88% of central in cycles of 20 s. A timeline of each sl
 | Before | 83.2%, with slow starts (see below) | 92.8% |
 | Isolation is flooded | | 94.0% |
 | The wait is 3.5 s, among other changes (017bc6f) | 92.7% | 95.9% |
+| After the last fixes | 92.8% | 96.6% |
 
-Each figure is one run. `verify` leaves out 9 to 11 of the 24 cycles, for a controller's fault or for missing records.
+Each figure is one run. They leave out 9 to 12 of about 24 cycles, for a controller's fault or for missing records. In the cycles with a controller's fault,
+the other slices had 97.0% and 91.5% in the last two runs without commands. So promise 5 held in only one of them.
 
 ## Wrong guesses
 
@@ -77,12 +81,28 @@ Each figure is one run. `verify` leaves out 9 to 11 of the 24 cycles, for a cont
 - A relay that hears late of a router's return seemed able to acknowledge a later grant in its name. Twelve scripted timings passed, because the relay's own headend refuses that grant's digest.
 - `verify` gave seed 215 a cycle of 78.6% in which the client saw 95%. A router had restarted while its replayer was paused, and so was offered no traffic.
 
+## After the last fixes
+
+These ran on a shared machine. `verify` fails promise 2 for each restored store, by design. No router measured an overload, and no client saw a stale plan.
+
+| Run (seed, commit) | Promise 1 | Promise 3, worst link | Promise 4 | Promise 5, worst cycle |
+| --- | --- | --- | --- | --- |
+| Supervised (215, 20ca761) | held | held, 99.7% | held | violated, 91.1% |
+| Supervised (414, 20ca761, verified at bbf3842) | held | violated (see below), 99.6% | a false alarm | violated, 92.5% |
+| `random` with commands (226, 20ca761) | held | held, 99.8% | held | violated, 92.8% |
+| `random` (226, bbf3842) | held | held, 99.9% | held | violated, 91.5% beside a controller's fault |
+| `outages` (413, 20ca761) | held | held, 99.8% | | held, 97.5% |
+| Upgrade from 0.3.0 (412, 017bc6f) | held | held, 99.3% | | held, 95.9% |
+
 ## Open
 
-- **Shares take up to 4.9 s to return,** and not one flooding bound, if another router of the slice has just failed.
-- **A resumed router's old flows count for one step of the emulator.** That loaded a link to 101.4% once, while the rate limits fitted.
-- **`verify` has two false alarms.** It polices a rogue slice at its largest share within the clock skew, which gave 102.6% where the routers measured 99.8% (seed 411).
-  It also counts a restarted router's rate limits while its neighbours still have its links down (`outages`, seed 413).
+- **Promise 5 is missed under combined faults in cycles of 20 s.**
+- **Shares take up to 5 s to return,** and not one flooding bound, if another router of the slice has just failed or the share protocol is down.
+- **`verify` reports rate limits 2.4% of a link above the shares** in cycle 2 of seed 414. The client's checks pass in that cycle. The cause is unknown.
+- **`verify` has two false alarms.** It counts a restarted router's rate limits while its neighbours still have its links down (`outages`, in one of two runs).
+  It also reports a late fallback if a router starts on a restored store with its clock an hour behind (seed 414).
 - **Policers still drop for a moment** after an owner's restart and after a circuit change.
-- **Three reports of the client are false alarms.** Two concern a router whose links the scenario had cut, and one the floor just after a restart that no poll noticed.
-- **Two are unexplained.** A plan exceeded its allowance on a partly drained bundle by 0.18 Gbps for 0.6 s (seed 226), and one owner's grants were missing for at least 5 s (seed 215).
+- **The client does not excuse a router whose links the scenario has cut.** It adds that router's revoked allowance to its slice's, and expects it to get plans.
+  Without that router, the sums hold on seeds 215 and 414. The checks were left as they are.
+- **Three of its reports are unexplained.** A plan exceeded its allowance on a partly drained bundle by 0.18 Gbps for 0.6 s (seed 226). One owner's grants were missing for
+  at least 5 s (seed 215). A restored router of a frozen slice changed its paths again at a migration step (seed 226, twice).

@@ -114,3 +114,4 @@ A verdict without a count rests on reading alone.
 | The plan check imports the solver's numba options | Accepted: they hold no logic. |
 | A router that was paused is no time source, and a slice has no deadline for plans while one of its routers lacks one | Accepted as limits of the product. `containment` still protects the other routers. |
 | `verify` allows any share from the end of a log's gap, and dates no router's record by a controller's uncorrected clock | Accepted: the sum must still fit the link, and the routers' own readings still count. |
+| `verify` polices a rogue slice at its smallest share within the clock skew | Accepted: the routers' own readings still show a real overload. |
