@@ -25,7 +25,7 @@ so a series of reboots does not keep the first router waiting. A restarted owner
 ## Revoking by echoes
 
 Each router advertises what it has revoked, and then what its policers have released. That costs two floods per router, but revocations are rare. The same partition
-then held promise 3 in all four runs on 8 cores. Static shares take effect after one round of echoes instead of 5 s.
+then held promise 3 in all five runs on 8 cores. Static shares take effect after one round of echoes instead of 5 s.
 
 The price is liveness: a router behind an undetected break delays the release by up to 14 s. The loan schedules exempt that time from `provisioned`, and no longer
 exempt anything of this kind from `division`.

@@ -77,6 +77,17 @@ And a revocation has [a gap of one flooding time](revocation-and-takeover.md#rev
 
 `--real-planner` violated `quiescence` in 7 of 48 schedules, because a controller replanned on most reads while a site was down. Its trigger has since been changed. One violation of `containment` in those schedules was not traced.
 
+A second campaign of 18,000, from seed 9000000 on commit ed03c8c, had 12 violations. None is fixed, and any change of timing makes a seed draw another execution.
+
+| Invariant | Seeds | What the trace shows |
+| --- | --- | --- |
+| `division` | 9008907 | A router returns with a restored store during a migration, a neighbour adopts its selection of deployments, and the shares sum to 1.8 |
+| `durability` | 9014098 | A router erases its store just after a restore of snapshots |
+| `recovery` | 9017907 | not traced |
+| `liveness`, `progress` | 9002347; 9006494 | not traced |
+| `containment` | 9007172, 9007537, 9017650 | not traced |
+| `clock` | 9002572, 9010390, 9011426, 9011687 | not traced |
+
 A profile found no cheap gain in speed. The checks take a quarter of the time, and no function of theirs over 7%.
 
 ## Measuring a day
