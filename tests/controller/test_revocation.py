@@ -299,7 +299,7 @@ def test_outdated_link_state_of_a_disconnected_router_does_not_prevent_its_revoc
     assert compute_used_share(cluster, [2]) == pytest.approx(1)
 
 
-def test_router_that_was_down_at_a_freeze_gets_its_safe_allowance():
+def restart_router_after_freeze():
     cluster = start_cluster()
     cluster.stop_router(4)
     run_seconds(cluster, 5)
@@ -307,19 +307,18 @@ def test_router_that_was_down_at_a_freeze_gets_its_safe_allowance():
     restart_controller(cluster)
     run_seconds(cluster, 5)
     cluster.start_router(4)
+    return cluster
+
+
+def test_router_that_was_down_at_a_freeze_gets_its_safe_allowance():
+    cluster = restart_router_after_freeze()
     run_seconds(cluster, 5)
     assert compute_used_share(cluster, [4]) == pytest.approx(0.333)
     assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)
 
 
 def test_successor_in_a_frozen_slice_does_not_renew_the_empty_allowance_of_a_first_phase():
-    cluster = start_cluster()
-    cluster.stop_router(4)
-    run_seconds(cluster, 5)
-    write_intent(cluster, IntentKind.FREEZE, 0)
-    restart_controller(cluster)
-    run_seconds(cluster, 5)
-    cluster.start_router(4)
+    cluster = restart_router_after_freeze()
     version = cluster.routers[4].status.version
     while cluster.routers[4].status.version == version and cluster.get_cycle() == 0:
         run_seconds(cluster, 0.005)

@@ -159,22 +159,21 @@ def ignore_witnesses(monkeypatch):
     monkeypatch.setattr(Recovery, "is_rolled_back", lambda *_: False)
 
 
-def restart_at_clock_step(monkeypatch):
-    def step_and_resynchronize(process, step_s):
-        step_clock(process, step_s)
+def resynchronize_after_call(monkeypatch, method_name):
+    def call_and_resynchronize(process, argument):
+        method(process, argument)
         process.run_step(process.core.record_pause)
 
-    step_clock = RouterProcess.step_clock
-    monkeypatch.setattr(RouterProcess, "step_clock", step_and_resynchronize)
+    method = getattr(RouterProcess, method_name)
+    monkeypatch.setattr(RouterProcess, method_name, call_and_resynchronize)
+
+
+def restart_at_clock_step(monkeypatch):
+    resynchronize_after_call(monkeypatch, "step_clock")
 
 
 def restart_at_link_failure(monkeypatch):
-    def report_and_resynchronize(process, links):
-        set_down_links(process, links)
-        process.run_step(process.core.record_pause)
-
-    set_down_links = RouterProcess.set_down_links
-    monkeypatch.setattr(RouterProcess, "set_down_links", report_and_resynchronize)
+    resynchronize_after_call(monkeypatch, "set_down_links")
 
 
 def detect_pauses_slowly(monkeypatch):

@@ -142,16 +142,10 @@ def decode_advertisements(
         *decode_intent(message.intent),
         *(decode_fields(each, Generation) for each in message.generations),
         *(
-            LoanRevocation(
-                each.origin,
-                each.sequence,
-                tuple(each.mode_version),
-                each.until_s,
-                each.released_until_s,
-            )
+            decode_fields(each, LoanRevocation, mode_version=tuple(each.mode_version))
             for each in message.loan_revocations
         ),
-        *(GrantReset(each.origin, each.time_s, each.is_isolated) for each in message.grant_resets),
+        *(decode_fields(each, GrantReset) for each in message.grant_resets),
     )
 
 

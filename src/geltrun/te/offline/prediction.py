@@ -6,7 +6,7 @@ one, the whole network is a single slice.
 
 import copy
 from dataclasses import dataclass, replace
-from functools import cached_property, reduce
+from functools import cached_property
 
 import numpy as np
 
@@ -85,13 +85,12 @@ class Predictor:
             )
             rounded.append(round_flows(finder, allocations[-1]))
         slice_paths, slice_flow_gbps = zip(*rounded, strict=True)
-        paths = reduce(
-            lambda first, second: merge_paths(first, second).paths,
-            (
+        paths = merge_paths(
+            *(
                 _expand_demands(each, demand_slice == index)
                 for index, each in enumerate(slice_paths)
             ),
-        )
+        ).paths
         flow_gbps = np.empty(paths.path_count)
         order = np.argsort(demand_slice[paths.path_demand], kind="stable")
         flow_gbps[order] = np.concatenate(slice_flow_gbps)
