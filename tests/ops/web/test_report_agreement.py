@@ -108,6 +108,7 @@ def test_an_interval_without_records_is_unknown(page, tmp_path):
         page.goto(url)
         expect(get_problem(page, "cycle 1: the logs lack 62 s of s0")).to_be_visible()
         select_cycle(page, 1)
+        expect(get_problem(page, "state unknown")).to_have_count(1)
         expect(get_problem(page, "state unknown")).to_contain_text("router-0 lacks this instant")
         expect(get_promise(page, "overload")).to_have_text("unknown")
         select_cycle(page, 0)
