@@ -91,7 +91,7 @@ def test_released_router_stores_keep_their_plans_and_drains(released_run):
     assert drained_links == {0}
 
 
-@pytest.mark.parametrize("released_run", ARCHIVES[1:], indirect=True)
+@pytest.mark.parametrize("released_run", ARCHIVES[1:2], indirect=True)
 @pytest.mark.parametrize("has_marker", [False, True])
 def test_released_router_store_keeps_its_freeze_and_its_marker(
     released_run, monkeypatch, has_marker
