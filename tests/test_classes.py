@@ -6,6 +6,7 @@ s1 --/  \\s4/
 """
 
 import json
+from contextlib import closing
 from dataclasses import replace
 
 import numpy as np
@@ -13,14 +14,16 @@ import pytest
 from pytest import approx
 
 from benchmarks.inspection import scrape_metrics
+from geltrun.lab.evaluation.report import evaluate_run
 from geltrun.lab.generator.classes import assign_classes
 from geltrun.lab.generator.presets import generate_scenario
-from geltrun.model.classes import LatencyBound, TrafficClass
-from geltrun.model.events import PlanAccepted
+from geltrun.model.classes import NO_CLASSES, LatencyBound, TrafficClass
+from geltrun.model.events import DemandEstimated, PlanAccepted
 from geltrun.model.scenario import Fault, FaultKind, Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.metrics import Metric
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.storage.event_log import EventLogWriter, read_events
 from geltrun.storage.run_directory import RunDirectory
 from tests.commands import (
     list_events,
@@ -72,6 +75,24 @@ def test_capacity_goes_to_the_classes_in_order(tmp_path, mode):
     assert get_last_rates(report, "optimum_gbps") == approx([30, 40, 30], abs=0.1)
     assert get_last_rates(report, "central_gbps") == approx([30, 40, 30], abs=0.1)
     assert report["classes"]["interactive"]["throughput_vs_optimum"] > 0.9999
+
+
+@pytest.mark.parametrize("rate_gbps", [{(0, BULK): 180}, {(0, INTERACTIVE): 20, (0, BULK): 160}])
+def test_the_central_baseline_plans_for_every_class(tmp_path, rate_gbps):
+    report = run_scenario(tmp_path, build_scenario(rate_gbps, LINKS + DETOUR))
+    assert report["cycles"][-1]["central_gbps"] == approx(180, rel=0.02)
+    for path in tmp_path.glob("run/logs/controller-*.events"):  # Release 0.4 logged no classes.
+        events = list(read_events(path))
+        path.unlink()
+        with closing(EventLogWriter(path)) as writer:
+            for event in events:
+                if isinstance(event, DemandEstimated):
+                    assert event.demands.has_classes
+                    demands = replace(event.demands, traffic_class=NO_CLASSES)
+                    event = DemandEstimated(event.time_s, event.cycle, demands)
+                writer.append(event)
+    report = evaluate_run(RunDirectory(tmp_path / "run"), write_trace=False)
+    assert report.cycles[-1].central_gbps == approx(180, rel=0.02)
 
 
 @pytest.mark.parametrize(

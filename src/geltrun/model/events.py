@@ -156,7 +156,7 @@ class DemandEstimated(Event, frozen=True):
         """Round the rates to 10 significant bits (0.1%), because exact ones do not compress."""
         mantissa, exponent = np.frexp(demands.rate_gbps)
         rate_gbps = np.ldexp(np.round(mantissa * 1024), exponent - 10).astype(np.float32)
-        return cls(time_s, cycle, Demands(demands.source, demands.target, rate_gbps))
+        return cls(time_s, cycle, demands.build_demands(rate_gbps))
 
 
 class TrafficPolled(Event, frozen=True):

@@ -5,7 +5,7 @@ import itertools
 import math
 import sys
 from collections.abc import Iterable, Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from operator import attrgetter
 from typing import NamedTuple
 
@@ -18,7 +18,7 @@ from geltrun.model.events import DemandEstimated, LeadershipChanged
 from geltrun.model.limits import MAX_CONTROLLERS_PER_SLICE
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
-from geltrun.model.traffic import MIN_READ_INTERVAL_S, Demands, Pairs
+from geltrun.model.traffic import MIN_READ_INTERVAL_S, Demands, Pairs, match_pairs
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 
@@ -32,6 +32,15 @@ class Estimate(NamedTuple):
     time_s: float  # the start of the cycle for a controller's first estimate in it
     slice_index: int
     rate_gbps: FloatArray  # [pair]; NaN if not observed
+    lacks_classes: bool = False  # each pair has the sum of its two sites' classes
+
+    def divide_among_classes(self, traffic: CycleTraffic) -> "Estimate":
+        """Release 0.4 logged no classes, so its estimates get the mix of the true traffic."""
+        if not self.lacks_classes:
+            return self
+        total_gbps = _match_site_pairs(traffic.mean, traffic.mean)
+        fraction = traffic.mean.rate_gbps / np.where(total_gbps > 0, total_gbps, 1.0)
+        return self._replace(rate_gbps=self.rate_gbps * fraction, lacks_classes=False)
 
 
 class Replan(NamedTuple):
@@ -80,6 +89,7 @@ class EstimateReader:
             taken = {}
             while (estimate := self._next_estimate) and get_next_time() <= until_s:
                 self._next_estimate = next(self._estimates, None)
+                estimate = estimate.divide_among_classes(traffic)
                 taken[estimate.slice_index] = latest[estimate.slice_index] = estimate
                 if estimate.time_s <= settled_at_s:
                     result.settled[estimate.slice_index] = estimate
@@ -119,6 +129,12 @@ def _compute_mean(estimates: Iterable[Estimate], pairs: Pairs) -> Demands:
     return pairs.build_demands(np.nansum(rate_gbps, axis=0) / observer_count)
 
 
+def _match_site_pairs(demands: Demands, pairs: Pairs) -> FloatArray:
+    """Return the rate of all classes between each pair's sites; NaN if ``demands`` lacks them."""
+    merged = replace(demands, traffic_class=demands.pair_class).merge_classes()
+    return take_matches(merged.rate_gbps, match_pairs(pairs.source, pairs.target, merged), np.nan)
+
+
 def _read_estimates(
     directory: RunDirectory, node: NodeId, settings: ClusterSettings, cycles: range, pairs: Pairs
 ) -> Iterator[Estimate]:
@@ -133,8 +149,10 @@ def _read_estimates(
         time_s = event.time_s if event.cycle == cycle else settings.get_cycle_start(event.cycle)
         cycle, rate_gbps = event.cycle, event.demands.rate_gbps
         if not is_standby:
-            if not np.array_equal(pairs.pair_keys, event.demands.pair_keys):
+            if lacks_classes := pairs.has_classes and not event.demands.has_classes:
+                rate_gbps = _match_site_pairs(event.demands, pairs)
+            elif not np.array_equal(pairs.pair_keys, event.demands.pair_keys):
                 rate_gbps = take_matches(rate_gbps, pairs.find_pairs_in(event.demands), np.nan)
-            yield Estimate(cycle, time_s, node.index, rate_gbps.astype(np.float32))
+            yield Estimate(cycle, time_s, node.index, rate_gbps.astype(np.float32), lacks_classes)
         elif cycle >= cycles.stop:
             return
