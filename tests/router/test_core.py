@@ -12,7 +12,7 @@ from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Versi
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Fence, Generation, LinkAdvertisement, LinkStateUpdate, Refusal
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import Allowance, ForwardingKind, Plan
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.write_marker import WriteMarker
@@ -67,6 +67,11 @@ def change_first_path(arcs):
     return change_policies(paths=PathSet.from_lists([[arcs, [2]], [[2, 0], [4]]]))
 
 
+def repeat_first_path(count):
+    paths = PathSet.from_lists([[[2]] * count, [[4]]])
+    return change_policies(paths=paths, weight=np.ones(count + 1, np.uint32))
+
+
 def compute_hub_limit(router):
     flow_gbps = router.policies.compute_path_flow(np.full(4, np.inf))
     return router.policies.paths.compute_arc_load(flow_gbps, 1)[0]
@@ -92,6 +97,9 @@ def compute_hub_limit(router):
         (change_policies(rate_limit_gbps=np.array([1.0])), Refusal.MALFORMED),
         (change_policies(rate_limit_gbps=np.array([1.0, np.nan])), Refusal.MALFORMED),
         (change_policies(rate_limit_gbps=np.array([1.0, np.inf])), Refusal.OVER_LIMIT),
+        ({"drained_links": (0,) * 99}, Refusal.OVER_LIMIT),
+        (repeat_first_path(17), Refusal.OVER_LIMIT),
+        (repeat_first_path(1000), Refusal.OVER_LIMIT),
         (change_first_path([]), Refusal.MALFORMED),
         (change_first_path([99]), Refusal.MALFORMED),
         (change_first_path([1]), Refusal.MALFORMED),
@@ -110,6 +118,48 @@ def test_invalid_plan_is_refused_whole(fields, expected):
     reply = send_request(router, replace(PLAN, **{"version": 11} | fields))
     assert (reply.refusal, reply.status.version) == (expected, PLAN.version)
     assert router.policies is policies
+
+
+def test_policy_with_the_most_paths_is_accepted():
+    plan = replace(PLAN, version=11, **repeat_first_path(16))
+    assert send_request(start_planned_router(), plan).refusal is None
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"generation": Generation(1, 5, 1200.0)},
+        {"generation": Generation(0, 2**63 - 1, 1200.0)},
+        {"generation": Generation(0, 5, 1e18)},
+        {"next_generation_id": 2**63 - 1},
+        {"election_id": 2**63 - 1, "previous_election_id": 5},
+    ],
+)
+def test_invalid_fence_is_refused_before_its_generation_is_flooded(fields):
+    router = start_planned_router()
+    fence = replace(FENCE, generation=Generation(0, 5, 1200.0), announce_until_s=3.0)
+    reply = send_request(router, replace(fence, **fields))
+    assert reply.refusal and reply.status.kind == "plan"
+    assert not any(router.synchronizer.take_updates().values())
+
+
+@pytest.mark.parametrize("limit_gbps", [0.0, 5e-324, 1.0, 1.7e308])
+@pytest.mark.parametrize("scale", [1e-322, 1e-300, 1e-35, 1.0])
+@pytest.mark.parametrize("weight", [0, 2**32 - 1])
+def test_extreme_values_in_a_plan_give_flows_within_the_share(limit_gbps, scale, weight):
+    """A neighbour rejects a flow that is not finite, together with those of the other slices."""
+    router, offered_gbps = start_planned_router(), np.array([800.0, 0.0, 0.0, 0.0])
+    policies = replace(
+        ROUTING.policies,
+        rate_limit_gbps=np.full(2, limit_gbps),
+        weight=np.full(4, weight, np.uint32),
+    )
+    routing = Routing(policies, Allowance.from_dense(CONFIG.share * scale))
+    router.set_offered(offered_gbps, 0.0)
+    assert not send_request(router, replace(PLAN, version=11, routing=routing), 2.0).refusal
+    flow_gbps = router.policies.compute_path_flow(offered_gbps)
+    load_gbps = policies.paths.compute_arc_load(flow_gbps, len(CONFIG.share))
+    assert (load_gbps <= CONFIG.share * CONFIG.network.topology.compute_arc_capacity()).all()
 
 
 def test_retry_is_acknowledged_and_failed_write_is_not():

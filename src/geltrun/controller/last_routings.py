@@ -13,6 +13,7 @@ from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import BoolArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.messages import RouterReply
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
@@ -101,6 +102,9 @@ class LastRoutings:
             pairs = pairs.repeat(CLASS_COUNT)
         paths = model.paths.select_demands(pairs)
         paths = paths.select_paths(~self._find_transit_paths(paths, avoided_sites))
+        paths = paths.select_paths(
+            paths.rank_paths(np.zeros(paths.path_count)) < MAX_PATHS_PER_POLICY
+        )
         weight = np.ones(paths.path_count, np.uint32)
         policies = PolicyTable(
             model.forecast.target[pairs], rate_gbps, paths, weight, traffic_class

@@ -45,7 +45,7 @@ from geltrun.router.lease import RouterRecord
 from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.agent import ShareInputs
 from geltrun.router.synchronization import Synchronizer
-from geltrun.router.validation import RefusalError, validate_plan
+from geltrun.router.validation import RefusalError, validate_fence, validate_plan
 
 _SHARE_TYPES = GrantReset, LoanRevocation  # advertisements that no controller reads
 
@@ -356,6 +356,8 @@ class Router:
             return record
         self._check_election(request)
         if isinstance(request, Fence):
+            validate_fence(request, self.settings, self._now_s)
+            record.check_fence(request)
             if request.generation and self._now_s < request.announce_until_s:
                 self.receive_advertisements([request.generation], self._now_s)
             if request.generation != self._generation:
@@ -369,10 +371,10 @@ class Router:
                 Refusal.BOOT_NONCE,
                 f"boot nonce is {request.boot_nonce}; expected {self._boot_nonce}",
             )
+        validate_plan(request, self.config, self.settings)
         is_retry = request.version == record.version
         if is_retry and compute_digest(request) == compute_digest(record.plan):
             return record
-        validate_plan(request, self.config, self.settings)
         return record.apply_plan(request, self.settings, self._now_s)
 
     def _check_recipient(self, request: RouterRequest) -> None:

@@ -69,9 +69,15 @@ class RouterRecord:
     def is_member(self, generation: Generation | None) -> bool:
         return generation is None or generation.generation_id in self.generation_ids
 
-    def apply_fence(self, fence: Fence) -> "RouterRecord":
-        """Return this object if ``fence`` changes nothing."""
+    def check_fence(self, fence: Fence) -> None:
+        """A generation's ID is an election ID, which every later controller must exceed."""
         _check_increment("election ID", fence.election_id, self.election_id)
+        _check_increment("next_generation_id", fence.next_generation_id, self.election_id)
+        if fence.generation:
+            _check_increment("generation_id", fence.generation.generation_id, self.election_id)
+
+    def apply_fence(self, fence: Fence) -> "RouterRecord":
+        """Return this object if ``fence``, which ``check_fence`` has passed, changes nothing."""
         generation_id = fence.generation.generation_id if fence.generation else 0
         joined_ids = {*self.generation_ids, fence.next_generation_id}
         proposed_ids = sorted(each for each in joined_ids if each > generation_id)

@@ -1,4 +1,8 @@
-"""The checks that a plan must pass whatever the router's state. A plan is refused whole."""
+"""The checks that a request must pass whatever the router's state. A request is refused whole.
+
+A router also floods for other slices and forwards their traffic. So the size of each array is
+checked before its elements, and an oversized plan cannot delay that work.
+"""
 
 import math
 
@@ -8,7 +12,8 @@ from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import shorten_message
-from geltrun.model.messages import Refusal
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.messages import Fence, Refusal
 from geltrun.model.plan import Allowance, Plan, PolicyTable
 from geltrun.model.settings import ClusterSettings, Mode
 
@@ -17,6 +22,23 @@ class RefusalError(Exception):
     def __init__(self, refusal: Refusal, detail: str) -> None:
         super().__init__(shorten_message(detail))
         self.refusal = refusal
+
+
+def validate_fence(fence: Fence, settings: ClusterSettings, now_s: float) -> None:
+    """Raise ``RefusalError`` unless its generation revokes only its own slice, for one lease."""
+    if (generation := fence.generation) is None:
+        return
+    if generation.slice_index != fence.slice_index:
+        raise RefusalError(
+            Refusal.MALFORMED,
+            f"generation.slice_index is {generation.slice_index}; expected {fence.slice_index}",
+        )
+    max_until_s = settings.compute_lease_bound(now_s + 2 * settings.clock_error_s)
+    if now_s < fence.announce_until_s and not generation.until_s <= max_until_s:
+        raise RefusalError(
+            Refusal.OVER_LIMIT,
+            f"generation.until_s is {generation.until_s}; expected at most {max_until_s}",
+        )
 
 
 def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -> None:
@@ -28,11 +50,15 @@ def validate_plan(plan: Plan, config: RouterConfig, settings: ClusterSettings) -
             f"bridge_at_s is {plan.bridge_at_s}; expected at most safe_at_s {plan.safe_at_s}",
         )
     max_policy_count = network.max_policy_count * (CLASS_COUNT if policies.has_classes else 1)
-    if len(policies.endpoint) > max_policy_count:
-        raise RefusalError(
-            Refusal.OVER_LIMIT,
-            f"{len(policies.endpoint)} policies; expected at most {max_policy_count}",
-        )
+    for noun, count, max_count in (
+        ("policies", len(policies.endpoint), max_policy_count),
+        ("paths", len(policies.weight), len(policies.endpoint) * MAX_PATHS_PER_POLICY),
+        ("segments", len(policies.paths.arc), len(policies.weight) * network.max_segment_depth),
+        ("allowance arcs", len(plan.routing.allowance.arc), network.topology.arc_count),
+        ("drained links", len(plan.drained_links), network.topology.link_count),
+    ):
+        if count > max_count:
+            raise RefusalError(Refusal.OVER_LIMIT, f"{count} {noun}; expected at most {max_count}")
     _check_indexes("drained_links", np.array(plan.drained_links), network.topology.link_count)
     _validate_shapes(policies, plan.routing.allowance)
     _validate_policies(policies, config)
@@ -76,6 +102,8 @@ def _validate_policies(policies: PolicyTable, config: RouterConfig) -> None:
 
 def _validate_segment_lists(policies: PolicyTable, config: RouterConfig) -> None:
     paths, topology = policies.paths, config.network.topology
+    count, max_count = np.diff(paths.demand_offset), MAX_PATHS_PER_POLICY
+    _check_all("path count", count, count <= max_count, f"at most {max_count}", Refusal.OVER_LIMIT)
     depth, max_depth = np.diff(paths.path_offset), config.network.max_segment_depth
     _check_all("depth", depth, depth <= max_depth, f"at most {max_depth}", Refusal.OVER_LIMIT)
     _check_indexes("arc", paths.arc, topology.arc_count)

@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
@@ -142,6 +143,8 @@ class Planner:
         )
         is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
         flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
+        is_kept = paths.rank_paths(-flow_gbps) < MAX_PATHS_PER_POLICY
+        paths, flow_gbps = paths.select_paths(is_kept), flow_gbps[is_kept]
         class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}
         for site, table in build_policy_tables(sites, demands, paths, class_flow_gbps).items():

@@ -11,6 +11,7 @@ from geltrun.model.arrays import (
     compute_row_lengths,
     sum_by_index,
 )
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
@@ -30,7 +31,6 @@ from geltrun.te.latency import compute_relative_latency
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
 
-MAX_PATHS_PER_POLICY = 16
 _BACKUP_LIFETIME = 8  # in plans; each plan searches for this part of the pairs again
 
 

@@ -16,6 +16,7 @@ import numpy as np
 
 from geltrun.model.classes import CLASS_COUNT
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_LINK_COUNT, check_count
 from geltrun.model.messages import (
     Advertisement,
     Fence,
@@ -73,6 +74,7 @@ def decode_request(message: control_pb2.RouterRequest) -> RouterRequest:
         return decode_fields(fence, Fence, generation=generation)
     if not message.HasField("plan"):
         raise InputError("the request holds neither a plan nor a fence")
+    check_count("the plan", "drained links", len(plan.drained_links), 0, MAX_LINK_COUNT)
     routing = _decode_routing(plan)
     return decode_fields(plan, Plan, routing=routing, drained_links=tuple(plan.drained_links))
 
