@@ -16,6 +16,11 @@ def pytest_xdist_auto_num_workers():
     return len(os.sched_getaffinity(0))
 
 
+@pytest.fixture(scope="session", autouse=True)
+def redirect_state_directory(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
+
+
 @pytest.fixture(scope="session")
 def public_data_directory():
     directory = Path(__file__).parents[2] / "shared" / "data"

@@ -7,6 +7,7 @@ Each ``run-VERSION.tar.xz`` is the output directory of that release's ``geltrun 
 import hashlib
 import json
 import os
+import shutil
 import sqlite3
 import tarfile
 from contextlib import closing
@@ -106,11 +107,16 @@ def test_released_router_store_keeps_its_freeze_and_its_marker(
     directory = released_run / f"geltrun-{os.geteuid()}" / compute_name(bytes(path.resolve()))
     directory.mkdir(parents=True)
     (directory / compute_name(content * has_marker)).touch()
+    backup = shutil.copytree(path.parent, released_run / "backup")
     for _ in "conversion", "reopening":
         with closing(SqliteStore(path)) as store:
             record = decode_value(store.load(), RouterRecord)
         assert Intent.from_records(record.intent).frozen_slices == {1}
         assert (store.marker is not WriteMarker.INVALID) == has_marker
+    shutil.rmtree(path.parent)
+    backup.rename(path.parent)
+    with closing(SqliteStore(path)) as store:
+        assert store.marker is WriteMarker.INVALID
 
 
 @pytest.mark.parametrize("released_run", ARCHIVES[:1], indirect=True)

@@ -3,14 +3,16 @@ import resource
 import shutil
 import sqlite3
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 
 import pytest
 
 from geltrun.model.errors import InputError
 from geltrun.model.write_marker import WriteMarker
 from geltrun.storage.store import FORMAT_VERSION, SqliteStore, StoreError, forget_boot
+from geltrun.storage.store_lineage import check_lineage
 
+OWNER = "router-3 of cluster 0123456789abcdef"
 RECORD = b"acknowledged plan"
 
 
@@ -83,15 +85,46 @@ def test_full_disk_raises_and_keeps_the_previous_record(path):
     assert load_record(path) == RECORD
 
 
-def test_record_is_loaded_while_no_file_can_be_written(path):
+@contextmanager
+def forbid_writes():
     limits = resource.getrlimit(resource.RLIMIT_FSIZE)
     resource.setrlimit(resource.RLIMIT_FSIZE, (0, limits[1]))
     try:
+        yield
+    finally:
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+
+
+def test_new_store_opens_while_no_file_can_be_written(tmp_path):
+    with forbid_writes():
+        store = SqliteStore(tmp_path / "store")
+        store.bind_owner(OWNER)
+        with pytest.raises(StoreError):
+            store.save(b"refused plan")
+    with closing(store):
+        store.save(RECORD)
+    assert load_record(store.path) == RECORD
+    assert read_marker(store.path) is WriteMarker.CURRENT_BOOT
+
+
+@pytest.mark.parametrize("has_wal", [False, True])
+def test_record_is_loaded_while_the_file_cannot_be_opened_for_writing(path, monkeypatch, has_wal):
+    def connect_read_only(name, connect=sqlite3.connect, **options):
+        return connect(name if "mode=ro" in name else f"file:{path}/missing", **options)
+
+    with closing(SqliteStore(path)) as store:
+        store.save(b"later plan")
+        if has_wal:
+            path = shutil.copytree(path.parent, path.parent / "crashed") / "store"
+    monkeypatch.setattr(sqlite3, "connect", connect_read_only)
+    assert load_record(path) == b"later plan"
+
+
+def test_record_is_loaded_while_no_file_can_be_written(path):
+    with forbid_writes():
         store = SqliteStore(path)
         with pytest.raises(StoreError):
             store.save(b"refused plan")
-    finally:
-        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
     with closing(store):
         assert store.load() == RECORD
         store.save(b"later plan")
@@ -140,3 +173,102 @@ def test_failed_write_keeps_the_marker_of_the_previous_record(path):
         with pytest.raises(StoreError):
             store.save(bytes(100_000))
     assert read_marker(path) is WriteMarker.CURRENT_BOOT
+
+
+@pytest.mark.parametrize(
+    "change_metadata",
+    [
+        lambda file: file.chmod(0o600),
+        lambda file: os.chown(file, os.getuid(), os.getgid()),
+        lambda file: os.link(file, f"{file}.backup"),
+        lambda file: file.rename(f"{file}.moved").rename(file),
+    ],
+    ids=["chmod", "chown", "link", "rename"],
+)
+def test_marker_survives_a_change_of_metadata(path, change_metadata):
+    time.sleep(0.02)
+    for file in list(path.parent.iterdir()):
+        change_metadata(file)
+    assert read_marker(path) is WriteMarker.CURRENT_BOOT
+
+
+def test_marker_that_was_saved_with_its_change_time_is_valid(path):
+    time.sleep(0.02)
+    (marker_path := path.with_name("store-marker-0")).touch()
+    with closing(sqlite3.connect(path)) as connection, connection:
+        connection.execute("UPDATE state SET marker_time_ns = ?", [marker_path.stat().st_ctime_ns])
+    assert read_marker(path) is WriteMarker.CURRENT_BOOT
+
+
+def test_hard_link_to_the_marker_of_an_earlier_record_is_invalid(path):
+    def copy_file(source, target):
+        (os.link if "-marker-" in target else shutil.copy)(source, target)
+
+    backup = shutil.copytree(path.parent, path.parent / "backup", copy_function=copy_file)
+    with closing(SqliteStore(path)) as store:
+        store.save(b"later plan")
+    assert read_marker(backup / "store") is WriteMarker.INVALID
+
+
+def test_commit_that_reports_a_failure_but_is_recovered_has_a_valid_marker(path, monkeypatch):
+    class FailingConnection(sqlite3.Connection):
+        def __exit__(self, *_):
+            self.commit()
+            time.sleep(0.02)
+            self.execute(f"ATTACH '{path}/missing' AS missing")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(sqlite3, "connect", FailingConnection)
+        with closing(SqliteStore(path)) as store, pytest.raises(StoreError):
+            store.save(b"refused plan")
+    assert read_marker(path) is WriteMarker.CURRENT_BOOT
+
+
+@pytest.mark.parametrize("continues_on_copy", [False, True])
+def test_store_that_was_set_aside_and_moved_back_is_invalid(tmp_path, continues_on_copy):
+    def start_router(is_first_start=False):
+        with closing(SqliteStore(directory / "store")) as store:
+            check_lineage(store, str(tmp_path), is_first_start)
+        with closing(SqliteStore(directory / "store")) as store:
+            store.save(RECORD)
+        time.sleep(0.02)
+        return store.marker is not WriteMarker.INVALID
+
+    directory = tmp_path / "router"
+    start_router(is_first_start=True)
+    directory.rename(tmp_path / "original").rename(directory)
+    assert start_router()
+    original = directory.rename(tmp_path / "original")
+    if continues_on_copy:
+        shutil.copytree(original, directory)
+    assert [start_router(), start_router()] == [False, True]
+    shutil.rmtree(directory)
+    original.rename(directory)
+    assert [start_router(), start_router()] == [False, True]
+
+
+def flip_bit(content, offset, mask=0x40):
+    return content[:offset] + bytes([content[offset] ^ mask]) + content[offset + 1 :]
+
+
+@pytest.mark.parametrize(
+    "damage_content",
+    [
+        lambda content: content[:-1],
+        lambda content: content[:-512],
+        lambda content: content[:-512] + bytes(512),
+        lambda content: flip_bit(content, content.index(OWNER.encode()), 0x80),
+        lambda content: flip_bit(content, 18),  # the write version
+        lambda content: flip_bit(content, 39),  # the number of free pages
+        lambda content: flip_bit(content, 61),  # the format version
+    ],
+)
+def test_damaged_store_opens_and_takes_the_next_record(path, damage_content):
+    with closing(SqliteStore(path)) as store:
+        store.bind_owner(OWNER)
+    path.write_bytes(damage_content(path.read_bytes()))
+    with closing(SqliteStore(path)) as store:
+        store.bind_owner(OWNER)
+        assert store.load() in (None, RECORD)
+        store.save(bytes(10_000))
+    assert load_record(path) == bytes(10_000)

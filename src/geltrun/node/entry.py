@@ -29,7 +29,8 @@ from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.storage.store import SqliteStore
+from geltrun.storage.store import SqliteStore, StoreError
+from geltrun.storage.store_lineage import check_lineage
 
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
 
@@ -109,7 +110,10 @@ def run_node(
         connector = options.build_connector()
         if options.node.role is not Role.REPLAYER:
             with closing(SqliteStore(options.data_directory / STORE_FILE_NAME)) as store:
-                store.bind_owner(f"{options.node} of cluster {connector.authenticator.cluster_id}")
+                owner = f"{options.node} of cluster {connector.authenticator.cluster_id}"
+                store.bind_owner(owner)
+                if options.node.role is Role.ROUTER:
+                    check_lineage(store, owner, is_before_first_cycle(options.directory))
         options.directory.log_directory.mkdir(exist_ok=True)
         serve = load_role(options)
         gc.freeze()
@@ -170,7 +174,7 @@ def initialize_store(options: NodeOptions, initial_record: bytes) -> None:
     """No plan exists before cycle 0. Later a missing store cannot be told from a lost disk."""
     if is_before_first_cycle(options.directory):
         store_path = options.data_directory / STORE_FILE_NAME
-        with closing(SqliteStore(store_path)) as store:
+        with closing(SqliteStore(store_path)) as store, suppress(StoreError):
             if store.load() is None:
                 store.save(initial_record)
 

@@ -1,13 +1,13 @@
 """A controller keeps no state. Only release 0.2.0 stored a slice's freeze on its controller."""
 
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
 from geltrun.model.codec import decode_value, encode_value
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
-from geltrun.storage.store import SqliteStore
+from geltrun.storage.store import SqliteStore, StoreError
 
 
 @dataclass(frozen=True)
@@ -23,6 +23,7 @@ def read_stored_freeze(store_path: Path, config: ControllerConfig) -> list[Inten
         if not content or not (record := decode_value(content, _ControllerRecord)).is_frozen:
             return []
         if record.deployment_id != config.deployment_id:
-            store.save(encode_value(_ControllerRecord(config.deployment_id)))
+            with suppress(StoreError):
+                store.save(encode_value(_ControllerRecord(config.deployment_id)))
             return []
     return [IntentRecord(IntentKey(IntentKind.FREEZE, config.slice_index), Version(), is_set=True)]

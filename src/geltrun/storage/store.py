@@ -1,12 +1,7 @@
-"""A node's durable state: one record, replaced atomically.
-
-The *write marker* tells the original files from a restored backup. It is an empty file beside the
-store, and the record is saved together with that file's inode change time (ctime). No program can
-set a ctime, so no copy of the file has the same one. Two marker files take turns: after each write,
-the one of the previous record is touched, which invalidates every backup of that record.
-"""
+"""A node's durable state: one record, replaced atomically, with a marker (see ``marker_files``)."""
 
 import logging
+import os
 import sqlite3
 import time
 import zlib
@@ -16,12 +11,16 @@ from pathlib import Path
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.write_marker import WriteMarker
 from geltrun.storage.files import sync_path
-from geltrun.storage.store_upgrade import upgrade_record
+from geltrun.storage.marker_files import MarkerFile
+from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
 FORMAT_VERSION = 2
+MAX_FORMAT_VERSION = 255  # of any release; a higher one is a damaged header
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
+# SQLite treats a file as read-only if this byte of its header exceeds 2.
+_WRITE_VERSION_OFFSET = 18
 
 logger = logging.getLogger(__name__)
 
@@ -34,11 +33,15 @@ class _CorruptionError(Exception):
     """The stored record does not match its CRC-32, or the file is inconsistent."""
 
 
+_ERRORS = sqlite3.Error, OSError, UnicodeDecodeError, _CorruptionError
+
+
 class SqliteStore:
     """One record in one SQLite file. Any thread may use it, one at a time.
 
     Opening renames a corrupt file to ``NAME.corrupt-TIME`` and starts empty, and raises
-    ``InputError`` for a file of a newer format.
+    ``InputError`` for a file of a newer format. On a full or read-only disk it only loads the
+    record, and each ``save`` tries to open the file for writing.
 
     SQLite silently discards the damaged end of a write-ahead log, which restores an earlier record.
     The row's ``id`` therefore counts the writes, and ``NAME-count`` holds a lower bound of it,
@@ -46,15 +49,26 @@ class SqliteStore:
     """
 
     def __init__(self, path: Path) -> None:
-        self._path = path
-        self._count_path = Path(f"{path}-count")
+        self.path = path
+        self._count_path, self._wal_path = Path(f"{path}-count"), Path(f"{path}-wal")
         self._boot_id = BOOT_ID_PATH.read_bytes()
-        path.parent.mkdir(parents=True, exist_ok=True)
+        self._connection: sqlite3.Connection | None = None
+        self._record: bytes | None = None
+        self._owners: list[str] = []
+        self._write_count = self._marker_time_ns = 0
+        self._format_version = FORMAT_VERSION
+        self._has_unused_marker = False
         try:
-            self._open_or_reset()
-            self._sync_files()
+            try:
+                self._open_for_writing()
+            except _ERRORS as error:
+                if _get_primary_code(error) == sqlite3.SQLITE_BUSY:
+                    raise
+                logger.error("cannot open store %s for writing: %s", path, error)
+                self._load_without_writing()
+            self.is_converted = self._format_version < FORMAT_VERSION
             self.marker = self._read_marker()  # as of the opening
-        except (sqlite3.Error, OSError) as error:
+        except _ERRORS as error:
             raise StoreError(f"cannot open store {path}: {error}") from error
 
     def load(self) -> bytes | None:
@@ -64,137 +78,209 @@ class SqliteStore:
     def save(self, record: bytes) -> None:
         """Replace the record. It is durable on return; otherwise raise ``StoreError``."""
         try:
-            try:
-                self._write_row(record, self._read_marker_time(self._write_count + 1))
-            finally:
-                self._renew_unused_marker()
-        except (sqlite3.Error, OSError) as error:
-            raise StoreError(f"cannot write store {self._path}: {error}") from error
+            self._write_record(record)
+        except _ERRORS as error:
+            if _is_corruption(error):
+                self.close()  # The next write checks the file, and replaces it.
+            raise StoreError(f"cannot write store {self.path}: {error}") from error
+
+    def invalidate_marker(self) -> None:
+        MarkerFile(self.path, self._write_count).delete_file()
+        self.marker = WriteMarker.INVALID
 
     def bind_owner(self, owner: str) -> None:
         """Record ``owner`` in a store without one. Raise ``InputError`` if it has another."""
-        execute = self._connection.execute
-        try:
-            execute("CREATE TABLE IF NOT EXISTS owner (name TEXT)")
-            if (row := execute("SELECT name FROM owner").fetchone()) is None:
-                execute("INSERT INTO owner VALUES (?)", (owner,))
-        except sqlite3.Error as error:  # A node must load its record from a full disk too.
-            logger.warning("cannot record the owner of store %s: %s", self._path, error)
-            return
-        if row not in (None, (owner,)):
+        if self._owners and owner not in self._owners:
             raise InputError(
-                f"store {self._path} belongs to {row[0]}, not to {owner};"
+                f"store {self.path} belongs to {self._owners[0]}, not to {owner};"
                 " move it away, or choose another data_directory"
             )
+        try:
+            execute = (self._connection or self._open_for_writing()).execute
+            if len(self._owners) < 2:  # With two rows, damage to one does not look like an owner.
+                execute("CREATE TABLE IF NOT EXISTS owner (name TEXT)")
+                execute("INSERT INTO owner VALUES (?), (?)", (owner, owner))
+                self._owners += [owner, owner]
+        except _ERRORS as error:  # A node must load its record from a full disk too.
+            logger.warning("cannot record the owner of store %s: %s", self.path, error)
 
     def close(self) -> None:
-        self._connection.close()
+        if self._connection:
+            self._connection.close()
+        self._connection = None
 
-    def _write_row(self, record: bytes, marker_time_ns: int) -> None:
+    def _write_record(self, record: bytes, is_marked: bool = True) -> None:
+        connection = self._connection or self._open_for_writing()
+        if not self._has_unused_marker:
+            self._renew_unused_marker()
+        write_count = self._write_count + 1
+        marker_time_ns = MarkerFile(self.path, write_count).read_time() if is_marked else 0
         statement = "UPDATE state SET id = ?, checksum = ?, record = ?, marker_time_ns = ?"
         if self._record is None:
             statement = "REPLACE INTO state VALUES (?, ?, ?, ?)"
-        execute, write_count = self._connection.execute, self._write_count + 1
-        with self._connection:
-            execute("BEGIN")
-            if self._format_version < FORMAT_VERSION:
-                execute("ALTER TABLE state ADD COLUMN marker_time_ns INTEGER")
-                execute(f"PRAGMA user_version = {FORMAT_VERSION}")
-            execute(statement, (write_count, zlib.crc32(record), record, marker_time_ns))
-        self._record: bytes | None = record
-        self._write_count: int = write_count
-        self._format_version: int = FORMAT_VERSION
+        execute = connection.execute
+        try:
+            with connection:
+                execute("BEGIN")
+                if self._format_version < FORMAT_VERSION:
+                    execute("ALTER TABLE state ADD COLUMN marker_time_ns INTEGER")
+                    execute(f"PRAGMA user_version = {FORMAT_VERSION}")
+                execute(statement, (write_count, zlib.crc32(record), record, marker_time_ns))
+        except sqlite3.Error:
+            # A commit whose fsync failed stays in the write-ahead log, and a restart would recover
+            # it. Another transaction overwrites it. If that fails too, its marker is still valid.
+            with suppress(sqlite3.Error):
+                execute(f"PRAGMA user_version = {self._format_version}")
+            raise
+        self._record, self._write_count, self._format_version = record, write_count, FORMAT_VERSION
         # The file is not synced: after a failed or lost write it is still a lower bound.
         with suppress(OSError), self._count_path.open("r+b") as file:
             file.write(write_count.to_bytes(8, "little") + self._boot_id)
-
-    def _get_marker_path(self, write_count: int) -> Path:
-        return Path(f"{self._path}-marker-{write_count % 2}")
-
-    def _read_marker_time(self, write_count: int) -> int:
-        return self._get_marker_path(write_count).stat().st_ctime_ns
+        with suppress(OSError):
+            self._renew_unused_marker()
 
     def _renew_unused_marker(self) -> None:
-        path = self._get_marker_path(self._write_count + 1)
-        path.touch()
-        sync_path(path)
+        """This invalidates every backup of the previous record."""
+        self._has_unused_marker = False
+        if self._format_version == FORMAT_VERSION:
+            delete_old_markers(self.path)
+        MarkerFile(self.path, self._write_count + 1).recreate_file()
+        self._has_unused_marker = True
 
     def _read_marker(self) -> WriteMarker:
         """This also converts a record of format 1."""
         if self._record and self._format_version < FORMAT_VERSION:
-            self._record, is_verified = upgrade_record(self._record, self._path)
-            marker_time_ns = self._read_marker_time(self._write_count + 1) if is_verified else 0
-            with suppress(sqlite3.Error):  # On a full disk, the next write saves the conversion.
-                self._write_row(self._record, marker_time_ns)
+            record, is_verified = upgrade_record(self._record, self.path)
+            with suppress(*_ERRORS):  # On a full disk, the next write saves the conversion.
+                self._write_record(record, is_verified)
+            self._record = record
             return WriteMarker.EARLIER_BOOT if is_verified else WriteMarker.INVALID
-        row = self._connection.execute("SELECT * FROM state").fetchone()
-        if not row or row[3] != self._read_marker_time(self._write_count):
+        if not MarkerFile(self.path, self._write_count).has_time(self._marker_time_ns):
             return WriteMarker.INVALID
-        is_same_boot = self._count_path.read_bytes()[8:] == self._boot_id
+        is_same_boot = self._read_count_file()[8:] == self._boot_id
         return WriteMarker.CURRENT_BOOT if is_same_boot else WriteMarker.EARLIER_BOOT
+
+    def _read_count_file(self) -> bytes:
+        return self._count_path.read_bytes() if self._count_path.exists() else b""
+
+    def _open_for_writing(self) -> sqlite3.Connection:
+        try:
+            self.path.parent.mkdir(parents=True, exist_ok=True)
+            connection = self._open_or_reset()
+            self._count_path.touch()
+            self._sync_files()
+        except BaseException:
+            self.close()
+            raise
+        return connection
 
     def _sync_files(self) -> None:
         """Make the loaded record durable, because the node will report it as acknowledged."""
         # A process that was killed between a commit's write and its fsync leaves it readable.
         with suppress(FileNotFoundError):
-            sync_path(Path(f"{self._path}-wal"))
-        if not self._get_marker_path(self._write_count).exists():
-            self._get_marker_path(self._write_count).touch()
-        self._renew_unused_marker()
+            sync_path(self._wal_path)
+        with suppress(OSError):
+            self._renew_unused_marker()
         # SQLite syncs its own directory, but not the entries of a new directory and its ancestors.
         # As in SQLite, a directory that cannot be synced is not an error.
-        for directory in self._path.resolve().parents:
+        for directory in self.path.resolve().parents:
             with suppress(OSError):
                 sync_path(directory)
 
-    def _open_or_reset(self) -> None:
+    def _open_or_reset(self) -> sqlite3.Connection:
         try:
-            self._open_file()
-        except (sqlite3.DatabaseError, UnicodeDecodeError, _CorruptionError) as error:
-            # The low byte of an extended result code is the primary code.
-            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-            if code not in _CORRUPTION_CODES:
+            return self._open_file()
+        except _ERRORS as error:
+            if not _is_corruption(error):
                 raise
             self.close()
-            backup_name = f"{self._path}.corrupt-{time.time_ns()}"
+            backup_name = f"{self.path}.corrupt-{time.time_ns()}"
             for suffix in ("-wal", "-shm", ""):
-                if (file := Path(f"{self._path}{suffix}")).exists():
+                if (file := Path(f"{self.path}{suffix}")).exists():
                     file.rename(f"{backup_name}{suffix}")
             self._count_path.unlink(missing_ok=True)
-            logger.error("store %s is corrupt (%s); renamed to %s", self._path, error, backup_name)
-            self._open_file()
+            logger.error("store %s is corrupt (%s); renamed to %s", self.path, error, backup_name)
+            return self._open_file()
 
-    def _open_file(self) -> None:
-        # This VFS keeps the WAL index in memory, so a node can load its record from a full disk.
-        uri = f"{self._path.resolve().as_uri()}?vfs=unix-excl"
-        connection = sqlite3.connect(uri, isolation_level=None, check_same_thread=False, uri=True)
-        self._connection = connection
-        (format_version,) = connection.execute("PRAGMA user_version").fetchone()
-        if format_version > FORMAT_VERSION:
-            if connection.execute("PRAGMA quick_check").fetchone() != ("ok",):
-                raise _CorruptionError("the file fails SQLite's integrity check")
-            self.close()
-            raise InputError(
-                f"store {self._path} has format {format_version}; expected at most {FORMAT_VERSION}"
-            )
+    def _open_file(self) -> sqlite3.Connection:
+        with suppress(FileNotFoundError), self.path.open("rb") as file:
+            file.seek(_WRITE_VERSION_OFFSET)
+            if file.read(1) > b"\x02":
+                raise _CorruptionError("its header has an unknown write version")
+        # This VFS keeps the WAL index in memory, which a full disk would have no space for.
+        connection = self._connect_database("vfs=unix-excl")
+        is_new = not self._load_tables(connection)
         connection.execute("PRAGMA journal_mode = WAL")
         # In WAL mode only FULL syncs at each commit; NORMAL can lose a commit on power loss.
         connection.execute("PRAGMA synchronous = FULL")
-        if format_version == 0:
+        if is_new:
             connection.executescript(
                 "BEGIN; CREATE TABLE state"
                 " (id INTEGER PRIMARY KEY, checksum INTEGER, record BLOB, marker_time_ns INTEGER);"
                 f"PRAGMA user_version = {FORMAT_VERSION}; COMMIT"
             )
-        self._format_version = format_version or FORMAT_VERSION
-        row = connection.execute("SELECT checksum, record, id FROM state").fetchone()
-        if row and not (isinstance(row[1], bytes) and row[0] == zlib.crc32(row[1])):
+        return connection
+
+    def _load_without_writing(self) -> None:
+        """Create no file. SQLite would create a missing log, and an index unless it is alone."""
+        if not self.path.exists():
+            return
+        is_immutable = not self._wal_path.exists()
+        if os.access(self._wal_path, os.W_OK):
+            sync_path(self._wal_path)  # as in ``_sync_files``
+        try:
+            connection = self._connect_database(f"mode=ro&vfs=unix-none&immutable={is_immutable:d}")
+            connection.execute("PRAGMA locking_mode = EXCLUSIVE")
+            self._load_tables(connection)
+        except _ERRORS as error:
+            if not _is_corruption(error):
+                raise
+            logger.error("store %s is corrupt (%s)", self.path, error)
+        finally:
+            self.close()
+
+    def _connect_database(self, query: str) -> sqlite3.Connection:
+        uri = f"{self.path.resolve().as_uri()}?{query}"
+        connection = sqlite3.connect(uri, isolation_level=None, check_same_thread=False, uri=True)
+        connection.text_factory = lambda content: content.decode(errors="replace")
+        self._connection = connection
+        return connection
+
+    def _load_tables(self, connection: sqlite3.Connection) -> bool:
+        """Return whether the file has any."""
+        execute = connection.execute
+        (version,) = execute("PRAGMA user_version").fetchone()
+        if execute("PRAGMA quick_check").fetchone() != ("ok",):
+            raise _CorruptionError("the file fails SQLite's integrity check")
+        if not 0 <= version <= MAX_FORMAT_VERSION:
+            raise _CorruptionError(f"it has format {version}")
+        if version > FORMAT_VERSION:
+            raise InputError(
+                f"store {self.path} has format {version}; expected at most {FORMAT_VERSION}"
+            )
+        query = f"SELECT checksum, record, id, {'marker_time_ns' if version > 1 else 0} FROM state"
+        row = execute(query).fetchone() if version else None
+        checksum, record, write_count, marker_time_ns = row or (0, None, 0, 0)
+        is_intact = isinstance(record, bytes) and checksum == zlib.crc32(record)
+        if row and not (is_intact and isinstance(write_count, int)):
             raise _CorruptionError("the record does not match its checksum")
-        self._record, self._write_count = row[1:] if row else (None, 0)
-        self._count_path.touch()
-        expected_count = int.from_bytes(self._count_path.read_bytes()[:8], "little")
-        if self._write_count < expected_count:
-            raise _CorruptionError(f"it holds write {self._write_count} of {expected_count}")
+        expected_count = int.from_bytes(self._read_count_file()[:8], "little")
+        if write_count < expected_count:
+            raise _CorruptionError(f"it holds write {write_count} of {expected_count}")
+        has_owner = execute("PRAGMA table_info(owner)").fetchall()
+        self._owners = [name for (name,) in execute("SELECT name FROM owner")] if has_owner else []
+        self._record, self._write_count, self._marker_time_ns = record, write_count, marker_time_ns
+        self._format_version = version or FORMAT_VERSION
+        return bool(version)
+
+
+def _get_primary_code(error: Exception) -> int:
+    """The low byte of an extended result code is the primary code."""
+    return int(getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT)) & 0xFF
+
+
+def _is_corruption(error: Exception) -> bool:
+    return not isinstance(error, OSError) and _get_primary_code(error) in _CORRUPTION_CODES
 
 
 def forget_boot(store_path: Path) -> None:

@@ -3,6 +3,7 @@
 import hashlib
 import math
 import os
+import shutil
 from pathlib import Path
 
 import msgspec
@@ -26,11 +27,19 @@ def upgrade_record(content: bytes, store_path: Path) -> tuple[bytes, bool]:
     fields["intent"] = [*fields.get("intent", ()), *drains]
     is_verified = True
     if "is_verified" in fields:  # 0.3.0
-        directory = MARKER_ROOT / f"geltrun-{os.geteuid()}"
-        marker = directory / _compute_name(bytes(store_path.resolve())) / _compute_name(content)
+        marker = _get_marker_directory(store_path) / _compute_name(content)
         has_vote = fields.pop("abstains_until_s") == -math.inf
         is_verified = fields.pop("is_verified") and has_vote and os.access(marker, os.F_OK)
     return encode_value(fields), is_verified
+
+
+def delete_old_markers(store_path: Path) -> None:
+    """After the conversion, they would verify every backup of the unconverted store."""
+    shutil.rmtree(_get_marker_directory(store_path), ignore_errors=True)
+
+
+def _get_marker_directory(store_path: Path) -> Path:
+    return MARKER_ROOT / f"geltrun-{os.geteuid()}" / _compute_name(bytes(store_path.resolve()))
 
 
 def _compute_name(content: bytes) -> str:
