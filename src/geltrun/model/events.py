@@ -36,6 +36,10 @@ class Heartbeat(Event, frozen=True):
     """A router was running, and its log is complete up to here. It syncs the log after each."""
 
 
+class ProcessExited(Event, frozen=True):
+    """A supervisor appends this to the log of a node that exited, which thus lost no record."""
+
+
 class MigrationStepApplied(Event, frozen=True):
     deployment_id: str  # the router's active deployment after the step
     other_id: str = ""  # the second one that it has loaded, if any
@@ -98,7 +102,7 @@ class TimerDelayed(Event, frozen=True):
 
 
 class ClockStepped(Event, frozen=True):
-    """A router's clock stepped. ``time_s`` is on the new clock."""
+    """A node's clock stepped. ``time_s`` is on the new clock."""
 
     step_s: float
 
@@ -112,6 +116,20 @@ class LinkLoadChanged(Event, frozen=True):
     delivered_gbps: float  # traffic whose endpoint is this router
     # [outgoing arc], the part of the load whose headend has since changed its policies
     replaced_gbps: FloatArray = msgspec.field(default_factory=lambda: np.zeros(1))
+
+
+class DriverStarted(Event, frozen=True):
+    """The data plane is not the emulated one, so it does not carry the scenario's traffic."""
+
+
+class OfferedRatesChanged(Event, frozen=True):
+    """What a driver measures of the traffic that is offered to its router."""
+
+    offered_gbps: FloatArray  # [site] or [class, site]
+
+
+class ConditionsReceived(Event, frozen=True):
+    """A router process got its first offered rates. Until then it was offered no traffic."""
 
 
 class SharesChanged(Event, frozen=True):
@@ -212,6 +230,12 @@ class FaultChanged(Event, frozen=True):
     is_active: bool
     is_external: bool = False
     instance: int = 0  # of a controller
+
+
+class NodesStarted(Event, frozen=True):
+    """A supervisor is about to start its nodes."""
+
+    nodes: tuple[str, ...]
 
 
 class NodesStopped(Event, frozen=True):

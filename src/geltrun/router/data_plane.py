@@ -26,6 +26,8 @@ class DataPlane:
     Every method runs on the router's event loop, and a setting is in force when it returns.
     """
 
+    is_emulated = False  # it logs its own measurements, and carries the scenario's traffic
+
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
         self.context = context
         self.config = config

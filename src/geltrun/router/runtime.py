@@ -11,7 +11,7 @@ from dataclasses import replace
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.events import NeighbourLost, TimerDelayed
+from geltrun.model.events import ConditionsReceived, NeighbourLost, TimerDelayed
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -91,6 +91,7 @@ class RouterRuntime:
         self._is_log_synced = asyncio.Event()
         self._is_log_synced.set()
         self._signalless_links: frozenset[int] = frozenset()
+        self._has_conditions = False
         self._status = self._core.get_status()
         self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
         self._status_changed = asyncio.Event()
@@ -133,6 +134,9 @@ class RouterRuntime:
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
+        if not self._has_conditions:
+            self._has_conditions = True
+            self._log.append(ConditionsReceived(now_s))
         self._core.set_offered(offered_gbps, now_s)
         self._signalless_links = frozenset(failed_links)
         for adjacency in self.adjacencies.values():
@@ -208,6 +212,7 @@ class RouterRuntime:
             self._is_log_synced.set()
 
     async def _run_timers(self) -> None:
+        woken_at_s = math.inf
         while True:
             now_s = self._read_clock()
             probe_delay_s = self._overload.record_wakeup(time.monotonic(), time.thread_time())
@@ -221,10 +226,13 @@ class RouterRuntime:
                 await asyncio.sleep(0)  # Hellos, link state and replies are sent first.
                 self._publish_changes(now_s := self._read_clock(), defers_shares=False)
             wake_at_s = min(self._get_next_deadline(), poll_at_s)
+            self._log_delay(woken_at_s, now_s)  # The process can also be paused while it runs.
             await self._timer.wait_until(wake_at_s)
-            due_at_s, woken_at_s = max(wake_at_s, now_s), node_clock.read_time()
-            if woken_at_s > due_at_s + self._clock_error_s and not self._synchronizer.is_starting:
-                self._log.append(TimerDelayed(woken_at_s, due_at_s))
+            self._log_delay(max(wake_at_s, now_s), woken_at_s := node_clock.read_time())
+
+    def _log_delay(self, due_at_s: float, now_s: float) -> None:
+        if now_s > due_at_s + self._clock_error_s and not self._synchronizer.is_starting:
+            self._log.append(TimerDelayed(now_s, due_at_s))
 
     def _follow_config(self, now_s: float) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""

@@ -38,6 +38,7 @@ from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
 from geltrun.protocols.rpc.unix_streams import build_forwarding_client, serve_unix_streams
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.data_plane import BuildDataPlane
+from geltrun.router.driver_readings import log_driver_readings
 from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MAX_LOCAL_HELLO_ARCS
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
@@ -100,6 +101,8 @@ class RouterService:
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
+            if not self._data_plane.is_emulated:
+                tasks.create_task(log_driver_readings(runtime.get_state, context.event_log.append))
             running: dict[Adjacency, asyncio.Task[None]] = {}
             while await runtime.adjacencies_changed.wait():
                 runtime.adjacencies_changed.clear()

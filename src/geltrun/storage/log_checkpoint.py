@@ -13,6 +13,7 @@ from geltrun.model.events import (
     LinkLoadChanged,
     LinkStatusChanged,
     MigrationStepApplied,
+    OfferedRatesChanged,
     RouterStarted,
     SharesChanged,
 )
@@ -23,6 +24,7 @@ StateEvent = (
     | LinkLoadChanged
     | LinkStatusChanged
     | MigrationStepApplied
+    | OfferedRatesChanged
     | SharesChanged
 )
 

@@ -30,6 +30,8 @@ MAX_SCHEDULED_CONDITIONS = 8
 
 
 class EmulatedDataPlane(DataPlane):
+    is_emulated = True
+
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
         super().__init__(context, config)
         self.forwarder = Forwarder(

@@ -21,7 +21,7 @@ from geltrun.lab.supervisor.partition import PartitionProxy
 from geltrun.lab.supervisor.processes import NODE_LOG_NAME, ProcessGroup, wait_until_readable
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
 from geltrun.model.errors import RunError
-from geltrun.model.events import FaultChanged, Heartbeat, NodesStopped
+from geltrun.model.events import FaultChanged, NodesStarted, NodesStopped, ProcessExited
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.node.context import STORE_FILE_NAME
@@ -77,6 +77,9 @@ async def supervise_nodes(
         directory.log_directory.mkdir(exist_ok=True)
         event_log = EventLogWriter(directory.get_event_log_path(log_name))
         stack.callback(event_log.close)
+        names = tuple(str(options.node) for options in nodes)
+        event_log.append(NodesStarted(node_clock.read_time(), names))
+        event_log.sync()  # After a power loss the log must not end with an earlier stop.
         group = stack.enter_context(closing(ProcessGroup(load_role)))
         supervisor = stack.enter_context(closing(Supervisor(directory, group, event_log)))
         await supervisor.start_nodes(nodes, on_loaded)
@@ -311,7 +314,7 @@ def _kill_child(child: _Child, kind: FaultKind) -> None:
 def _mark_log_complete(directory: RunDirectory, node: NodeId) -> None:
     """The machine has outlived the node's process, so none of its records was lost."""
     writer = EventLogWriter(directory.get_event_log_path(node), Retention(math.inf, 0))
-    writer.append(Heartbeat(node_clock.read_time()))
+    writer.append(ProcessExited(node_clock.read_time()))
 
 
 def _set_paused(child: _Child, is_paused: bool) -> None:

@@ -247,7 +247,7 @@ def _find_unknown_periods(
         else:
             is_complete = has_stopped and each.restart is NO_RESTART
             is_complete = is_complete and not _ends_early(log, versions.get(each.site, 0), end_s)
-        if not is_complete:
+        if not (is_complete or each.has_exit_record):
             is_observed = outage and outage.origin != "inferred"
             until_s = outage.start_s if outage and is_observed else each.detected_at_s
             gaps[each.site].append(LogGap(until_s, each.last_record_s))

@@ -15,6 +15,7 @@ from geltrun.model.events import (
     LogGap,
     NeighbourLost,
     PlanAccepted,
+    ProcessExited,
     RouterStarted,
 )
 from geltrun.model.topology import Topology
@@ -28,6 +29,7 @@ class Interruption(NamedTuple):
     last_record_s: float  # -inf if the log is empty
     restart: RouterStarted  # NO_RESTART at the end of the log
     timeouts: list[NeighbourLost]  # of the neighbours' hold timers, between the two
+    has_exit_record: bool = False  # so none was lost
 
     @property
     def last_alive_s(self) -> float:
@@ -57,7 +59,7 @@ def find_interruptions(topology: Topology, logs: NodeLogs) -> Iterator[Interrupt
                 last_s = (start if start.is_erasure else last).time_s if last else -math.inf
                 candidates = (final_timeouts if start is NO_RESTART else timeouts)[site]
                 evidence = [each for each in candidates if last_s < each.time_s < start.time_s]
-                yield Interruption(site, last_s, start, evidence)
+                yield Interruption(site, last_s, start, evidence, isinstance(last, ProcessExited))
 
 
 def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:

@@ -3,7 +3,7 @@
 import itertools
 import math
 import time
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 
 from geltrun.model import events
@@ -20,9 +20,13 @@ from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, rea
 ARRAY_EVENTS = (
     events.DemandEstimated,
     events.LinkLoadChanged,
+    events.OfferedRatesChanged,
     events.SharesChanged,
     events.TrafficPolled,
 )
+# Release 0.4 logged a process's exit as a heartbeat. One that is this far from the record before it
+# is on the wrong clock of a supervisor.
+MAX_HEARTBEAT_DISTANCE_S = 600.0
 
 
 def has_stopped(directory: RunDirectory) -> bool:
@@ -34,12 +38,12 @@ def has_stopped(directory: RunDirectory) -> bool:
     if path.exists() and read_json(path, list[object]):
         return False
     hosts = {entry.host for entry in read_inventory(directory.inventory_path).entries.values()}
-    stopped_count = sum(
+    are_stopped = [
         isinstance(event, events.NodesStopped)
         for log_path in directory.log_directory.glob(f"{RUN_SUPERVISOR_NAME}*.events")
         for event in list(read_events(log_path))[-1:]
-    )
-    return stopped_count >= len(hosts)
+    ]
+    return all(are_stopped) and len(are_stopped) >= len(hosts)
 
 
 def get_read_time(directory: RunDirectory) -> float:
@@ -61,12 +65,28 @@ def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path
 def read_history_events(
     path: Path, omitted_types: Collection[type[events.Event]] = (), has_refit_arrays: bool = True
 ) -> Iterator[events.Event]:
-    """Yield only the last of consecutive heartbeats."""
+    """Yield only the last of a router's consecutive heartbeats."""
     event_types = set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types}
-    records = read_events(path, event_types, has_refit_arrays=has_refit_arrays)
+    records = _date_exits(read_events(path, event_types, has_refit_arrays=has_refit_arrays))
+    is_router = path.name.startswith(Role.ROUTER)
     for event, following in itertools.pairwise(itertools.chain(records, [events.Event(0.0)])):
-        if not type(event) is type(following) is events.Heartbeat:
+        if not (is_router and type(event) is type(following) is events.Heartbeat):
             yield event
+
+
+def _date_exits(records: Iterable[events.Event]) -> Iterator[events.Event]:
+    """Date each exit by the record before it, because a supervisor's clock is not its node's."""
+    previous_s = math.nan
+    for event in records:
+        is_exit = isinstance(event, events.ProcessExited)
+        if isinstance(event, events.Heartbeat):
+            is_exit = abs(event.time_s - previous_s) > MAX_HEARTBEAT_DISTANCE_S
+        if not is_exit:
+            yield event
+        elif not math.isnan(previous_s):
+            yield events.ProcessExited(previous_s)
+        if not isinstance(event, events.ProcessExited):
+            previous_s = event.time_s
 
 
 def read_corrected_events(

@@ -1,0 +1,65 @@
+"""What a router process logs about itself, because no reader of the logs could infer it."""
+
+import asyncio
+import math
+import time
+from types import SimpleNamespace
+
+import numpy as np
+
+from geltrun.model import events
+from geltrun.router import driver_readings
+from geltrun.router.runtime import RouterRuntime
+from geltrun.storage.event_log import read_events
+from tests.router.loopback_cluster import LoopbackCluster, run_in_event_loop
+
+
+@run_in_event_loop
+async def test_a_pause_during_timer_work_is_logged(tmp_path, monkeypatch):
+    poll_neighbours, paused_at_s = RouterRuntime._poll_neighbours, []
+
+    def pause_before_share_work(runtime, now_s):
+        is_due = now_s >= runtime._sequencer.get_share_deadline()
+        is_ready = runtime.is_synchronized.is_set() and runtime.data_plane.config.site == 0
+        if is_due and is_ready and not paused_at_s:
+            paused_at_s.append(now_s + 0.05)
+            time.sleep(0.1)
+        return poll_neighbours(runtime, now_s)
+
+    def is_logged():
+        path = cluster.directory.get_event_log_path("router-0")
+        delays = read_events(path, [events.TimerDelayed])
+        return any(each.due_at_s < at_s < each.time_s for each in delays for at_s in paused_at_s)
+
+    monkeypatch.setattr(RouterRuntime, "_poll_neighbours", pause_before_share_work)
+    async with LoopbackCluster(tmp_path, [f"router-{site}" for site in range(4)]) as cluster:
+        await cluster.wait_for_state("router-0", lambda _: is_logged())
+
+
+@run_in_event_loop
+async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
+    rates_gbps, log, is_done = iter([40, 40, None, 50]), [], asyncio.Event()
+
+    def get_state():
+        if (gbps := next(rates_gbps, 50)) is None:
+            raise OSError("the device does not respond")
+        if gbps == 50:
+            is_done.set()
+        return SimpleNamespace(
+            time_s=1.0,
+            offered_gbps=np.array([0.0, gbps]),
+            capacity_gbps=np.array([100.0]),
+            slice_load_gbps=np.array([[130.0]]),
+            policer_drop_gbps=np.zeros((1, 1)),
+            delivered_gbps=0.0,
+        )
+
+    monkeypatch.setattr(driver_readings, "SAMPLE_INTERVAL_S", 0)
+    task = asyncio.create_task(driver_readings.log_driver_readings(get_state, log.append))
+    await is_done.wait()
+    task.cancel()
+    start, first_rates, load, gap, second_rates = log
+    assert (type(start), type(gap)) == (events.DriverStarted, events.LogGap)
+    assert (first_rates.offered_gbps[1], second_rates.offered_gbps[1]) == (40, 50)
+    assert load.slice_load_gbps.sum() == 130
+    assert math.isnan(load.delivered_gbps)
