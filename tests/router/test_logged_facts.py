@@ -19,9 +19,11 @@ async def test_a_pause_during_timer_work_is_logged(tmp_path, monkeypatch):
     poll_neighbours, paused_at_s = RouterRuntime._poll_neighbours, []
 
     def pause_before_share_work(runtime, now_s):
-        is_due = now_s >= runtime._sequencer.get_share_deadline()
+        sequencer = runtime._sequencer
+        vars(sequencer).pop("get_share_deadline", None)
         is_ready = runtime.is_synchronized.is_set() and runtime.data_plane.config.site == 0
-        if is_due and is_ready and not paused_at_s:
+        if is_ready and not paused_at_s:
+            sequencer.get_share_deadline = lambda: now_s
             paused_at_s.append(now_s + 0.05)
             time.sleep(0.1)
         return poll_neighbours(runtime, now_s)
