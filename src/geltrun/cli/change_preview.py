@@ -2,18 +2,22 @@
 
 import argparse
 from collections import Counter
-from collections.abc import AsyncIterator, Collection
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Iterable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass
-from functools import cached_property
 
 from geltrun.model.deployment import Deployment
-from geltrun.model.errors import InputError
-from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States, format_routers
-from geltrun.ops.operations.drain import propose_removal
-from geltrun.ops.operations.impact import ClusterModel, Loss, Reaction, check_connectivity
+from geltrun.model.errors import InputError, RunError
+from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.commands import Proposal, States, format_routers
+from geltrun.ops.operations.guard import Change, Guard
+from geltrun.ops.operations.impact import Reaction, build_models
+from geltrun.ops.operations.migrate import list_loaded_ids
+from geltrun.storage.deployment import read_deployment
 
+# Two commands on one link share its proposal, and either can withdraw it while the other computes
+# a prediction. So a command that has had to repeat its check also writes its proposals again.
+MAX_PROPOSAL_COUNT = 3
 REACTION_WARNINGS = {
     Reaction.FROZEN_PLAN: "Slice {} is frozen: {} routers keep their paths, "
     "including those through a drained site.",
@@ -22,74 +26,81 @@ REACTION_WARNINGS = {
 }
 
 
-async def fetch_model(
-    client: OperatorClient, states: States, deployment: Deployment
-) -> ClusterModel:
-    network = deployment.network
-    controlled_slices = {node.index for node in await client.fetch_controller_states()}
-    routers = await client.fetch_router_states(states.keys() & range(network.topology.site_count))
-    return ClusterModel.from_states(deployment, client.settings, routers, controlled_slices)
-
-
 @dataclass(frozen=True, eq=False)
 class Preview:
-    before: ClusterModel
-    after: ClusterModel
+    """Call ``review_change``, and then apply the change inside ``exclude_conflicts``."""
 
-    @cached_property
-    def loss(self) -> Loss:
-        return Loss.from_models(self.before, self.after)
+    client: OperatorClient
+    guard: Guard
 
     def review_change(self, arguments: argparse.Namespace) -> bool:
-        """Return whether to apply the change. Raise ``InputError`` if it is refused."""
+        """Return whether to apply the change. Raise ``InputError`` if it is refused.
+
+        This writes no proposal, so a change that it refuses blocks no other command.
+        """
         if arguments.dry_run or not arguments.force:
             self.print_prediction()
         if not arguments.force:
-            self._check_change()
+            _check_change(self.guard)
         return not arguments.dry_run
 
     @asynccontextmanager
-    async def exclude_conflicts(
-        self,
-        client: OperatorClient,
-        states: States,
-        links: Collection[int],
-        sites: Collection[int],
-        is_forced: bool,
-    ) -> AsyncIterator[None]:
-        """Repeat the checks with the links and sites that concurrent commands are removing."""
-        topology, link_state = self.before.deployment.network.topology, self.before.link_state
-        async with propose_removal(client, states, links, sites) as (other_links, other_sites):
-            other_links &= set(range(topology.link_count)) - link_state.drained_links
-            other_sites &= set(range(topology.site_count)) - link_state.drained_sites
-            try:
-                if (other_links or other_sites) and not is_forced:
-                    before = self.before.add_drains(other_links, other_sites)
-                    Preview(before, self.after.add_drains(other_links, other_sites))._check_change()
-            except InputError as error:
-                names = [f"link {topology.get_link_name(link)}" for link in sorted(other_links)]
-                names += [f"site {topology.site_names[site]!r}" for site in sorted(other_sites)]
-                raise InputError(
-                    f"another command is removing {', '.join(names)} (if it was killed, `geltrun "
-                    f"undrain` withdraws that); together with it, {error}"
-                ) from error
+    async def exclude_conflicts(self, is_forced: bool) -> AsyncIterator[None]:
+        """Hold the change's proposals, and check the state that is read after their write."""
+        client, guard = self.client, self.guard
+        states, proposal = guard.states, Proposal(guard.change.proposals)
+        copy_count = guard.majority_count if guard.change.is_reduction and not is_forced else 0
+        try:
+            for _ in range(MAX_PROPOSAL_COUNT):
+                command = proposal.write_records(states, create_version(), copy_count)
+                states = await client.run_command(command)
+                if is_forced:
+                    break
+                checked, deployments = guard, (each.deployment for each in guard.models.values())
+                guard = await _fetch_guard(client, guard.change, states, deployments)
+                if guard.inputs == checked.inputs:
+                    break
+                _check_change(guard)
             yield
+        finally:
+            # A proposal that stays set only makes later commands refuse more, until an undrain.
+            with suppress(InputError, RunError):
+                await client.run_command(proposal.withdraw_records(states))
 
     def print_prediction(self) -> None:
-        network, headends = self.before.deployment.network, self.before.headends
+        network, headends = self.guard.model.deployment.network, self.guard.model.headends
         for index in range(network.slice_count):
             sites = network.find_slice_sites(index)
             counts = Counter(headends[site].reaction for site in sites if site in headends)
             for reaction, warning in REACTION_WARNINGS.items():
                 if counts[reaction]:
                     print(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
-        if silent_sites := range(network.topology.site_count) - headends.keys():
+        if silent_sites := self.guard.silent_sites:
             print(f"No response from {format_routers(silent_sites)}, whose traffic is not counted.")
-        print(f"Predicted loss: {self.loss}.", flush=True)
+        print(f"Predicted loss: {self.guard.predict_loss()}.", flush=True)
 
-    def _check_change(self) -> None:
-        try:
-            check_connectivity(self.before, self.after)
-            self.loss.check_limits()
-        except InputError as error:
-            raise InputError(f"{error}; pass --force to do it anyway") from error
+
+async def fetch_preview(client: OperatorClient, change: Change, states: States) -> Preview:
+    """``states`` is the result of ``client.fetch_quorum``."""
+    return Preview(client, await _fetch_guard(client, change, states, change.migration or ()))
+
+
+async def _fetch_guard(
+    client: OperatorClient, change: Change, states: States, known_deployments: Iterable[Deployment]
+) -> Guard:
+    controlled_slices = {node.index for node in await client.fetch_controller_states()}
+    routers = await client.fetch_router_states(states.keys())
+    deployments = {each.deployment_id: each for each in known_deployments}
+    loaded_ids = {*list_loaded_ids(client.start_states), *list_loaded_ids(states)}
+    loaded_ids |= {router.status.deployment_id for router in routers}
+    for each in loaded_ids - deployments.keys():
+        deployments[each] = read_deployment(client.catalog.get_directory(each))
+    models = build_models(deployments, client.settings, routers, controlled_slices)
+    return Guard(change, client.start_states, states, models)
+
+
+def _check_change(guard: Guard) -> None:
+    try:
+        guard.check_change()
+    except InputError as error:
+        raise InputError(f"{error}; pass --force to do it anyway") from error

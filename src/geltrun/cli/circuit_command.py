@@ -2,10 +2,9 @@
 
 import argparse
 from contextlib import suppress
-from dataclasses import replace
 
 from geltrun.cli.argument_types import build_range_parser, parse_positive_number
-from geltrun.cli.change_preview import Preview, fetch_model
+from geltrun.cli.change_preview import fetch_preview
 from geltrun.cli.operation_options import (
     MIGRATION_TIMEOUT_S,
     add_cluster_arguments,
@@ -19,6 +18,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_LATENCY_MS, MAX_RATE_GBPS
 from geltrun.model.topology import Topology
 from geltrun.ops.operations import circuits
+from geltrun.ops.operations.guard import Change
 from geltrun.ops.operations.migrate import Migration, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
 
@@ -58,16 +58,13 @@ async def run_command(arguments: argparse.Namespace) -> None:
         source, target = _select_deployments(arguments, loaded)
         if target not in loaded:
             target = circuits.recompute_safe_plans(target)
-        before = await fetch_model(client, states, source)
-        preview = Preview(before, replace(before, deployment=target))
+        preview = await fetch_preview(client, Change(migration=(source, target)), states)
         if not preview.review_change(arguments):
             return
         if arguments.force:
             preview.print_prediction()
         migration = Migration(client, source.deployment_id, target)
-        get_link = source.network.topology.get_link_index
-        links = [get_link(arguments.circuit)] if arguments.change == "retire" else []
-        async with preview.exclude_conflicts(client, states, links, (), arguments.force):
+        async with preview.exclude_conflicts(arguments.force):
             await migration.apply_all_steps()
         print(f"The cluster runs {client.catalog.get_directory(target.deployment_id)}.")
         print_skipped_nodes(migration.skipped_nodes)

@@ -5,7 +5,7 @@ import argparse
 from geltrun.cli.operation_options import add_cluster_arguments, add_preview_arguments, open_client
 from geltrun.cli.parser import Options
 from geltrun.ops.operations.drain import set_drain, wait_until_drained
-from geltrun.storage.deployment import read_deployment, read_network
+from geltrun.storage.deployment import read_network
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -22,20 +22,20 @@ async def run_command(arguments: argparse.Namespace) -> None:
         states = await client.fetch_quorum()
         directory = client.find_active_directory(states)
         topology = read_network(directory).topology
-        links = set(map(topology.get_link_index, arguments.link))
-        sites = set(map(topology.get_site_index, arguments.site))
+        links = frozenset(map(topology.get_link_index, arguments.link))
+        sites = frozenset(map(topology.get_site_index, arguments.site))
         if arguments.command == "undrain":
-            await set_drain(client, states, links, sites, is_drained=False)
+            await set_drain(client, links, sites, is_drained=False)
             print("Undrained.")
             return
-        from geltrun.cli.change_preview import Preview, fetch_model  # loads the solver
+        from geltrun.cli.change_preview import fetch_preview  # loads the solver
+        from geltrun.ops.operations.guard import Change
 
-        before = await fetch_model(client, states, read_deployment(directory))
-        preview = Preview(before, before.add_drains(links, sites))
+        preview = await fetch_preview(client, Change(links, sites), states)
         if not preview.review_change(arguments):
             return
-        async with preview.exclude_conflicts(client, states, links, sites, arguments.force):
-            await set_drain(client, states, links, sites, is_drained=True)
+        async with preview.exclude_conflicts(arguments.force):
+            await set_drain(client, links, sites, is_drained=True)
         if arguments.force:  # The solver must not delay a forced drain.
             preview.print_prediction()
         await wait_until_drained(client, topology, links, sites)

@@ -3,7 +3,7 @@
 import argparse
 import asyncio
 from collections import Counter
-from dataclasses import replace
+from contextlib import AbstractAsyncContextManager, nullcontext
 from pathlib import Path
 
 from tabulate import tabulate
@@ -17,14 +17,15 @@ from geltrun.cli.operation_options import (
     print_skipped_nodes,
 )
 from geltrun.cli.parser import Options
+from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
-from geltrun.model.migration import Step
+from geltrun.model.migration import LoadedDeployments, Step
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import read_states
+from geltrun.ops.operations.commands import States, read_states
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment
 
@@ -55,15 +56,45 @@ async def run_command(arguments: argparse.Namespace) -> None:
         other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
         source_id = min(other_ids, default=target.deployment_id)
         migration = Migration(client, source_id, target)
-        if arguments.step == Step.PREPARE and migration.retires_links and not arguments.force:
-            from geltrun.cli.change_preview import Preview, fetch_model  # loads the solver
-
-            source = read_deployment(client.catalog.get_directory(source_id))
-            before = await fetch_model(client, states, source)
-            Preview(before, replace(before, deployment=target)).review_change(arguments)
-        await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
+        async with await _review_step(client, arguments, states, source_id, target):
+            await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
+
+
+async def _review_step(
+    client: OperatorClient,
+    arguments: argparse.Namespace,
+    states: States,
+    source_id: str,
+    target: Deployment,
+) -> AbstractAsyncContextManager[None]:
+    """Check a ``prepare`` that reduces capacity. Return the context in which to apply the step.
+
+    Later steps need no check, since every drain after it is checked against the target too.
+    """
+    selections, target_id = [state.selection for state in states.values()], target.deployment_id
+    if arguments.step != Step.PREPARE or all(each.is_ready_for(target_id) for each in selections):
+        return nullcontext()
+    from geltrun.cli.change_preview import fetch_preview  # loads the solver
+    from geltrun.ops.operations.guard import Change
+
+    source = read_deployment(client.catalog.get_directory(source_id))
+    is_cancellation = LoadedDeployments(source_id, target_id) in selections
+    change = Change(migration=(source, target), has_loss_limit=not is_cancellation)
+    if not change.is_reduction:
+        return nullcontext()
+    preview = await fetch_preview(client, change, states)
+    preview.review_change(arguments)
+    topology, is_return = source.network.topology, client.catalog.get_directory(target_id).exists()
+    for link in range(target.network.topology.link_count, topology.link_count):
+        if not (is_return or arguments.force):
+            raise InputError(
+                f"deployment {target_id} lacks {topology.describe_link(link)}; provision again "
+                "with `--from CLUSTER_DIRECTORY`, or pass --force to remove it"
+            )
+        print(f"This migration removes {topology.describe_link(link)}.")
+    return preview.exclude_conflicts(arguments.force)
 
 
 async def _check_status(client: OperatorClient) -> None:

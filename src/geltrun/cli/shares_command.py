@@ -5,7 +5,6 @@ import argparse
 from geltrun.cli.argument_types import SHARE_MODES
 from geltrun.cli.operation_options import add_cluster_arguments, open_client
 from geltrun.model.shares import ShareMode
-from geltrun.ops.operations.client import create_version
 from geltrun.ops.operations.commands import change_share_mode, format_routers
 from geltrun.storage.deployment import read_network
 
@@ -20,7 +19,9 @@ async def run_command(arguments: argparse.Namespace) -> None:
         states = await client.fetch_quorum()
         network = read_network(client.find_active_directory(states))
         sites, mode = range(network.topology.site_count), ShareMode(arguments.mode)
-        await client.run_command(change_share_mode(sites, mode, create_version()))
+        await client.run_command(
+            change_share_mode(sites, mode, client.version, client.start_states)
+        )
         print(f"The shares are {mode}.")
         if mode is ShareMode.STATIC and (missing_sites := sites - states.keys()):
             print(

@@ -15,13 +15,14 @@ from geltrun.model.migration import LoadedDeployments
 from geltrun.model.shares import ShareMode
 
 MAX_SEQUENCE = 2**62
+MAX_STEP = 2**31 - 1
 
 
 class IntentKind(StrEnum):
     LINK_DRAIN = "link_drain"
     SITE_DRAIN = "site_drain"
     FREEZE = "freeze"
-    # Set while a command prepares to remove the link or site. Only other commands read them.
+    # Set while a command prepares to reduce the link or site. Only other commands read them.
     LINK_PROPOSAL = "link_proposal"
     SITE_PROPOSAL = "site_proposal"
     BALLOT = "ballot"  # its version names the only command that may write the next kind
@@ -51,7 +52,8 @@ SHARE_MODE_KEY = IntentKey(IntentKind.SHARE_MODE)
 class Version(NamedTuple):
     sequence: int = 0  # above all that the command read, and at least its clock in ms
     nonce: int = 0  # differs between commands
-    step: int = 0  # orders the writes of one command
+    # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
+    step: int = 0
 
 
 @dataclass(frozen=True, order=True)

@@ -81,6 +81,12 @@ class Topology:
         """The links that have no capacity in either direction."""
         return frozenset(np.flatnonzero(~self.compute_link_capacity().any(axis=1)).tolist())
 
+    @cached_property
+    def linked_sites(self) -> frozenset[int]:
+        """The sites that have capacity to or from another site."""
+        arcs = (self.compute_arc_capacity() > 0) & (self.arc_tail != self.arc_head)
+        return frozenset([*self.arc_tail[arcs].tolist(), *self.arc_head[arcs].tolist()])
+
     @property
     def circuit_links(self) -> dict[str, int]:
         """The link of each circuit ID."""

@@ -28,6 +28,7 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import drain, impact
+from geltrun.ops.operations.commands import Proposal
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
 from tests.commands import list_events, read_view, run_command, start_command, wait_until
@@ -217,6 +218,7 @@ def test_undrain_withdraws_the_proposal_of_a_killed_drain(run_operation, monkeyp
 
     with monkeypatch.context() as patch:
         patch.setattr(drain, "write_flags", fail_write)
+        patch.setattr(Proposal, "withdraw_records", fail_write)
         run_operation("drain CLUSTER --link 4 --force", expected_status=3)
     assert "removing link 4" in run_operation("drain CLUSTER --link 5", expected_status=2)
     for command in "undrain CLUSTER --link 4", "drain CLUSTER --link 5", "undrain CLUSTER --link 5":

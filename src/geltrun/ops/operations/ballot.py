@@ -46,9 +46,12 @@ class Ballot:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
         self._read_values()
 
-    def acquire(self, version: Version, required_deployment_id: str = "") -> Command[None]:
-        """Must follow ``read_states``."""
-        self._version = raise_version(self.states, version)
+    def acquire(
+        self, version: Version, required_deployment_id: str = "", start_states: States | None = None
+    ) -> Command[None]:
+        """Must follow ``read_states``. ``start_states`` is from before that call's wait."""
+        keys = BALLOT_KEY, DEPLOYMENT_KEY
+        self._version = raise_version(start_states or self.states, version, keys)
         ballot = IntentRecord(BALLOT_KEY, self._version)
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)

@@ -17,7 +17,14 @@ from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import Inventory
 from geltrun.node.transport import OPERATOR, Connector
-from geltrun.ops.operations.commands import Command, Result, Round, States, read_quorum
+from geltrun.ops.operations.commands import (
+    Command,
+    Result,
+    Round,
+    States,
+    omit_later_records,
+    read_quorum,
+)
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
 from geltrun.protocols.rpc.deployment_files import send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
@@ -51,6 +58,10 @@ class OperatorClient:
         self.settings = directory.read_manifest().settings
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, grpc.aio.Channel] = {}
+        self.version = create_version()
+        # Of the first ``fetch_quorum``, without the records of commands that started later.
+        self.start_states: States = {}
+        self._first_response_at_ms: dict[int, int] = {}  # by site
 
     def find_active_directory(self, states: States) -> Path:
         """Return the directory of the deployment that most of ``states`` have in force."""
@@ -73,7 +84,12 @@ class OperatorClient:
 
     async def fetch_quorum(self) -> States:
         site_count = self.catalog.read_active_network().topology.site_count
-        return await self.run_command(read_quorum(range(site_count)))
+        states = await self.run_command(read_quorum(range(site_count)))
+        self.start_states = self.start_states or {
+            site: omit_later_records(state, self.version, self._first_response_at_ms[site])
+            for site, state in states.items()
+        }
+        return states
 
     async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
         """Return the forwarding states of the routers that respond."""
@@ -125,6 +141,7 @@ class OperatorClient:
                     if state := calls.pop(site).result():
                         responded_at_s = responded_at_s if site in states else time.monotonic()
                         states[site] = state
+                        self._first_response_at_ms.setdefault(site, int(time.time() * 1000))
                 due_sites, delay_s = current.find_pending_sites(states), RETRY_DELAY_S
         finally:
             for task in calls.values():
@@ -154,7 +171,7 @@ class OperatorClient:
 
 def create_version() -> Version:
     """Return the lowest version that a command which starts now may write."""
-    return Version(int(time.time() * 1000), secrets.randbits(63))
+    return Version(int(time.time() * 1000), secrets.randbits(62))
 
 
 async def _await_response(node: NodeId, call: Awaitable[Response]) -> Response | None:

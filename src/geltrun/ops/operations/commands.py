@@ -9,6 +9,7 @@ from typing import TypeVar
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
+    MAX_SEQUENCE,
     SHARE_MODE_KEY,
     Intent,
     IntentKey,
@@ -23,6 +24,7 @@ from geltrun.model.shares import ShareMode
 # A command is confirmed once this many routers, or all if there are fewer, have it on disk.
 COPY_COUNT = 3
 MAX_NAMED_ROUTERS = 5
+NONCES_PER_MS = 2**20
 
 Result = TypeVar("Result")
 States = Mapping[int, OperationalState]  # by site, of the routers that responded
@@ -68,13 +70,17 @@ def write_flags(
     states: States, keys: Collection[IntentKey], is_set: bool, version: Version
 ) -> Command[None]:
     """Set or clear ``keys`` on the routers of ``states``, from ``read_quorum``."""
-    version = raise_version(states, version)
-    yield from _write_records(states, tuple(IntentRecord(key, version, is_set) for key in keys))
+    latest = collect_records(states)
+    records = (IntentRecord(key, _raise_above(latest.get(key), version), is_set) for key in keys)
+    yield from _write_records(states, tuple(records))
 
 
-def change_share_mode(sites: Collection[int], mode: ShareMode, version: Version) -> Command[None]:
+def change_share_mode(
+    sites: Collection[int], mode: ShareMode, version: Version, start_states: States | None = None
+) -> Command[None]:
     """Routers that do not respond hear of it by flooding, and may do so in any order."""
-    states = yield from read_quorum(sites)
+    states = start_states or (yield from read_quorum(sites))
+    version = raise_version(states, version, [SHARE_MODE_KEY])
     if mode is ShareMode.DYNAMIC:
         states = yield from read_states(sites, lambda replies: set(sites) - replies.keys())
         if missing_sites := set(sites) - states.keys():  # They could return with version 0.3.0.
@@ -82,13 +88,20 @@ def change_share_mode(sites: Collection[int], mode: ShareMode, version: Version)
         old_sites = [site for site, state in states.items() if state.software_version == "0.3.0"]
         if old_sites:
             raise InputError(f"upgrade {format_routers(old_sites)} first: 0.3.0 makes no loans")
-    record = IntentRecord(SHARE_MODE_KEY, raise_version(states, version), share_mode=mode)
-    yield from _write_records(states, (record,))
+    yield from _write_records(states, (IntentRecord(SHARE_MODE_KEY, version, share_mode=mode),))
 
 
 def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
+    replies = yield from _store_records(states, records)
+    if keys := _find_reversed_keys(replies, records):
+        raise RunError(f"a later command has reversed {keys[0].kind} {keys[0].target}")
+
+
+def _store_records(
+    states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
+) -> Command[States]:
     sites = set(states)
-    required_count = min(COPY_COUNT, len(sites))
+    required_count = max(min(COPY_COUNT, len(sites)), min_copy_count)
 
     def has_records(state: OperationalState) -> bool:
         stored = select_latest(state.records)
@@ -105,22 +118,40 @@ def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command
             f"{required_count}. It may take effect or be lost: repeat it. "
             f"Not stored by {format_routers(pending_sites)}"
         )
-    latest = collect_records(replies)
-    for record in records:
-        if replace(latest.get(record.key, record), version=record.version) != record:
-            raise RunError(f"a later command has reversed {record.key.kind} {record.key.target}")
+    return replies
 
 
-def write_proposals(
-    states: States, keys: Collection[IntentKey], version: Version
-) -> Command[States]:
-    """Set the proposals ``keys``, and return the states afterwards.
+def _find_reversed_keys(states: States, records: tuple[IntentRecord, ...]) -> list[IntentKey]:
+    latest = collect_records(states)
+    return [e.key for e in records if replace(latest.get(e.key, e), version=e.version) != e]
 
-    Each command writes before it reads. So of two concurrent commands that reach a common router,
-    at least one reads the other's proposal, or the drain that has replaced it.
-    """
-    yield from write_flags(states, keys, True, version)
-    return (yield from read_quorum(states.keys()))
+
+class Proposal:
+    """The records by which a command announces its reductions to other commands (see ``guard``)."""
+
+    def __init__(self, remaining_mbps: Mapping[IntentKey, int]) -> None:
+        self._remaining_mbps = remaining_mbps
+        self._records: tuple[IntentRecord, ...] = ()
+
+    def write_records(self, states: States, version: Version, copy_count: int) -> Command[States]:
+        """Store them on at least ``copy_count`` routers, and return the states afterwards."""
+        while True:  # Another command may have withdrawn the same key since ``states`` was read.
+            raised = raise_version(states, version, self._remaining_mbps)
+            self._records = tuple(
+                IntentRecord(key, raised._replace(step=remaining_mbps), is_set=True)
+                for key, remaining_mbps in self._remaining_mbps.items()
+            )
+            states = {**states, **(yield from _store_records(states, self._records, copy_count))}
+            if not _find_reversed_keys(states, self._records):
+                return states
+
+    def withdraw_records(self, states: States) -> Command[None]:
+        """The version is the next possible one, so a later command's proposal stays set."""
+        records = tuple(
+            IntentRecord(each.key, Version(each.version.sequence, each.version.nonce + 1))
+            for each in self._records
+        )
+        yield from _store_records(states, records)
 
 
 def wait_for_routers(
@@ -144,10 +175,33 @@ def wait_for_routers(
         )
 
 
-def raise_version(states: States, version: Version) -> Version:
-    """Return ``version``, or a later one if ``states`` holds a record of a clock that was ahead."""
-    sequences = (record.version.sequence + 1 for record in collect_records(states).values())
-    return version._replace(sequence=max([version.sequence, *sequences]))
+def raise_version(states: States, version: Version, keys: Collection[IntentKey]) -> Version:
+    """Return ``version``, or a later one if a record of ``keys`` is from a clock that was ahead.
+
+    ``states`` must be from the command's start, or the result would supersede later commands.
+    """
+    records = [record for key, record in collect_records(states).items() if key in keys]
+    return _raise_above(max(records, key=lambda each: each.version, default=None), version)
+
+
+def _raise_above(record: IntentRecord | None, version: Version) -> Version:
+    """The clock moves into the nonce, so it still orders the commands that follow ``record``."""
+    if record is None or record.version.sequence < version.sequence:
+        return version
+    nonce = (version.sequence * NONCES_PER_MS + version.nonce % NONCES_PER_MS) % MAX_SEQUENCE
+    sequence = record.version.sequence + (nonce <= record.version.nonce)
+    return Version(sequence, nonce, version.step)
+
+
+def omit_later_records(
+    state: OperationalState, start: Version, read_at_ms: int
+) -> OperationalState:
+    """Omit the records of commands that started between ``start`` and the read of ``state``.
+
+    A record dated after ``read_at_ms`` is from a clock that is ahead, and counts as earlier.
+    """
+    records = (e for e in state.records if not start.sequence < e.version.sequence <= read_at_ms)
+    return replace(state, records=tuple(records))
 
 
 def collect_records(states: States) -> dict[IntentKey, IntentRecord]:

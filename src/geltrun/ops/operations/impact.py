@@ -7,6 +7,7 @@ has, so its traffic is predicted with the router's own fitting function.
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, replace
 from enum import Enum, auto
+from functools import cached_property
 
 import numpy as np
 from scipy.sparse import csr_array
@@ -14,10 +15,12 @@ from scipy.sparse.csgraph import shortest_path
 
 from geltrun.model.arrays import BoolArray, FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
-from geltrun.model.deployment import Deployment
+from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
+from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
+from geltrun.model.migration import get_topology_size
 from geltrun.model.plan import ForwardingKind, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.shares import decode_granted_share
@@ -49,7 +52,8 @@ class Reaction(Enum):
 class Headend:
     offered_gbps: FloatArray  # [class, site], without the traffic to its own site
     reaction: Reaction
-    routing: Routing  # in force, with its allowance in terms of the provisioned share
+    routing: Routing  # in force, with its allowance as a fraction of its slice's share
+    network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
 
 
 @dataclass(frozen=True, eq=False)
@@ -61,33 +65,6 @@ class ClusterModel:
     link_state: LinkState
     headends: Mapping[int, Headend]  # by site, of the routers that responded
 
-    @classmethod
-    def from_states(
-        cls,
-        deployment: Deployment,
-        settings: ClusterSettings,
-        states: Collection[RouterState],
-        controlled_slices: Collection[int],
-    ) -> "ClusterModel":
-        """``controlled_slices`` are those whose controller responds."""
-        database, headends = LinkStateDatabase(deployment.network.topology), {}
-        database.merge_advertisements({each for s in states for each in s.status.advertisements})
-        for state in states:
-            slice_index = int(deployment.network.site_slice[state.status.site])
-            if slice_index not in controlled_slices or not _has_current_plan(state, settings):
-                reaction = Reaction.SAFE_PLAN
-            elif slice_index in database.intent.frozen_slices:
-                reaction = Reaction.FROZEN_PLAN
-            else:
-                reaction = Reaction.NEW_PLAN
-            headends[state.status.site] = Headend(
-                _read_offered_rates(state, database.topology.site_count),
-                reaction,
-                _read_routing(state, deployment.share[slice_index]),
-            )
-        settings = replace(settings, share_mode=database.intent.share_mode or settings.share_mode)
-        return cls(deployment, settings, database.link_state, headends)
-
     @property
     def usable_topology(self) -> Topology:
         """The topology in which the down and the drained links have no capacity."""
@@ -95,15 +72,35 @@ class ClusterModel:
         return self.deployment.network.topology.fail_links(unusable_links)
 
     def add_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
+        """Ignore the links and sites that only another deployment has."""
+        topology, state = self.deployment.network.topology, self.link_state
         link_state = replace(
-            self.link_state,
-            drained_links=self.link_state.drained_links.union(links),
-            drained_sites=self.link_state.drained_sites.union(sites),
+            state,
+            drained_links=state.drained_links.union(e for e in links if e < topology.link_count),
+            drained_sites=state.drained_sites.union(e for e in sites if e < topology.site_count),
         )
         return replace(self, link_state=link_state)
 
-    def predict_delivered_gbps(self) -> FloatArray:
-        """Return the delivered traffic of each class."""
+    def remove_drains(self, links: Collection[int], sites: Collection[int]) -> "ClusterModel":
+        link_state = replace(
+            self.link_state,
+            drained_links=self.link_state.drained_links.difference(links),
+            drained_sites=self.link_state.drained_sites.difference(sites),
+        )
+        return self if link_state == self.link_state else replace(self, link_state=link_state)
+
+    def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
+        """Lower both directions of each link to at most ``limits_gbps[link]``."""
+        network = self.deployment.network
+        capacity_gbps = network.topology.compute_link_capacity()
+        for link, limit_gbps in limits_gbps.items():
+            capacity_gbps[link] = np.minimum(capacity_gbps[link], limit_gbps)
+        network = replace(network, topology=network.topology.replace_capacity(capacity_gbps))
+        return replace(self, deployment=replace(self.deployment, network=network))
+
+    @cached_property
+    def delivered_gbps(self) -> FloatArray:
+        """The predicted traffic of each class."""
         drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
         demands = self._build_demands()
         predictor = Predictor(
@@ -113,7 +110,7 @@ class ClusterModel:
         delivered_gbps = np.zeros((routing.topology.site_count, CLASS_COUNT))
         np.add.at(delivered_gbps, (demands.source, demands.pair_class), routing.carried_gbps)
         for site, headend in self.headends.items():
-            if headend.reaction is not Reaction.NEW_PLAN:
+            if headend.reaction is not Reaction.NEW_PLAN and site < len(delivered_gbps):
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
         return np.asarray(delivered_gbps.sum(axis=0))
 
@@ -121,8 +118,8 @@ class ClusterModel:
         network = self.deployment.network
         site_count = network.topology.site_count
         rate_gbps = np.zeros((site_count, site_count, CLASS_COUNT))
-        for site, headend in self.headends.items():
-            rate_gbps[site] = resize_with_zeros(headend.offered_gbps, site_count).T
+        for site in self.headends.keys() & range(site_count):
+            rate_gbps[site] = resize_with_zeros(self.headends[site].offered_gbps, site_count).T
         source, target, pair_class = np.array(np.nonzero(rate_gbps), np.int32)
         traffic_class = pair_class.astype(np.int8) if network.has_classes else NO_CLASSES
         return Demands(source, target, rate_gbps[source, target, pair_class], traffic_class)
@@ -131,19 +128,60 @@ class ClusterModel:
         """Return what a router without a new plan admits of each class under ``share``."""
         deployment, headend = self.deployment, self.headends[site]
         routing, capacity_gbps = headend.routing, topology.compute_arc_capacity()
+        network, index = headend.network or deployment.network, deployment.network.site_slice[site]
+        routing_share = np.ones(network.topology.arc_count)
         if headend.reaction is Reaction.SAFE_PLAN:
-            routing = deployment.safe_routings[site]
+            network, routing = deployment.network, deployment.safe_routings[site]
+            routing_share = deployment.share[index]
             avoided_sites = list(self.link_state.drained_sites - {site})
             capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
-        index = deployment.network.site_slice[site]
-        allowance = rescale_allowance(routing.allowance, deployment.share[index], share[index])
+        allowance = rescale_allowance(routing.allowance, routing_share, share[index])
         budget_gbps = allowance.to_dense(topology.arc_count) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
-        offered_gbps = resize_with_zeros(headend.offered_gbps, topology.site_count)
-        policies = fit_policies(routing.policies, budget_gbps, offered_gbps, deployment.network)
+        budget_gbps = resize_with_zeros(budget_gbps, network.topology.arc_count)
+        offered_gbps = resize_with_zeros(headend.offered_gbps, network.topology.site_count)
+        policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
         return np.asarray(policies.scatter_rates(admitted_gbps, offered_gbps.shape).sum(axis=1))
+
+
+def build_models(
+    deployments: Mapping[str, Deployment],
+    settings: ClusterSettings,
+    states: Collection[RouterState],
+    controlled_slices: Collection[int],
+) -> dict[str, ClusterModel]:
+    """Return the cluster under each of ``deployments``, which include all that routers have loaded.
+
+    ``controlled_slices`` are those whose controller responds.
+    """
+    networks = (each.network for each in deployments.values())
+    network = max(networks, key=lambda each: get_topology_size(each.topology))
+    database, headends, models = LinkStateDatabase(network.topology), {}, {}
+    database.merge_advertisements({each for s in states for each in s.status.advertisements})
+    intent = database.intent
+    for state in states:
+        active = deployments[state.status.deployment_id]
+        slice_index = int(active.network.site_slice[state.status.site])
+        if slice_index not in controlled_slices or not _has_current_plan(state, settings):
+            reaction = Reaction.SAFE_PLAN
+        elif slice_index in intent.frozen_slices:
+            reaction = Reaction.FROZEN_PLAN
+        else:
+            reaction = Reaction.NEW_PLAN
+        share = active.share[slice_index]
+        selection = dict(enumerate(intent.selections)).get(slice_index)
+        if selection and selection.is_prepared and (other := deployments.get(selection.other_id)):
+            share = np.minimum(share, resize_with_zeros(other.share[slice_index], len(share)))
+        offered_gbps = _read_offered_rates(state, network.topology.site_count)
+        routing = _read_routing(state, share)
+        headends[state.status.site] = Headend(offered_gbps, reaction, routing, network)
+    settings = replace(settings, share_mode=intent.share_mode or settings.share_mode)
+    for deployment_id, deployment in deployments.items():
+        database.set_topology(deployment.network.topology)
+        models[deployment_id] = ClusterModel(deployment, settings, database.link_state, headends)
+    return models
 
 
 def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
@@ -163,7 +201,7 @@ def _read_routing(state: RouterState, provisioned_share: FloatArray) -> Routing:
     share = provisioned_share
     if units := state.status.granted_units:
         share = np.maximum(decode_granted_share(units, len(share)), MIN_SHARE_FRACTION * share)
-    return Routing(state.policies, rescale_allowance(state.allowance, share, provisioned_share))
+    return Routing(state.policies, rescale_allowance(state.allowance, share, np.ones(len(share))))
 
 
 @dataclass(frozen=True)
@@ -176,7 +214,7 @@ class Loss:
     def from_models(cls, before: ClusterModel, after: ClusterModel) -> "Loss":
         rates_gbps = (headend.offered_gbps.sum(axis=1) for headend in before.headends.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
-        loss_gbps = before.predict_delivered_gbps() - after.predict_delivered_gbps()
+        loss_gbps = before.delivered_gbps - after.delivered_gbps
         total_gbps, interactive_gbps = loss_gbps.sum(), loss_gbps[TrafficClass.INTERACTIVE]
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
         interactive_gbps *= interactive_gbps > tolerance_gbps
@@ -205,8 +243,10 @@ class Loss:
             )
 
 
-def find_connected_pairs(topology: Topology, drained_sites: Collection[int]) -> BoolArray:
-    """Return ``[source, target]``: whether a path exists that transits no drained site."""
+def find_connected_pairs(
+    topology: Topology, drained_sites: Collection[int], max_hop_count: int = MAX_SITE_COUNT
+) -> BoolArray:
+    """Return ``[source, target]``: whether a path within ``max_hop_count`` avoids drained sites."""
     site_count, is_live = topology.site_count, topology.compute_arc_capacity() > 0
     # A drained site sends from a second vertex, which no arc enters.
     sender = np.arange(site_count)
@@ -214,17 +254,22 @@ def find_connected_pairs(topology: Topology, drained_sites: Collection[int]) -> 
     arcs = sender[topology.arc_tail[is_live]], topology.arc_head[is_live]
     graph = csr_array((np.ones(is_live.sum()), arcs), (2 * site_count, 2 * site_count))
     hop_count = shortest_path(graph, "D", unweighted=True, indices=sender)[:, :site_count]
-    is_connected: BoolArray = np.isfinite(hop_count) | np.eye(site_count, dtype=bool)
+    is_connected: BoolArray = (hop_count <= max_hop_count) | np.eye(site_count, dtype=bool)
     return is_connected
 
 
 def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
     """Raise ``InputError`` if any pair of sites would lose its last path."""
     was_connected, is_connected = (
-        find_connected_pairs(each.usable_topology, each.link_state.drained_sites)
+        find_connected_pairs(
+            each.usable_topology,
+            each.link_state.drained_sites,
+            each.deployment.network.max_segment_depth,
+        )
         for each in (before, after)
     )
-    is_lost = was_connected & ~is_connected[: len(was_connected), : len(was_connected)]
+    common = slice(min(len(was_connected), len(is_connected)))
+    is_lost = was_connected[common, common] & ~is_connected[common, common]
     lost_count = (is_lost | is_lost.T).sum(axis=1)
     if lost_count.any():
         site_name = before.deployment.network.topology.site_names[lost_count.argmax()]

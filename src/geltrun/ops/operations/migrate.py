@@ -15,7 +15,7 @@ from geltrun.ops.operations.ballot import (
     check_step,
     complete_migration,
 )
-from geltrun.ops.operations.client import OperatorClient, create_version
+from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import Command, States, collect_intent, read_states
 from geltrun.storage.deployment import read_network, write_deployment
 
@@ -53,13 +53,6 @@ class Migration:
         )
         self._ballot = Ballot(self._common_slices)
         self.skipped_nodes: list[NodeId] = []  # did not respond, and so may lack the target's files
-
-    @property
-    def retires_links(self) -> bool:
-        """A return to a smaller topology does not count, so that nothing can refuse it."""
-        source, target = self._source.topology, self._target.network.topology
-        is_return = target.link_count < source.link_count
-        return not is_return and bool(target.retired_links - source.retired_links)
 
     async def apply_step(
         self, step: Step, slices: Collection[int], inventory: Inventory | None = None
@@ -109,7 +102,7 @@ class Migration:
         routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - running_nodes)
         await asyncio.gather(*map(self._send_files, running_nodes))
-        await client.run_command(ballot.acquire(create_version(), target_id))
+        await client.run_command(ballot.acquire(client.version, target_id, client.start_states))
         return sorted({node.index for node in controllers})
 
     async def _send_files(self, node: NodeId) -> None:

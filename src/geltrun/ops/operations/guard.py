@@ -1,0 +1,170 @@
+"""The check that precedes every change which can reduce capacity. No I/O.
+
+A command stores a *proposal* for each link and site that it reduces on a majority of the routers,
+then reads the cluster's state, and keeps the proposal until its change is recorded. So of any
+concurrent commands, the last to read sees each other one's proposal, drain or deployment. It limits
+their joint loss: from the state at its own start, to the state after all of them.
+"""
+
+from collections.abc import Mapping
+from dataclasses import dataclass, replace
+from functools import cached_property
+
+import numpy as np
+
+from geltrun.model.arrays import resize_with_zeros
+from geltrun.model.deployment import Deployment
+from geltrun.model.errors import InputError
+from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
+from geltrun.ops.operations.commands import States, collect_intent, collect_records, format_routers
+from geltrun.ops.operations.impact import ClusterModel, Loss, check_connectivity
+from geltrun.ops.operations.migrate import list_loaded_ids
+
+MBPS_PER_GBPS = 1000
+
+
+@dataclass(frozen=True, eq=False)
+class Change:
+    """A drain of ``links`` and ``sites``, or a ``migration`` from a source to a target."""
+
+    links: frozenset[int] = frozenset()
+    sites: frozenset[int] = frozenset()
+    migration: tuple[Deployment, Deployment] | None = None
+    has_loss_limit: bool = True  # otherwise it is refused only if it cuts a site off
+
+    @cached_property
+    def proposals(self) -> dict[IntentKey, int]:
+        """The remaining capacity in Mbps of each link and site that the change reduces."""
+        proposals = {IntentKey(IntentKind.LINK_PROPOSAL, link): 0 for link in self.links}
+        proposals |= {IntentKey(IntentKind.SITE_PROPOSAL, site): 0 for site in self.sites}
+        if self.migration:
+            old_gbps, new_gbps = (
+                e.network.topology.compute_link_capacity() for e in self.migration
+            )
+            new_gbps = resize_with_zeros(new_gbps.T, len(old_gbps)).T
+            remaining_gbps = np.where(new_gbps < old_gbps, new_gbps, np.inf).min(axis=1)
+            for link in np.flatnonzero(np.isfinite(remaining_gbps)).tolist():
+                remaining_mbps = min(int(remaining_gbps[link] * MBPS_PER_GBPS), MAX_STEP)
+                proposals[IntentKey(IntentKind.LINK_PROPOSAL, link)] = remaining_mbps
+        return proposals
+
+    @property
+    def is_reduction(self) -> bool:
+        """Whether the change lowers a capacity or the segment depth."""
+        if self.migration:
+            source, target = self.migration
+            if target.network.max_segment_depth < source.network.max_segment_depth:
+                return True
+        return bool(self.proposals)
+
+
+@dataclass(frozen=True, eq=False)
+class Guard:
+    change: Change
+    start_states: States  # at the command's start
+    states: States
+    models: Mapping[str, ClusterModel]  # by ID, for each deployment that those three name
+
+    @cached_property
+    def model(self) -> ClusterModel:
+        """The cluster as it is, under the first loaded deployment."""
+        return self.models[list_loaded_ids(self.states)[0]]
+
+    @cached_property
+    def inputs(self) -> object:
+        """What the result of ``check_change`` depends on, except for the offered traffic."""
+        reactions = {site: headend.reaction for site, headend in self.model.headends.items()}
+        cluster_state = self.model.link_state, self.model.settings.share_mode, reactions
+        return cluster_state, list_loaded_ids(self.states), self._concurrent_proposals
+
+    def predict_loss(self) -> Loss:
+        """Return the change's own loss, under the loaded deployment in which it is highest."""
+        losses = (Loss.from_models(before, after) for before, after in self._outcomes)
+        return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
+
+    def check_change(self) -> None:
+        """Raise ``InputError`` if the change needs ``--force``."""
+        if self.change.is_reduction and len(self.model.headends) < self.majority_count:
+            raise InputError(
+                f"{len(self.model.headends)} routers respond; expected at least "
+                f"{self.majority_count} to rule out a conflicting command. "
+                f"No response from {format_routers(self.silent_sites)}"
+            )
+        for before, after in self._outcomes:
+            if self.change.is_reduction:
+                self._check_joint_outcome(before, after)
+            context = ""
+            if len(self._outcomes) > 1:
+                context = f"in deployment {after.deployment.deployment_id} of the open migration, "
+            self._check_outcome(before, after, context)
+
+    @property
+    def silent_sites(self) -> frozenset[int]:
+        return self.model.deployment.network.topology.linked_sites.difference(self.model.headends)
+
+    @property
+    def majority_count(self) -> int:
+        return (len(self.model.headends) + len(self.silent_sites)) // 2 + 1
+
+    @cached_property
+    def _outcomes(self) -> list[tuple[ClusterModel, ClusterModel]]:
+        """The cluster before and after the change, in each deployment that it can end up on."""
+        change = self.change
+        if change.migration:
+            source, target = change.migration
+            before = self.models[source.deployment_id]
+            return [(before, replace(before, deployment=target))]
+        models = (self.models[each] for each in list_loaded_ids(self.states))
+        return [(each, each.add_drains(change.links, change.sites)) for each in models]
+
+    @cached_property
+    def _concurrent_proposals(self) -> dict[IntentKey, int]:
+        """Those of other commands, including the drains that are newer than this command."""
+        start, intent = collect_intent(self.start_states), collect_intent(self.states)
+        link_state = self.model.link_state
+        proposals = {
+            key: record.version.step
+            for key, record in collect_records(self.states).items()
+            if record.is_set and key.kind in (IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL)
+        }
+        proposals |= Change(
+            intent.drained_links | link_state.drained_links,
+            intent.drained_sites | link_state.drained_sites,
+        ).proposals
+        earlier_drains = Change(
+            start.drained_links & link_state.drained_links,
+            start.drained_sites & link_state.drained_sites,
+        )
+        known_keys = {*self.change.proposals, *earlier_drains.proposals}
+        return {key: proposals[key] for key in sorted(proposals.keys() - known_keys)}
+
+    def _check_joint_outcome(self, before: ClusterModel, after: ClusterModel) -> None:
+        topology, descriptions = after.deployment.network.topology, []
+        limits_gbps, sites = {}, set()
+        for (kind, target), remaining_mbps in self._concurrent_proposals.items():
+            if kind is IntentKind.LINK_PROPOSAL and target < topology.link_count:
+                limits_gbps[target] = remaining_mbps / MBPS_PER_GBPS
+                verb = "reducing" if remaining_mbps else "removing"
+                descriptions.append(f"{verb} link {topology.get_link_name(target)}")
+            elif kind is IntentKind.SITE_PROPOSAL and target < topology.site_count:
+                sites.add(target)
+                descriptions.append(f"removing site {topology.site_names[target]!r}")
+        start_ids = list_loaded_ids(self.start_states)
+        if before.deployment.deployment_id not in start_ids:
+            descriptions.append(f"migrating to deployment {before.deployment.deployment_id}")
+            before = self.models[start_ids[0]]
+        if descriptions:
+            self._check_outcome(
+                before.remove_drains(limits_gbps, sites),
+                after.limit_capacity(limits_gbps).add_drains((), sites),
+                f"another command is {', '.join(descriptions)} (if it was killed, "
+                "`geltrun undrain` withdraws its proposal); together with it, ",
+            )
+
+    def _check_outcome(self, before: ClusterModel, after: ClusterModel, context: str) -> None:
+        try:
+            check_connectivity(before, after)
+            if self.change.has_loss_limit:
+                Loss.from_models(before, after).check_limits()
+        except InputError as error:
+            raise InputError(f"{context}{error}") from error
