@@ -53,6 +53,7 @@ class Version(NamedTuple):
     sequence: int = 0  # above all that the command read, and at least its clock in ms
     nonce: int = 0  # differs between commands
     # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
+    # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
     step: int = 0
 
 

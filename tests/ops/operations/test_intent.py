@@ -398,13 +398,13 @@ def test_superseded_command_is_not_confirmed(cluster):
     assert "reversed" in run_command(cluster, set_flag(len(SITES), FREEZE, True, Version(1)))
 
 
-def test_wait_skips_a_drained_router_and_names_any_other(cluster):
+def test_wait_skips_a_drained_router_only_once_its_links_are_down(cluster):
     build_wait = partial(wait_for_routers, SITES, lambda state: True, "unfinished")
     assert not run_flag_command(cluster, HUB_DRAIN)
-    assert not run_command(cluster, build_wait(), unreachable_sites=[0])
-    assert (
-        run_command(cluster, build_wait(), unreachable_sites=[0, 3]) == "no response from router-3"
-    )
+    assert run_command(cluster, build_wait(), unreachable_sites=[0]) == "no response from router-0"
+    stop_router(cluster, 0)
+    assert not run_command(cluster, build_wait())
+    assert run_command(cluster, build_wait(), unreachable_sites=[3]) == "no response from router-3"
 
 
 def test_migration_skips_only_a_router_that_is_drained_and_switched_off(cluster):

@@ -26,6 +26,7 @@ from geltrun.ops.operations.commands import (
     States,
     collect_intent,
     collect_records,
+    find_missing_sites,
     format_routers,
     raise_version,
     read_states,
@@ -42,6 +43,17 @@ class Ballot:
         self.states: States = {}  # at the last barrier
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
 
+    def announce_version(
+        self, version: Version, start_states: States, check_command: Callable[[], None]
+    ) -> Command[None]:
+        """If ``read_states`` will wait for a router, first supersede other waiting commands."""
+        if find_missing_sites(self._sites, start_states):
+            self.states = {site: start_states[site] for site in start_states.keys() & self._sites}
+            self._read_values()
+            check_command()
+            write = IntentWrite((_build_ballot(start_states, version),))
+            yield Round(dict.fromkeys(self.states, write), lambda _: ())
+
     def read_states(self) -> Command[None]:
         yield from self._run_barrier(IntentWrite(), lambda *_: True)
         self._read_values()
@@ -50,9 +62,8 @@ class Ballot:
         self, version: Version, required_deployment_id: str = "", start_states: States | None = None
     ) -> Command[None]:
         """Must follow ``read_states``. ``start_states`` is from before that call's wait."""
-        keys = BALLOT_KEY, DEPLOYMENT_KEY
-        self._version = raise_version(start_states or self.states, version, keys)
-        ballot = IntentRecord(BALLOT_KEY, self._version)
+        ballot = _build_ballot(start_states or self.states, version)
+        self._version = ballot.version
         write = IntentWrite((ballot,), required_deployment_id=required_deployment_id)
         yield from self._run_barrier(write, lambda _, state: ballot in state.records)
         self._read_values()
@@ -94,7 +105,7 @@ class Ballot:
         def find_pending_sites(states: States) -> set[int]:
             if self._is_superseded(states):
                 return set()
-            missing_sites = self._find_missing_sites(states)
+            missing_sites = find_missing_sites(self._sites, states)
             return missing_sites | {
                 site
                 for site, state in states.items()
@@ -107,7 +118,7 @@ class Ballot:
         self.states = yield Round(writes, find_pending_sites)
         if self._is_superseded(self.states):
             raise RunError("a later command has taken over; see `geltrun migrate status`")
-        if sites := self._find_missing_sites(self.states):
+        if sites := find_missing_sites(self._sites, self.states):
             raise RunError(
                 f"no response from {format_routers(sites)}; "
                 "a step needs every router that is not drained and switched off"
@@ -122,11 +133,10 @@ class Ballot:
         ballot = collect_records(states).get(BALLOT_KEY)
         return bool(self._version and ballot and ballot.version > self._version)
 
-    def _find_missing_sites(self, states: States) -> set[int]:
-        """No neighbour accepts a skipped router's traffic again before LSDB synchronization."""
-        unresponsive_sites = set(self._sites) - states.keys()
-        live_sites = (state.live_neighbours for state in states.values())
-        return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
+
+def _build_ballot(start_states: States, version: Version) -> IntentRecord:
+    keys = BALLOT_KEY, DEPLOYMENT_KEY
+    return IntentRecord(BALLOT_KEY, raise_version(start_states, version, keys))
 
 
 def _find_unplanned_sites(states: States) -> Collection[int]:

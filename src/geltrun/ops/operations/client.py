@@ -5,6 +5,7 @@ import secrets
 import time
 from collections import Counter
 from collections.abc import Awaitable, Collection
+from contextlib import suppress
 from dataclasses import replace
 from pathlib import Path
 from typing import TypeVar, cast
@@ -49,10 +50,13 @@ Response = TypeVar("Response")
 
 
 class OperatorClient:
-    """A call raises ``InputError`` if a node refuses it, and ``RunError`` if it fails."""
+    """A call raises ``InputError`` if a node refuses it, and ``RunError`` if it fails.
+
+    That ends a command only if it needs the node. Otherwise the node counts as not responding.
+    """
 
     def __init__(self, directory: RunDirectory, timeout_s: float) -> None:
-        self._timeout_s = timeout_s
+        self.timeout_s = timeout_s
         self._inventory_path = directory.inventory_path
         self._connector = Connector.from_directory(directory, OPERATOR)
         self.settings = directory.read_manifest().settings
@@ -93,12 +97,14 @@ class OperatorClient:
 
     async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
         """Return the forwarding states of the routers that respond."""
-        nodes = (NodeId(Role.ROUTER, site) for site in sites)
-        calls = (
-            _await_response(node, RouterClient(self._get_channel(node)).get_state(self._timeout_s))
-            for node in nodes
-        )
+        calls = (self._fetch_router_state(NodeId(Role.ROUTER, site)) for site in sites)
         return [state for state in await asyncio.gather(*calls) if state]
+
+    async def _fetch_router_state(self, node: NodeId) -> RouterState | None:
+        with suppress(InputError, RunError):
+            call = RouterClient(self._get_channel(node)).get_state(self.timeout_s)
+            return await _await_response(node, call)
+        return None
 
     def list_controllers(self) -> list[NodeId]:
         nodes = map(NodeId.from_name, self._connector.inventory.entries)
@@ -111,13 +117,16 @@ class OperatorClient:
         return {node: state for node, state in zip(nodes, states, strict=True) if state}
 
     async def _fetch_controller_state(self, node: NodeId) -> ControllerState | None:
-        call = fetch_controller_state(self._get_channel(node), PROBE_TIMEOUT_S, wait_for_ready=True)
-        return await _await_response(node, call)
+        with suppress(InputError, RunError):
+            channel = self._get_channel(node)
+            call = fetch_controller_state(channel, PROBE_TIMEOUT_S, wait_for_ready=True)
+            return await _await_response(node, call)
+        return None
 
     async def send_deployment(self, node: NodeId, deployment_id: str) -> None:
         """Does nothing if ``node`` does not respond."""
         directory = self.catalog.get_directory(deployment_id)
-        call = send_deployment(self._get_channel(node), deployment_id, directory, self._timeout_s)
+        call = send_deployment(self._get_channel(node), deployment_id, directory, self.timeout_s)
         await _await_response(node, call)
 
     async def aclose(self) -> None:
@@ -126,11 +135,12 @@ class OperatorClient:
     async def _run_round(self, current: Round) -> States:
         states: dict[int, OperationalState] = {}
         calls: dict[int, asyncio.Task[OperationalState | None]] = {}
+        errors: dict[int, InputError | RunError] = {}  # by site, of its last call
         started_at_s = responded_at_s = time.monotonic()
         due_sites: Collection[int] = current.writes
         delay_s = 0.0
         try:
-            while time.monotonic() < started_at_s + self._timeout_s and (
+            while time.monotonic() < started_at_s + self.timeout_s and (
                 due_sites or (calls and time.monotonic() < responded_at_s + PROBE_TIMEOUT_S)
             ):
                 for site in set(due_sites) - calls.keys():
@@ -138,15 +148,27 @@ class OperatorClient:
                     calls[site] = asyncio.create_task(call)
                 await asyncio.wait(calls.values(), timeout=RETRY_DELAY_S)
                 for site in [site for site, task in calls.items() if task.done()]:
-                    if state := calls.pop(site).result():
+                    errors.pop(site, None)
+                    try:
+                        state = calls.pop(site).result()
+                    except (InputError, RunError) as error:
+                        state, errors[site] = None, error
+                    if state:
                         responded_at_s = responded_at_s if site in states else time.monotonic()
                         states[site] = state
                         self._first_response_at_ms.setdefault(site, int(time.time() * 1000))
                 due_sites, delay_s = current.find_pending_sites(states), RETRY_DELAY_S
+                # The responses of other routers can make a failed one unnecessary.
+                is_settled = time.monotonic() > responded_at_s + PROBE_TIMEOUT_S
+                failed_sites = errors.keys() & due_sites
+                if failed_sites and (is_settled or (not calls and failed_sites == set(due_sites))):
+                    break
         finally:
             for task in calls.values():
                 task.cancel()
             await asyncio.gather(*calls.values(), return_exceptions=True)
+        if failed_sites := errors.keys() & due_sites:
+            raise errors[min(failed_sites)]
         return states
 
     async def _call_router(
@@ -156,10 +178,10 @@ class OperatorClient:
         node = NodeId(Role.ROUTER, site)
         stub = RouterOperationsStub(self._get_channel(node))
         if write.records:
-            call = stub.WriteIntent(encode_intent_write(write), timeout=self._timeout_s)
+            call = stub.WriteIntent(encode_intent_write(write), timeout=self.timeout_s)
         else:
             request = operations_pb2.GetOperationalStateRequest()
-            call = stub.GetOperationalState(request, timeout=self._timeout_s)
+            call = stub.GetOperationalState(request, timeout=self.timeout_s)
         response = await _await_response(node, call)
         return decode_operational_state(response) if response else None
 

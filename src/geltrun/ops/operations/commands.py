@@ -67,12 +67,22 @@ def read_quorum(sites: Collection[int]) -> Command[States]:
 
 
 def write_flags(
-    states: States, keys: Collection[IntentKey], is_set: bool, version: Version
-) -> Command[None]:
-    """Set or clear ``keys`` on the routers of ``states``, from ``read_quorum``."""
+    states: States,
+    keys: Collection[IntentKey],
+    is_set: bool,
+    version: Version,
+    get_step: Callable[[IntentKey], int] = lambda _: 0,
+) -> Command[tuple[IntentRecord, ...]]:
+    """Set or clear ``keys`` on the routers of ``states``, and return the records."""
     latest = collect_records(states)
-    records = (IntentRecord(key, _raise_above(latest.get(key), version), is_set) for key in keys)
-    yield from _write_records(states, tuple(records))
+    records = tuple(
+        IntentRecord(
+            key, _raise_above(latest.get(key), version._replace(step=get_step(key))), is_set
+        )
+        for key in keys
+    )
+    yield from _write_records(states, records)
+    return records
 
 
 def change_share_mode(
@@ -154,22 +164,41 @@ class Proposal:
         yield from _store_records(states, records)
 
 
+def find_missing_sites(sites: Collection[int], states: States) -> set[int]:
+    """Return the sites that do not respond, except for drained ones that are switched off.
+
+    No neighbour accepts such a router's traffic again before LSDB synchronization.
+    """
+    if not (unresponsive_sites := set(sites) - states.keys()):
+        return unresponsive_sites
+    live_sites = (state.live_neighbours for state in states.values())
+    return unresponsive_sites - collect_intent(states).drained_sites.difference(*live_sites)
+
+
 def wait_for_routers(
-    sites: Collection[int], is_done: Callable[[OperationalState], bool], failure: str
+    sites: Collection[int],
+    is_done: Callable[[OperationalState], bool],
+    failure: str,
+    records: tuple[IntentRecord, ...] = (),
+    find_missing: Callable[[Collection[int], States], set[int]] = find_missing_sites,
 ) -> Command[None]:
-    """Wait until every router ``is_done``, except for drained ones that do not respond."""
+    """Send each router ``records``, until it ``is_done`` and no router is missing."""
 
     def find_pending_sites(states: States) -> set[int]:
-        unresponsive_sites = set(sites) - states.keys() - collect_intent(states).drained_sites
-        return unresponsive_sites | {site for site, state in states.items() if not is_done(state)}
+        missing_sites = find_missing(sites, states)
+        return missing_sites | {
+            site
+            for site, state in states.items()
+            # A missing router's neighbour may yet find that it is down.
+            if not is_done(state) or state.live_neighbours & missing_sites
+        }
 
-    states = yield from read_states(sites, find_pending_sites)
-    pending_sites = find_pending_sites(states)
+    states = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
     groups = {
-        "no response from": pending_sites - states.keys(),
-        failure: pending_sites & set(states),
+        "no response from": find_missing(sites, states),
+        failure: {site for site, state in states.items() if not is_done(state)},
     }
-    if pending_sites:
+    if any(groups.values()):
         raise RunError(
             "; ".join(f"{text} {format_routers(group)}" for text, group in groups.items() if group)
         )

@@ -1,12 +1,32 @@
 """Drain and freeze on a running cluster."""
 
-from collections.abc import Collection
+import asyncio
+import zlib
+from collections.abc import Collection, Mapping
+from contextlib import suppress
+from functools import partial
 
+from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError, RunError
-from geltrun.model.intent import IntentKey, IntentKind, OperationalState
+from geltrun.model.intent import (
+    MAX_STEP,
+    Intent,
+    IntentKey,
+    IntentKind,
+    IntentRecord,
+    OperationalState,
+    Version,
+)
+from geltrun.model.migration import get_topology_size
 from geltrun.model.topology import Topology
-from geltrun.ops.operations.client import OperatorClient
+from geltrun.ops.operations.client import RETRY_DELAY_S, OperatorClient
 from geltrun.ops.operations.commands import (
+    Command,
+    States,
+    collect_intent,
+    collect_records,
+    find_missing_sites,
+    format_routers,
     wait_for_routers,
     write_flags,
 )
@@ -16,44 +36,142 @@ _DRAIN_KINDS = IntentKind.LINK_DRAIN, IntentKind.SITE_DRAIN
 _PROPOSAL_KINDS = IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL
 
 
-async def set_drain(
-    client: OperatorClient, links: Collection[int], sites: Collection[int], is_drained: bool
-) -> None:
-    """Must follow ``client.fetch_quorum``."""
+def get_largest_topology(networks: Mapping[str, Network]) -> Topology:
+    """Return the topology that has the links and sites of all of ``networks``."""
+    return max((network.topology for network in networks.values()), key=get_topology_size)
+
+
+def find_link(networks: Mapping[str, Network], name: str) -> int:
+    """Return the link that ``name`` means in the largest of ``networks``, or else in another."""
+    largest = get_largest_topology(networks)
+    topologies = largest, *(network.topology for network in networks.values())
+    matches = (each for each in topologies if name.removeprefix("id:") in each.circuit_links)
+    return next(matches, largest).get_link_index(name)
+
+
+def write_drains(
+    states: States,
+    topology: Topology,
+    links: Collection[int],
+    sites: Collection[int],
+    version: Version,
+) -> Command[tuple[IntentRecord, ...]]:
     keys = _list_keys(_DRAIN_KINDS, links, sites)
-    if not is_drained:
-        keys += _list_keys(_PROPOSAL_KINDS, links, sites)
-    await client.run_command(write_flags(client.start_states, keys, is_drained, client.version))
+    return write_flags(states, keys, True, version, partial(_compute_name_checksum, topology))
 
 
-async def wait_until_drained(
-    client: OperatorClient, topology: Topology, links: Collection[int], sites: Collection[int]
-) -> None:
-    """Return once every headend avoids ``links`` and has no path through ``sites``."""
+def write_undrains(
+    states: States, links: Collection[int], sites: Collection[int], version: Version
+) -> Command[None]:
+    """Also withdraw the proposals that a killed command has left."""
+    keys, records = _list_keys(_DRAIN_KINDS, links, sites), collect_records(states)
+    keys += records.keys() & _list_keys(_PROPOSAL_KINDS, links, sites)
+    yield from write_flags(states, keys, False, version)
+
+
+def end_inherited_drains(
+    states: States, source: Topology, target: Topology, version: Version
+) -> Command[None]:
+    """End each drain of a removed link or site whose index ``target`` gives to another one."""
+    records = collect_records(states)
+    links, sites = map(range, get_topology_size(source), get_topology_size(target))
+    keys = [
+        key
+        for key in records.keys() & _list_keys(_DRAIN_KINDS, links, sites)
+        if records[key].is_set and records[key].version.step != _compute_name_checksum(target, key)
+    ]
+    if keys:
+        yield from write_flags(states, keys, False, version)
+
+
+def wait_until_drained(
+    states: States, networks: Mapping[str, Network], records: tuple[IntentRecord, ...]
+) -> Command[None]:
+    """Return once every headend avoids the links of ``records`` and has no path through the sites.
+
+    ``networks`` has the loaded deployments by ID. Each call repeats ``records``, so a router that
+    has responded refuses any plan that would undo them.
+    """
+    drains, topology = Intent.from_records(records), get_largest_topology(networks)
+    links, sites = drains.drained_links, drains.drained_sites
 
     def has_rerouted(state: OperationalState) -> bool:
-        return state.avoided_links.issuperset(links) and state.transit_sites.isdisjoint(sites)
-
-    failure = "a controller that is down or frozen has not rerouted"
-    try:
-        await client.run_command(
-            wait_for_routers(range(topology.site_count), has_rerouted, failure)
+        """A plan cannot use a link that its deployment lacks."""
+        selection = state.selection
+        network = networks.get(
+            selection.other_id if state.has_foreign_lease else selection.active_id
         )
-    except RunError as error:
-        raise RunError(f"the drain is recorded, but not complete: {error}") from error
+        link_count = (network.topology if network else topology).link_count
+        avoids_links = all(link >= link_count for link in links - state.avoided_links)
+        return avoids_links and state.transit_sites.isdisjoint(sites)
+
+    def find_missing(routers: Collection[int], replies: States) -> set[int]:
+        """No router transits its own site. Unresponsive ones may still send to each other."""
+        silent_sites, missing_sites = (
+            set(routers) - replies.keys(),
+            find_missing_sites(routers, replies),
+        )
+        if not links and len(sites) == 1:
+            missing_sites -= sites
+        groups = [{int(topology.link_source[e]), int(topology.link_target[e])} for e in links]
+        for site in sites & silent_sites:
+            groups.append(set(topology.arc_head[topology.find_outgoing_arcs(site)].tolist()))
+        return missing_sites.union(*(e & silent_sites for e in groups if len(e & silent_sites) > 1))
+
+    routers = _find_forwarding_sites(states, networks).union(states)
+    failure = "a controller that is down or frozen has not rerouted"
+    return wait_for_routers(routers, has_rerouted, failure, records, find_missing)
 
 
 async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> None:
+    """Return once the slice's leader follows the command, or must hear of it before it can lead."""
     network = client.catalog.read_active_network()
     if slice_index >= network.slice_count:
         raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
     states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
     await client.run_command(write_flags(client.start_states, [key], is_frozen, client.version))
-    if states.keys().isdisjoint(network.find_slice_sites(slice_index)):
-        raise RunError(
-            f"the command has not reached controller-{slice_index}, since none of its routers "
-            "responds; repeat it once one does"
-        )
+    failure = f"the command is recorded, but may not have reached controller-{slice_index}"
+    sites = set(network.find_slice_sites(slice_index))
+    if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
+        if is_frozen not in reported_flags:
+            raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
+    elif 2 * len(silent_sites := sites - states.keys()) > len(sites):
+        raise RunError(f"{failure}: no response from it or from {format_routers(silent_sites)}")
+
+
+async def _poll_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> set[bool]:
+    """Return what the responding leaders report, once that is ``is_frozen`` or at the timeout."""
+    flags: set[bool] = set()
+    with suppress(TimeoutError):
+        async with asyncio.timeout(client.timeout_s):
+            while True:
+                states = (await client.fetch_controller_states()).items()
+                flags = {
+                    s.is_frozen for n, s in states if n.index == slice_index and not s.is_standby
+                }
+                if flags != {not is_frozen}:
+                    break
+                await asyncio.sleep(RETRY_DELAY_S)
+    return flags
+
+
+def _find_forwarding_sites(states: States, networks: Mapping[str, Network]) -> set[int]:
+    """Return the sites that have a link in the active deployment of their slice."""
+    selections = collect_intent(states).selections
+    return {
+        site
+        for deployment_id, network in networks.items()
+        for site in network.topology.linked_sites
+        if not selections or selections[network.site_slice[site]].active_id == deployment_id
+    }
+
+
+def _compute_name_checksum(topology: Topology, key: IntentKey) -> int:
+    if key.kind is IntentKind.LINK_DRAIN:
+        names = [topology.get_link_name(key.target), *sorted(topology.get_link_sites(key.target))]
+    else:
+        names = [topology.site_names[key.target]]
+    return zlib.crc32("\n".join(names).encode()) % MAX_STEP + 1
 
 
 def _list_keys(

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Collection, Mapping
+from functools import partial
 
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError
@@ -17,6 +18,7 @@ from geltrun.ops.operations.ballot import (
 )
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import Command, States, collect_intent, read_states
+from geltrun.ops.operations.drain import end_inherited_drains
 from geltrun.storage.deployment import read_network, write_deployment
 
 
@@ -89,9 +91,13 @@ class Migration:
     async def _acquire_ballot(self, step: Step, inventory: Inventory | None = None) -> list[int]:
         """Send the nodes their files first. Return the slices whose controllers respond."""
         client, ballot, target_id = self._client, self._ballot, self._target.deployment_id
+        check_command = partial(check_step, step, self._source_id, target_id, ballot)
+        await client.run_command(
+            ballot.announce_version(client.version, client.start_states, check_command)
+        )
         await client.run_command(ballot.read_states())
         # The step is checked again under the ballot. A refusal here disturbs no other command.
-        check_step(step, self._source_id, target_id, ballot)
+        check_command()
         await self._check_removals(step)
         if inventory:
             client.extend_inventory(inventory)
@@ -103,6 +109,11 @@ class Migration:
         self.skipped_nodes = sorted({*client.list_controllers(), *routers} - running_nodes)
         await asyncio.gather(*map(self._send_files, running_nodes))
         await client.run_command(ballot.acquire(client.version, target_id, client.start_states))
+        if target_id not in list_loaded_ids(ballot.states):
+            topologies = self._source.topology, self._target.network.topology
+            await client.run_command(
+                end_inherited_drains(ballot.states, *topologies, client.version)
+            )
         return sorted({node.index for node in controllers})
 
     async def _send_files(self, node: NodeId) -> None:

@@ -1,0 +1,148 @@
+"""Drains and versions against scripted routers, on a ring of five sites."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.model.deployment import Network
+from geltrun.model.errors import RunError
+from geltrun.model.intent import IntentKey, IntentKind, Version
+from geltrun.model.migration import LoadedDeployments
+from geltrun.model.shares import ShareMode
+from geltrun.ops.operations import drain
+from geltrun.ops.operations.ballot import Ballot
+from geltrun.ops.operations.circuits import add_circuit
+from geltrun.ops.operations.commands import (
+    change_share_mode,
+    collect_intent,
+    omit_later_records,
+    write_flags,
+)
+from tests.scripted_routers import ScriptedRouters
+from tests.topologies import build_topology
+
+LINKS = [(site, (site + 1) % 5, 100, 1) for site in range(5)]
+RING = build_topology(LINKS)
+EXTENDED = add_circuit(RING, "X-1", ["s0", "s2"], 1, 100)
+FREEZE = IntentKey(IntentKind.FREEZE, 0)
+
+
+@pytest.fixture
+def routers():
+    return ScriptedRouters(5, "old")
+
+
+def build_networks(**topologies):
+    return {
+        name: Network(each, 1, np.zeros(each.site_count, np.int32), 4, 4)
+        for name, each in topologies.items()
+    }
+
+
+def write_drains(routers, links=(), sites=(), topology=RING):
+    return routers.run_command(
+        drain.write_drains(routers.states, topology, links, sites, Version(1))
+    )
+
+
+def wait_for_drains(routers, records, **topologies):
+    networks = build_networks(**(topologies or {"old": RING}))
+    routers.run_command(drain.wait_until_drained(routers.states, networks, records))
+
+
+def test_drain_waits_for_a_drained_site_whose_traffic_a_neighbour_accepts(routers):
+    site_records, link_records = write_drains(routers, sites=[0]), write_drains(routers, [0])
+    routers.update_states(avoided_links=frozenset([0]), live_neighbours=frozenset([0]))
+    del routers.states[0]
+    wait_for_drains(routers, site_records)
+    with pytest.raises(RunError, match="no response from router-0"):
+        wait_for_drains(routers, link_records)
+    routers.update_states(live_neighbours=frozenset())
+    wait_for_drains(routers, link_records)
+
+
+def test_drain_is_not_confirmed_inside_a_drained_region_that_is_cut_off(routers):
+    write_drains(routers, sites=[0, 1])
+    routers.update_states(avoided_links=frozenset([0, 1]))
+    del routers.states[0], routers.states[1]
+    wait_for_drains(routers, write_drains(routers, [1]))
+    with pytest.raises(RunError, match="no response from router-0, router-1"):
+        wait_for_drains(routers, write_drains(routers, [0]))
+
+
+def test_drain_does_not_wait_for_a_site_without_links(routers):
+    routers.update_states(avoided_links=frozenset([2]))
+    del routers.states[0]
+    records = write_drains(routers, [2])
+    wait_for_drains(routers, records, old=RING.fail_links([0, 4]))
+    with pytest.raises(RunError, match="no response from router-0"):
+        wait_for_drains(routers, records)
+
+
+def test_drain_of_an_added_circuit_waits_only_for_plans_that_can_use_it(routers):
+    assert drain.find_link(build_networks(old=RING, new=EXTENDED), "X-1") == 5
+    records = write_drains(routers, [5], topology=EXTENDED)
+    routers.update_states([0, 1], selection=LoadedDeployments("new", "old"))
+    routers.update_states([1], has_foreign_lease=True)
+    with pytest.raises(RunError, match=r"has not rerouted router-0$"):
+        wait_for_drains(routers, records, old=RING, new=EXTENDED)
+    routers.update_states([0], avoided_links=frozenset([5]))
+    wait_for_drains(routers, records, old=RING, new=EXTENDED)
+
+
+@pytest.mark.parametrize(("circuit_id", "expected_links"), [("X-1", {0, 5}), ("X-2", {0})])
+def test_reused_row_stays_drained_only_for_the_same_circuit(routers, circuit_id, expected_links):
+    write_drains(routers, [0, 5], topology=EXTENDED)
+    target = add_circuit(RING, circuit_id, ["s0", "s2"], 1, 100)
+    routers.run_command(drain.end_inherited_drains(routers.states, RING, target, Version(2)))
+    assert collect_intent(routers.states).drained_links == expected_links
+
+
+def test_added_site_does_not_inherit_the_drain_of_a_removed_one(routers):
+    removed = build_topology([*LINKS, (5, 0, 100, 1)])
+    write_drains(routers, sites=[5], topology=removed)
+    target = replace(removed, site_names=(*RING.site_names, "other"))
+    routers.run_command(drain.end_inherited_drains(routers.states, RING, target, Version(2)))
+    assert not collect_intent(routers.states).drained_sites
+
+
+@pytest.mark.parametrize("future_key", [FREEZE, IntentKey(IntentKind.LINK_DRAIN, 3)])
+def test_clocks_order_two_regions_after_a_command_from_a_fast_clock(routers, future_key):
+    def write_flag(region, key, is_set, clock_ms):
+        region.run_command(write_flags(region.states, [key], is_set, Version(clock_ms, 2**61)))
+
+    write_flag(routers, future_key, False, 10**9)
+    east = ScriptedRouters(0, "old")
+    east.states = {4: routers.states.pop(4)}
+    write_flag(routers, FREEZE, True, 1000)
+    write_flag(routers, FREEZE, True, 2000)
+    write_flag(east, FREEZE, False, 3000)
+    assert collect_intent(routers.states).frozen_slices == {0}
+    assert not collect_intent(routers.states | east.states).frozen_slices
+
+
+def test_waiting_shares_command_does_not_reverse_a_later_one(routers):
+    earlier = change_share_mode(range(5), ShareMode.DYNAMIC, Version(1000))
+    next(earlier)
+    waiting_round = earlier.send(routers.states)
+    routers.run_command(change_share_mode(range(5), ShareMode.STATIC, Version(2000)))
+    with pytest.raises(RunError, match="a later command has reversed"):
+        routers.run_command(earlier, waiting_round)
+    assert collect_intent(routers.states).share_mode is ShareMode.STATIC
+
+
+def test_later_migration_takes_over_while_both_wait_for_a_router(routers):
+    missing_state = routers.states.pop(4)
+    start_states, earlier, later = routers.states, Ballot([0] * 5), Ballot([0] * 5)
+    routers.run_command(later.announce_version(Version(2000), start_states, lambda: None))
+    routers.states[4] = missing_state
+    routers.run_command(earlier.read_states())
+    with pytest.raises(RunError, match="a later command has taken over"):
+        routers.run_command(earlier.acquire(Version(1000), start_states=start_states))
+
+
+@pytest.mark.parametrize(("clock_ms", "is_kept"), [(500, True), (1500, False), (2500, True)])
+def test_delayed_first_read_omits_only_a_command_that_started_meanwhile(routers, clock_ms, is_kept):
+    routers.run_command(write_flags(routers.states, [FREEZE], True, Version(clock_ms)))
+    assert bool(omit_later_records(routers.states[0], Version(1000), 2000).records) == is_kept
