@@ -120,9 +120,8 @@ class Model:
         self.new_cycle_probability = self.random.choice([0.4, 0.8])
         self.store_loss_probability = self.random.choice([0.0, 0.0, 0.05, 0.2])
         safe_allowances = self.draw_allowances(self.sites, SHARE)
-        self.config = replace(
-            build_base_config(), share=np.array([SHARE]), safe_allowances=safe_allowances
-        )
+        share = SHARE * (np.arange(len(build_base_config().share)) == 0)
+        self.config = replace(build_base_config(), share=share, safe_allowances=safe_allowances)
         self.routers = [
             ModelRouter(RouterRecord(site), allowance.fraction.sum(), self.draw_clock_offset())
             for site, allowance in safe_allowances.items()

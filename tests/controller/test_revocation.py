@@ -6,6 +6,7 @@ from functools import partial
 import pytest
 
 from checking.invariants import InvariantError
+from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import FenceAccepted, RoutersRevoked
 from geltrun.model.intent import IntentKind
 from geltrun.model.messages import LinkAdvertisement
@@ -347,3 +348,37 @@ def test_isolated_router_is_not_told_of_a_generation_that_it_could_spread_later(
     run_cycles(cluster, 1)
     assert compute_used_share(cluster, [2, 3]) == pytest.approx(1)
     assert not cluster.routers[4].status.find_generation(0).generation_id
+
+
+def test_router_with_a_full_disk_reserves_only_its_safe_allowance_after_its_lease():
+    cluster, failure = start_cluster(), WriteOutcome(is_stored=False, is_reported=False)
+    environment = cluster.environment
+    environment.draw_write_outcome = lambda n: failure if n == LAST_ROUTER else WriteOutcome()
+    run_cycles(cluster, LEASE_CYCLES + 2)
+    for _ in range(3):
+        run_cycles(cluster, 1)
+        assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)
+    del environment.draw_write_outcome
+    run_seconds(cluster, 10)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
+def test_member_and_revoked_router_do_not_share_a_link_when_a_cut_heals():
+    """Site 6 starts behind a cut with hub 1, which has restarted and forgotten the generation."""
+    cluster = start_cluster(5)
+    cluster.stop_router(6)
+    run_seconds(cluster, 5)
+    write_intent(cluster, IntentKind.FREEZE, 0)
+    cluster.stop_controller(cluster.controllers[0][0])
+    set_links_failed(cluster, [0, 1, 3, 5, 7, 9, 10], True)
+    run_seconds(cluster, 5)
+    database = cluster.link_layer.speakers[1].synchronizer.database
+    database.advertisements.pop(database.generations.pop(0).key)
+    cluster.start_router(6)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 6]) == ["plan"] * 2
+    cluster.link_layer._delay_s[1, 6] = 0.3
+    set_links_failed(cluster, [0, 1], False)
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 6]) == ["plan", "empty"]
+    assert compute_used_share(cluster, SITES) == pytest.approx(1)

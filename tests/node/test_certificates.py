@@ -3,6 +3,7 @@ import subprocess
 import time
 
 import pytest
+from cryptography import x509
 
 from geltrun.model.errors import InputError
 from geltrun.node.certificates import issue_certificates
@@ -52,3 +53,10 @@ def test_another_authority_does_not_replace_the_certificates(directory, tmp_path
         issue_certificates(SLICE_BY_NAME, directory, tmp_path / "mistyped", 100)
     assert (directory / "router-0.key").read_bytes() == expected
     assert not (tmp_path / "mistyped").exists()
+
+
+def test_certificates_are_valid_on_a_clock_that_was_reset(tmp_path):
+    issue_certificates({"router-0": 0}, tmp_path, tmp_path / "authority", validity_days=1)
+    for name in "authority", "router-0":
+        certificate = x509.load_pem_x509_certificate((tmp_path / f"{name}.pem").read_bytes())
+        assert certificate.not_valid_before_utc.timestamp() == 0

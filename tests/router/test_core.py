@@ -29,7 +29,7 @@ INITIAL_RECORD = build_initial_record(CONFIG)
 LARGE_MEMBER_DOWN = LinkAdvertisement(origin=0, sequence=1, down_links=(1,))
 
 
-def start_router(record=INITIAL_RECORD, now_s=0.0):
+def start_router(record=INITIAL_RECORD, now_s=0.0, marker=WriteMarker.CURRENT_BOOT):
     return Router(
         CONFIG,
         ClusterSettings(),
@@ -37,8 +37,8 @@ def start_router(record=INITIAL_RECORD, now_s=0.0):
         lambda event: None,
         now_s,
         1,
-        now_s == 0,
-        marker=WriteMarker.CURRENT_BOOT,
+        now_s <= 0,
+        marker=marker,
     )
 
 
@@ -205,7 +205,8 @@ def test_generation_revokes_the_plan_until_the_next_one():
     assert not router.policies.rate_limit_gbps.any()
     assert send_request(router, replace(PLAN, version=11), 2.0).refusal is Refusal.FENCED
     reply = send_request(router, replace(FENCE, generation=generation), 3.0)
-    assert (reply.status.kind, reply.status.safe_at_s, reply.routing) == ("empty", 1500.0, None)
+    assert (reply.status.kind, reply.status.safe_at_s) == ("empty", 1500.0)
+    assert reply.routing.policies is ROUTING.policies and not router.allowance.fraction.any()
     assert send_request(router, replace(PLAN, version=11), 4.0).status.kind == "plan"
     assert router.policies.rate_limit_gbps.any()
 
@@ -441,3 +442,52 @@ def test_response_to_a_request_from_before_a_failure_does_not_restore_the_bundle
     assert router.synchronizer.down_links == {2}
     receive_response(router, 0, LinkStateUpdate(), 12.03)
     assert not router.synchronizer.down_links
+
+
+def start_synchronized_router(record, now_s, marker=WriteMarker.CURRENT_BOOT):
+    router = start_router(record, now_s, marker)
+    for neighbour in 0, 1:
+        receive_response(router, neighbour, LinkStateUpdate(), now_s)
+    return router
+
+
+def save_request(router, request, now_s):
+    pending = router.begin_request(request, now_s)
+    assert not router.finish_request(pending, True, now_s).refusal
+    return pending
+
+
+def test_restored_plan_is_not_reported_even_after_a_further_restart():
+    router = start_synchronized_router(build_planned_record()[0], 100.0, WriteMarker.INVALID)
+    record = save_request(router, FENCE, 100.0).record
+    assert send_request(start_synchronized_router(record, 110.0), FENCE, 110.0).routing is None
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+def test_lost_write_on_a_clock_that_was_ahead_is_told_from_a_later_write(is_rolled_back):
+    lost_write = save_request(start_planned_router(), replace(PLAN, version=11), 101.0)
+    router = start_synchronized_router(None, 99.5)
+    save_request(router, FENCE, 99.6)
+    record = save_request(router, PLAN, 99.7).record
+    later_write = save_request(router, replace(PLAN, version=12), 100.5)
+    sequence = (later_write if is_rolled_back else lost_write).next_record.sequence
+    restarted = start_router(record, 110.0)
+    receive_response(restarted, 0, LinkStateUpdate(witnessed_sequence=sequence), 110.0)
+    assert restarted.get_status().version == (0 if is_rolled_back else PLAN.version)
+
+
+def test_router_admits_nothing_before_cycle_0_until_its_clock_is_confirmed():
+    router = start_router(now_s=-3600.0)
+    assert not router.policies.rate_limit_gbps.any()
+    receive_response(router, 0, LinkStateUpdate(), -3599.0)
+    assert router.policies.rate_limit_gbps.any()
+
+
+def test_fence_does_not_make_a_start_with_an_early_clock_a_first_start():
+    router = start_router(now_s=-3600.0)
+    send_request(router, FENCE, -3600.0)
+    router.synchronizer.clocks.correction_s = 3700.0
+    router.record_clock_step(3700.0, 100.0)
+    for neighbour in 0, 1:
+        receive_response(router, neighbour, LinkStateUpdate(), 100.0)
+    assert (router.get_status().kind, router.admits_traffic) == ("empty", False)

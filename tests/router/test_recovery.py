@@ -239,3 +239,30 @@ def test_a_clock_correction_does_not_make_a_later_start_discard_an_intact_store(
     recovery.start_quarantine(20.0)
     restarted = Recovery(SITE, SETTINGS, recovery.saved_record, WriteMarker.EARLIER_BOOT, 21.0)
     assert not restarted.is_rolled_back(recovery.record.sequence)
+
+
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_a_restart_does_not_repeat_a_quarantine_that_has_ended(cluster, is_blank):
+    cluster.stop_controller(cluster.controllers[1][0])
+    if is_blank:
+        cluster.backups[cluster.routers[SITE].machine] = None
+    restart_routers(cluster, range(5), is_restored=True)
+    run_for(cluster, LEASE_CYCLES * SETTINGS.cycle_s)
+    restart_routers(cluster, [SITE])
+    assert (cluster.routers[SITE].status.kind, is_admitting(cluster)) == ("safe", True)
+
+
+def test_rebooted_witnesses_without_a_controller_expose_a_restored_disk_image(cluster):
+    cluster.stop_controller(cluster.controllers[1][0])
+    machine = cluster.routers[SITE].machine
+    image = machine.record
+    controller = cluster.start_controller(cluster.controller.machine)
+    run_for(cluster, 5)
+    cluster.stop_controller(controller)
+    cluster.stop_router(SITE)
+    restart_routers(cluster, HUBS, loses_power=True)
+    cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, SITE, is_active=True)
+    machine.record, machine.marked_record, machine.has_rebooted = image, image, True
+    cluster.start_router(SITE)
+    run_for(cluster, 3)
+    assert (cluster.routers[SITE].status.version, is_admitting(cluster)) == (0, False)

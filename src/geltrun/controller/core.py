@@ -39,8 +39,8 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.intent import IntentRecord
 from geltrun.model.messages import Refusal, RouterReply, RouterRequest, RouterStatus
 from geltrun.model.node import Instance
-from geltrun.model.plan import ForwardingKind, Plan
-from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.model.plan import ForwardingKind, Plan, Routing
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.traffic import DemandEstimate, Telemetry
 from geltrun.te.planner import Planner
 
@@ -73,7 +73,7 @@ class Controller:
         self._logged_estimate: DemandEstimate | None = None
         self._link_state = ReportedLinkState(config.network.topology)
         self._monitor = RouterMonitor(config, settings, instance)
-        self._last_routings = LastRoutings(config)
+        self._last_routings = LastRoutings(config, settings.mode)
         self._planner = planner or Planner(config, settings.mode)
         self._scheduler = PlanningScheduler(config, settings, self._planner)
         version = max(int((now_s - settings.epoch_s) * MAX_VERSIONS_PER_S), 0)
@@ -85,6 +85,8 @@ class Controller:
         self._rollout: Rollout | None = None
         self._unlogged_rollout: Rollout | None = None
         self._has_result = self.is_frozen = False
+        self._result_expires_at_s = -math.inf
+        self._unwritable_sites: set[int] = set()
         self._awaited_sites: set[int] = set()
         self._deployment_ids: dict[int, str] = {}  # by site
         self._batch_at_s, self._timer_at_s = now_s, math.inf
@@ -98,6 +100,11 @@ class Controller:
     @property
     def is_standby(self) -> bool:
         return self._election.state is ElectionState.STANDBY
+
+    @property
+    def has_router_status(self) -> bool:
+        """Without one, ``is_frozen`` does not reflect the routers' records."""
+        return bool(self._deployment_ids)
 
     def find_next_deployment(self) -> str | None:
         """Return the deployment to which most answering routers have moved, to restart on it."""
@@ -184,7 +191,9 @@ class Controller:
         if not self._scheduler.finish_job(result):
             return
         rollout = self._build_rollout(result, now_s)
-        if result.routings and not (self.is_frozen and result.inputs.frozen_routings is None):
+        predates_freeze = self.is_frozen and result.inputs.frozen_routings is None
+        if result.routings and not predates_freeze and now_s <= rollout.bridge_at_s:
+            self._result_expires_at_s = rollout.bridge_at_s
             self._log_rollout(now_s)
             self._rollout = self._unlogged_rollout = rollout
             self._has_result, self._timer_at_s = True, now_s
@@ -196,8 +205,7 @@ class Controller:
         self._now_s, monitor = now_s, self._monitor
         if now_s >= monitor.takeover_at_s:
             self._take_over(now_s)
-        has_telemetry = self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
-        polls = monitor.advance(self._election.election_id, has_telemetry, now_s)
+        polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
         if self._link_state.set_answering_sites(monitor.answering_sites):
             self._apply_link_state(now_s)
         if self._election.disconnected_sites != monitor.disconnected_sites:
@@ -209,6 +217,9 @@ class Controller:
         """Return when to call ``advance`` and ``start_planning``."""
         start_s = self._scheduler.get_start_time(self._now_s)
         return min(self._batch_at_s, self._timer_at_s, self._monitor.get_next_deadline(), start_s)
+
+    def _has_telemetry(self, now_s: float) -> bool:
+        return self._estimated_cycle >= self._settings.get_cycle(now_s) - 1
 
     def _advance_sessions(self, now_s: float) -> list[RouterRequest]:
         self._election.advance(now_s)
@@ -253,6 +264,9 @@ class Controller:
 
     def _merge_status(self, status: RouterStatus, requested_at_s: float, now_s: float) -> None:
         self._deployment_ids[status.site] = status.deployment_id
+        if status.has_failed_write != (status.site in self._unwritable_sites):
+            self._unwritable_sites ^= {status.site}
+            self._timer_at_s = now_s
         if self._link_state.merge_status(status, requested_at_s, now_s):
             self._apply_link_state(now_s)
 
@@ -291,22 +305,37 @@ class Controller:
         session.close_acknowledged(reply.status, now_s)
 
     def _reuse_last_routings(self, now_s: float) -> None:
-        """A frozen slice renews them. So does one with empty routers, during a cold solve."""
-        link_state = self._link_state.database.link_state
-        self._last_routings.avoid_drained_sites(link_state.drained_sites)
-        if self.is_frozen:
-            self._last_routings.fit_share()
-        routings = self._last_routings.by_site
-        self._scheduler.set_frozen_routings(routings if self.is_frozen else None, now_s)
+        """A frozen slice renews them. Empty routers get them while there is no usable result."""
+        link_state, last_routings = self._link_state.database.link_state, self._last_routings
         kinds = {session.status and session.status.kind for session in self._sessions.values()}
-        if ForwardingKind.EMPTY in kinds and not self._has_result:
-            cycle = self._settings.get_cycle(now_s - self._settings.clock_error_s)
-            inputs = PlanningInputs(max(cycle, 0), link_state, frozen_routings=routings)
+        needs_interim = ForwardingKind.EMPTY in kinds and now_s > self._result_expires_at_s
+        if self.is_frozen or needs_interim:
+            last_routings.prepare_routings(link_state)
+        routings = last_routings.by_site
+        self._scheduler.set_frozen_routings(routings if self.is_frozen else None, now_s)
+        if needs_interim:
+            cycle, routings = self._select_interim_routings(now_s)
+            inputs = PlanningInputs(cycle, link_state, frozen_routings=routings)
             if self._rollout is None or self._rollout.result.inputs != inputs:
-                result = PlanningResult(
-                    inputs, "router_state", now_s, dict(routings), {}, self._planner
-                )
+                result = PlanningResult(inputs, "router_state", now_s, routings, {}, self._planner)
                 self._rollout = self._build_rollout(result, now_s)
+
+    def _select_interim_routings(self, now_s: float) -> tuple[int, dict[int, Routing]]:
+        """Also return the cycle of their leases. Only a pending first solve justifies a renewal."""
+        settings, table = self._settings, self._reservation_table
+        routings = dict(self._last_routings.by_site)
+        cycle = max(settings.get_cycle(now_s - settings.clock_error_s), 0)
+        if self._has_telemetry(now_s) and not self._has_result:
+            return cycle, routings
+        statuses = [each.status for each in self._sessions.values() if each.status]
+        empty_sites = {each.site for each in statuses if each.kind is ForwardingKind.EMPTY}
+        sites = set(empty_sites)
+        if table.bridge_at_s > now_s and not table.is_bridge_behind:
+            cycle = round(settings.to_cycles(table.bridge_at_s)) - LEASE_CYCLES
+            sites |= {each.site for each in statuses if each.bridge_at_s > now_s}
+        if len(sites) < len(statuses) and not self.is_frozen:  # The others hold safe allowances.
+            routings |= {s: self._last_routings.get_interim_routing(s) for s in empty_sites}
+        return cycle, {site: routing for site, routing in routings.items() if site in sites}
 
     def _open_plans(self, rollout: Rollout, now_s: float) -> None:
         """Withhold a result that predates a drain or a freeze. Its successor is being planned."""
@@ -331,7 +360,13 @@ class Controller:
         self._awaited_sites = {site for site, each in sessions if each.request} - sites
         # Without a quorum no plan is sent, so the useful one is for when the routers return.
         has_quorum = self._monitor.is_quorum(self._sessions.keys() - sites)
-        if self._settings.mode is not Mode.BUDGETED or not has_quorum:
+        # These still vote, but each plan that they refuse would extend their reservations.
+        sites |= {site for site in self._unwritable_sites if self._sessions[site].is_refusing}
+        if (
+            self._settings.mode is not Mode.BUDGETED
+            or not has_quorum
+            or len(sites) == len(sessions)
+        ):
             sites = frozenset()
         self._scheduler.set_unresponsive_sites(sites, now_s)
 

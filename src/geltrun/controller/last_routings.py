@@ -1,112 +1,162 @@
-"""The routings that need no solve, for a frozen slice and until an instance's first result.
+"""The routings that need no solve, for a frozen slice and while an instance has no usable result.
 
-A router without a known routing gets an *interim* one: its safe allowance with the forecast's
-candidate paths, which the headend fits to its traffic. See journal/late-first-start.md.
+A router keeps the paths that it reports, also after its plan was revoked or has expired. A router
+without usable paths gets an ``interim_routing``.
+
+The allowances here are only targets. ``reservations`` decides how much of them is granted.
 """
 
 from collections.abc import Mapping
+from dataclasses import replace
 
 import numpy as np
-from msgspec import UNSET
 
+from geltrun.controller.interim_routing import build_interim_routing, find_transit_paths
 from geltrun.controller.reservations import ROUNDING_MARGIN
-from geltrun.model.arrays import BoolArray
-from geltrun.model.classes import CLASS_COUNT
+from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.link_state import LinkState
 from geltrun.model.messages import RouterReply
-from geltrun.model.paths import PathSet
 from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable, Routing
+from geltrun.model.settings import Mode
 
 MIN_ALLOWANCE_FRACTION = 1e-9  # a smaller one is a rounding error
 MAX_WITHHELD_FRACTION = 0.05  # of a reported plan's traffic
 
 
 class LastRoutings:
-    def __init__(self, config: ControllerConfig) -> None:
+    def __init__(self, config: ControllerConfig, mode: Mode) -> None:
         self._config = config
+        self._is_budgeted = mode is Mode.BUDGETED
+        self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._term = 0
-        self._leaseless_sites: set[int] = set()  # empty or safe when fenced, and sent no plan since
+        self._leaseless_sites: set[int] = set()  # their routings are not in force
+        self._unfitted_sites: set[int] = set()  # their allowances may be reduced or given away
+        self._drains = LinkState()
+        self._interim_routings: dict[int, Routing] = {}  # by site, for these drains
         self.by_site: Mapping[int, Routing] = {}  # replaced, never mutated
 
     def record_sent(self, routings: Mapping[int, Routing], sites: set[int]) -> None:
+        self._unfitted_sites -= {site for site, _ in routings.items() - self.by_site.items()}
         self.by_site = {**self.by_site, **routings}
         self._leaseless_sites -= sites
 
     def record_fenced(self, reply: RouterReply, term: int) -> None:
-        """An empty router's routing may come from a restored store, so it is ignored."""
-        site, kind = reply.status.site, reply.status.kind
+        status, site, routing = reply.status, reply.status.site, reply.routing
         if term != self._term:  # Another instance may have installed other routings since.
             self.by_site, self._term = {}, term
-        if kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
+            self._leaseless_sites, self._unfitted_sites = set(), set()
+        if not (status.version or status.safe_at_s):  # It has never had a plan, nor lost one.
+            return
+        if status.kind in (ForwardingKind.EMPTY, ForwardingKind.SAFE):
             self._leaseless_sites.add(site)
-        if site not in self.by_site:
-            routing = reply.routing
-            is_withheld = routing and len(routing.allowance.arc) and self._is_withheld(routing)
-            if kind is ForwardingKind.EMPTY or is_withheld:
-                routing = self._build_interim_routing(site)
-                self._leaseless_sites.add(site)
-            if routing:
-                self.by_site = {**self.by_site, site: routing}
+        if site in self.by_site:
+            return
+        if not (routing and self._fits_network(routing.policies, site)):
+            self._leaseless_sites.add(site)
+            return
+        if self._is_budgeted and self._is_withheld(routing):
+            self._leaseless_sites.add(site)
+            allowance = Allowance.from_dense(self._compute_needed_share(routing))
+            allowance = allowance if len(allowance.arc) else self._config.safe_allowances[site]
+            routing = Routing(routing.policies, allowance)
+        self._set_routing(site, routing)
 
-    def avoid_drained_sites(self, drained_sites: frozenset[int]) -> None:
-        """A drain does not wait for routings that are not in force, so these must not undo it."""
-        for site in self._leaseless_sites.intersection(self.by_site):
-            if self._find_transit_paths(
-                self.by_site[site].policies.paths, drained_sites - {site}
-            ).any():
-                routing = self._build_interim_routing(site, drained_sites - {site})
-                self.by_site = {**self.by_site, site: routing}
+    def prepare_routings(self, link_state: LinkState) -> None:
+        """Call before ``by_site`` is sent."""
+        if (drains := replace(link_state, down_links=frozenset())) != self._drains:
+            self._drains, self._interim_routings = drains, {}
+        for site in self._leaseless_sites:
+            if site not in self.by_site or not self._is_usable(site):
+                self._set_routing(site, self.get_interim_routing(site))
+        self._fit_share()
 
-    def fit_share(self) -> None:
-        """Make room for interim routings, out of what the others hold above their safe plans."""
-        share, total = self._config.share, np.zeros(len(self._config.share))
+    def get_interim_routing(self, site: int) -> Routing:
+        if site not in self._interim_routings:
+            self._interim_routings[site] = build_interim_routing(self._config, site, self._drains)
+        return self._interim_routings[site]
+
+    def _set_routing(self, site: int, routing: Routing) -> None:
+        self.by_site = {**self.by_site, site: routing}
+        self._unfitted_sites.add(site)
+
+    def _fit_share(self) -> None:
+        """Where the share is exceeded, reduce the allowances that are above the safe ones.
+
+        Once every router has reported, unused share restores what an unfinished rollout withheld.
+        """
+        config, share, total = self._config, self._config.share, np.zeros(len(self._config.share))
         for routing in self.by_site.values():
             total[routing.allowance.arc] += routing.allowance.fraction
-        if (total <= share + ROUNDING_MARGIN).all():
+        is_exceeded = total > share + ROUNDING_MARGIN
+        can_restore = self._unfitted_sites and len(self.by_site) == len(config.safe_allowances)
+        if not (self._is_budgeted and (is_exceeded.any() or can_restore)):
             return
-        held = np.array([each.allowance.to_dense(len(share)) for each in self.by_site.values()])
-        safe = [self._config.safe_allowances[site].to_dense(len(share)) for site in self.by_site]
-        surplus = (held - safe).clip(min=0.0)
-        excess = np.where(total > share, total - share + ROUNDING_MARGIN, 0.0)
-        if np.minimum(surplus, excess).max() > ROUNDING_MARGIN:
-            held -= surplus * excess / np.maximum(surplus.sum(axis=0), excess + ROUNDING_MARGIN)
-            self.by_site = {
-                site: Routing(routing.policies, Allowance.from_dense(fraction))
-                for (site, routing), fraction in zip(self.by_site.items(), held, strict=True)
-            }
+        previous = np.array([each.allowance.to_dense(len(share)) for each in self.by_site.values()])
+        safe = np.array([config.safe_allowances[s].to_dense(len(share)) for s in self.by_site])
+        is_leaseless = np.array([[site in self._leaseless_sites] for site in self.by_site])
+        held = np.where(is_leaseless & is_exceeded, safe, previous)
+        excess = np.where(is_exceeded, held.sum(axis=0) - share + ROUNDING_MARGIN, 0.0)
+        held -= _limit_sum(held - safe, excess)
+        if can_restore:
+            needed = np.array([self._compute_needed_share(each) for each in self.by_site.values()])
+            unused = share - held.sum(axis=0) - MIN_ALLOWANCE_FRACTION
+            held += _limit_sum(needed - held, unused)
+            self._unfitted_sites = set()
+        is_changed = (held != previous).any(axis=1)
+        self.by_site = {
+            site: Routing(each.policies, Allowance.from_dense(held[row]))
+            if is_changed[row]
+            else each
+            for row, (site, each) in enumerate(self.by_site.items())
+        }
+
+    def _fits_network(self, policies: PolicyTable, site: int) -> bool:
+        """The plan of another deployment may have paths that the router would now refuse."""
+        network, paths = self._config.network, policies.paths
+        return (
+            bool(np.all((paths.arc >= 0) & (paths.arc < network.topology.arc_count)))
+            and policies.endpoint.max(initial=0) < network.topology.site_count
+            and np.diff(paths.path_offset).max(initial=0) <= network.max_segment_depth
+            and np.diff(paths.demand_offset).max(initial=0) <= MAX_PATHS_PER_POLICY
+            and policies.has_valid_paths(network.topology, site)
+        )
 
     def _is_withheld(self, routing: Routing) -> bool:
         """Return whether an unfinished rollout has left much of the traffic without allowance."""
-        policies, paths = routing.policies, routing.policies.paths
-        # After a migration's rollback, a path can use an arc that this deployment lacks.
-        arc_count = max(len(self._config.share), int(paths.arc.max(initial=0)) + 1)
-        fraction = paths.compute_path_minimum(routing.allowance.to_dense(arc_count))
-        flow_gbps = policies.rate_limit_gbps[paths.path_demand] * policies.compute_splits()
-        withheld_gbps = flow_gbps[fraction < MIN_ALLOWANCE_FRACTION].sum()
-        return bool(withheld_gbps > MAX_WITHHELD_FRACTION * flow_gbps.sum())
+        share = routing.allowance.to_dense(len(self._config.share))
+        is_withheld = routing.policies.paths.compute_path_minimum(share) < MIN_ALLOWANCE_FRACTION
+        flow_gbps = _compute_limit_flows(routing.policies)
+        is_major = flow_gbps[is_withheld].sum() > MAX_WITHHELD_FRACTION * flow_gbps.sum()
+        return bool(is_major or is_withheld.all())
 
-    def _find_transit_paths(self, paths: PathSet, sites: frozenset[int]) -> BoolArray:
-        is_outgoing = np.isin(self._config.network.topology.arc_tail, list(sites))
-        return paths.sum_along_paths(is_outgoing.astype(np.float64)) > 0
+    def _compute_needed_share(self, routing: Routing) -> FloatArray:
+        """Return the allowance, raised to what the rate limits need."""
+        share, capacity_gbps = self._config.share, self._capacity_gbps
+        flow_gbps = _compute_limit_flows(routing.policies)
+        load_gbps = routing.policies.paths.compute_arc_load(flow_gbps, len(share))
+        needed = load_gbps / np.where(capacity_gbps > 0, capacity_gbps, np.inf)
+        needed = needed.clip(routing.allowance.to_dense(len(share)), share)
+        return np.where(needed < MIN_ALLOWANCE_FRACTION, 0.0, needed)
 
-    def _build_interim_routing(
-        self, site: int, avoided_sites: frozenset[int] = frozenset()
-    ) -> Routing:
-        model = self._config.planning_model
-        pairs = np.flatnonzero(model.forecast.source == site)
-        rate_gbps, traffic_class = model.forecast.rate_gbps[pairs], model.forecast.traffic_class
-        if model.class_fraction is not UNSET:
-            rate_gbps = (rate_gbps * model.class_fraction[:, pairs]).T.ravel()
-            traffic_class = np.tile(np.arange(CLASS_COUNT, dtype=np.int8), len(pairs))
-            pairs = pairs.repeat(CLASS_COUNT)
-        paths = model.paths.select_demands(pairs)
-        paths = paths.select_paths(~self._find_transit_paths(paths, avoided_sites))
-        paths = paths.select_paths(
-            paths.rank_paths(np.zeros(paths.path_count)) < MAX_PATHS_PER_POLICY
-        )
-        weight = np.ones(paths.path_count, np.uint32)
-        policies = PolicyTable(
-            model.forecast.target[pairs], rate_gbps, paths, weight, traffic_class
-        )
-        return Routing(policies, self._config.safe_allowances[site])
+    def _is_usable(self, site: int) -> bool:
+        """A drain or a retirement neither waits for nor checks a routing that is not in force."""
+        topology, policies = self._config.network.topology, self.by_site[site].policies
+        paths, drained_sites = policies.paths, self._drains.drained_sites - {site}
+        width_gbps = paths.sum_by_demand(paths.compute_path_minimum(self._capacity_gbps))
+        is_reachable = topology.find_reachable_sites([site], self._capacity_gbps > 0)
+        is_retired = ((width_gbps == 0) & is_reachable[policies.endpoint])[paths.path_demand]
+        return not (is_retired | find_transit_paths(topology, paths, drained_sites)).any()
+
+
+def _compute_limit_flows(policies: PolicyTable) -> FloatArray:
+    return policies.rate_limit_gbps[policies.paths.path_demand] * policies.compute_splits()
+
+
+def _limit_sum(share: FloatArray, max_total: FloatArray) -> FloatArray:
+    """Scale the positive part of ``share[router, arc]`` to a sum of at most ``max_total[arc]``."""
+    share, max_total = share.clip(min=0.0), max_total.clip(min=0.0)
+    total = np.maximum(share.sum(axis=0), max_total)
+    limited: FloatArray = share * max_total / np.where(total > 0, total, 1.0)
+    return limited

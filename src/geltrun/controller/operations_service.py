@@ -1,5 +1,8 @@
 """Service ``ControllerOperations`` of ``operations.proto``."""
 
+import asyncio
+import time
+
 import grpc
 
 from geltrun.controller.core import Controller
@@ -11,11 +14,21 @@ from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
+# For this long after a start, a call waits for the first router's status, which has the freeze.
+STATUS_TIMEOUT_S = 1.5
+STATUS_POLL_INTERVAL_S = 0.02
+
 
 class OperationsService:
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self.core: Controller | None = None  # replaced at each migration
+        self.core: Controller | None = None
+        self._was_frozen: bool | None = None  # by the last core that had a router's status
+        self._timeout_at_s = time.monotonic() + STATUS_TIMEOUT_S
+
+    def set_core(self, core: Controller) -> None:
+        """Each migration and each correction of the clock replaces the core."""
+        self._was_frozen, self.core = self._get_known_freeze(), core
 
     def add_to_server(self, server: grpc.aio.Server) -> None:
         operations_pb2_grpc.add_ControllerOperationsServicer_to_server(self, server)
@@ -26,9 +39,16 @@ class OperationsService:
     ) -> operations_pb2.Freeze:
         await self._context.authorize(call, [OBSERVER, OPERATOR])
         assert self.core, "the core is built before the first await"
+        while self._get_known_freeze() is None and time.monotonic() < self._timeout_at_s:
+            await asyncio.sleep(STATUS_POLL_INTERVAL_S)
         return operations_pb2.Freeze(
-            is_frozen=self.core.is_frozen,
+            is_frozen=self._get_known_freeze() or self.core.is_frozen,
             software_version=SOFTWARE_VERSION,
             deployment_id=self.core.config.deployment_id,
             is_standby=self.core.is_standby,
+        )
+
+    def _get_known_freeze(self) -> bool | None:
+        return (
+            self.core.is_frozen if self.core and self.core.has_router_status else self._was_frozen
         )

@@ -44,7 +44,7 @@ class Rollout:
         self._cycle = result.inputs.cycle
         self.cycle_start_s = settings.get_cycle_start(self._cycle)
         self._safe_at_s = settings.get_cycle_start(self._cycle + LEASE_CYCLES)
-        self._bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
+        self.bridge_at_s = reservation_table.compute_bridge_time(self._safe_at_s)
         self._drained_links = tuple(sorted(result.inputs.link_state.drained_links))
 
     def find_unfinished_sites(self) -> list[int]:
@@ -63,7 +63,7 @@ class Rollout:
         if (
             self._election.state is not ElectionState.LEADING
             or quorum.time_s < self._settings.get_cycle_start(self._cycle - 1)
-            or max(now_s, self._reservation_table.bridge_at_s) > self._bridge_at_s
+            or max(now_s, self._reservation_table.bridge_at_s) > self.bridge_at_s
         ):
             return []
         self._extend_bridge(quorum.time_s >= self.cycle_start_s, now_s)
@@ -144,7 +144,7 @@ class Rollout:
 
     def _is_final(self, plan: Plan) -> bool:
         target = self.result.routings[plan.headend].allowance
-        return plan.bridge_at_s == self._bridge_at_s and plan.routing.allowance is target
+        return plan.bridge_at_s == self.bridge_at_s and plan.routing.allowance is target
 
     def _is_finished(self, site: int) -> bool:
         installed = self._get_installed(site)

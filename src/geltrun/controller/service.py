@@ -90,7 +90,8 @@ async def _serve_deployment(
         was_leader=operations.core is not None and not operations.core.is_standby,
     )
     log, now_s = context.event_log.append, node_clock.read_time()
-    core = operations.core = build_controller(config, context.settings, log, now_s, instance)
+    core = build_controller(config, context.settings, log, now_s, instance)
+    operations.set_core(core)
     core.receive_stored_intent(read_stored_freeze(context.store_path, config), now_s)
     async with AsyncExitStack() as stack:
 

@@ -50,6 +50,10 @@ class RouterSession:
     def is_fenced(self) -> bool:
         return self.generation_id is not None
 
+    @property
+    def is_refusing(self) -> bool:
+        return self._refusal_count >= REFUSAL_LIMIT
+
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
 
@@ -78,7 +82,9 @@ class RouterSession:
         is_clock_ahead = status.clock_s > now_s and self.has_clock_fault(status, now_s)
         if needs_fence := has_restarted or is_clock_ahead:
             self.generation_id = None
-        if is_retry_due := has_restarted or (self.request is not None and self._retry_count > 1):
+        can_write_again = self.status and self.status.has_failed_write > status.has_failed_write
+        is_retrying = self.request is not None and self._retry_count > 1
+        if is_retry_due := bool(has_restarted or can_write_again or is_retrying):
             self._send_at_s, self._retry_count = -math.inf, 0
         return needs_fence or is_retry_due
 
@@ -118,7 +124,7 @@ class RouterSession:
         self.request, self.generation_id, self._send_at_s = None, None, -math.inf
         if is_counted and self._refusal_count > 1:
             self._send_at_s = now_s + self._compute_backoff(self._refusal_count - 2, math.inf)
-        self.is_unresponsive |= self._refusal_count >= REFUSAL_LIMIT
+        self.is_unresponsive |= self.is_refusing
 
     def close_clock_fault(self, now_s: float) -> None:
         self.request, self.generation_id, self.is_unresponsive = None, None, True

@@ -129,6 +129,7 @@ class RouterStatus:
     granted_units: bytes = b""  # see RouterShares
     abstains: bool = False  # only from version 0.3.0: it has no vote, like an empty router
     heartbeat_age_s: float = math.inf  # since the last heartbeat of the active instance
+    has_failed_write: bool = False  # the last one; the router retries it
 
     def find_generation(self, slice_index: int) -> Generation:
         default = Generation(slice_index)

@@ -22,6 +22,8 @@ AUTHORITY_VALIDITY_DAYS = 3650
 EXPIRY_SPREAD_FRACTION = 0.1
 # A second DNS name of every node, because Prometheus expects one name of all targets of a job.
 METRICS_SERVER_NAME = "geltrun-node"
+# A node needs TLS to learn the time from its neighbours, also if its clock was reset to 1970.
+VALID_FROM = datetime.datetime(1970, 1, 1, tzinfo=datetime.UTC)
 _PEM = serialization.Encoding.PEM
 
 
@@ -88,7 +90,7 @@ def _start_certificate(
         subject_name=subject,
         public_key=key.public_key(),
         serial_number=x509.random_serial_number(),
-        not_valid_before=now - datetime.timedelta(days=1),
+        not_valid_before=VALID_FROM,
         not_valid_after=now + datetime.timedelta(days=validity_days),
     ).add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
 

@@ -16,6 +16,8 @@ import math
 from collections.abc import Collection, Iterable
 from dataclasses import dataclass, replace
 
+import numpy as np
+
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
@@ -33,7 +35,7 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterStatus,
 )
-from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable
+from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
@@ -42,10 +44,12 @@ from geltrun.router import migration
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
+from geltrun.router.reconnection import ReconnectionDelay
 from geltrun.router.recovery import Recovery, StoreState
 from geltrun.router.shares.agent import ShareInputs
 from geltrun.router.synchronization import Synchronizer
 from geltrun.router.validation import RefusalError, validate_fence, validate_plan
+from geltrun.router.witnesses import SAVE_DELAY_S
 
 _SHARE_TYPES = GrantReset, LoanRevocation  # advertisements that no controller reads
 
@@ -105,6 +109,7 @@ class Router:
         self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
+        self._reconnection = ReconnectionDelay(config.site, self._database)
         self.forwarding = Forwarding(settings, log)
         self.receive_advertisements(
             filter(None, [*self._record.intent, self._record.generation]), now_s
@@ -118,7 +123,14 @@ class Router:
     @property
     def admits_traffic(self) -> bool:
         is_quarantined = self._recovery.is_quarantined(self._now_s)
-        return self.is_caught_up and not is_quarantined and not self._awaits_shares
+        is_waiting = self._awaits_shares or self._may_be_late_start
+        return self.is_caught_up and not is_quarantined and not is_waiting
+
+    @property
+    def _may_be_late_start(self) -> bool:
+        """With a clock that is far behind, a start with an empty disk looks like a first start."""
+        is_unconfirmed = self.is_first_start and self.synchronizer.clocks.is_provisional
+        return is_unconfirmed and self.settings.is_before_epoch(self._now_s)
 
     @property
     def _record(self) -> RouterRecord:
@@ -140,8 +152,13 @@ class Router:
         """Return a write that no request waits for, if one is due."""
         if self.synchronizer.is_starting and self._recovery.state is not StoreState.VERIFIED:
             return None  # The record would get a valid marker before it has its quarantine.
-        must_save, self._recovery.must_save = self._recovery.must_save, False
-        if self._intent.is_save_due(self._now_s) or must_save:
+        if (
+            self._witnesses.has_unsaved_sequence
+            and self._recovery.state is not StoreState.UNVERIFIED
+        ):
+            self._recovery.schedule_save(self._now_s + SAVE_DELAY_S)
+        if self._intent.is_save_due(self._now_s) or self._now_s >= self._recovery.save_at_s:
+            self._recovery.save_at_s, self._witnesses.has_unsaved_sequence = math.inf, False
             return self._build_write(None, self._record)
         return None
 
@@ -149,6 +166,7 @@ class Router:
         """Call this after every write, and then ``finish_request`` if it has a request."""
         if is_durable:
             self._log(events.RecordSaved(now_s))
+        self._recovery.record_write_result(is_durable, now_s)
         self._intent.finish_save(pending.next_record.intent, is_durable, now_s)
 
     def begin_request(self, request: RouterRequest, now_s: float) -> RouterReply | PendingWrite:
@@ -161,7 +179,7 @@ class Router:
         is_status_poll = isinstance(request, Fence) and not request.election_id
         if is_status_poll or next_record is self._recovery.saved_record:
             return self._build_reply(request)
-        self.is_first_start = False
+        self.is_first_start = self._may_be_late_start
         witnessed_sequence = max(self._witnesses.confirmed_sequences.values(), default=0)
         next_record = self._recovery.begin_write(next_record, witnessed_sequence, now_s)
         return self._build_write(request, next_record)
@@ -251,8 +269,8 @@ class Router:
                 self._recovery.state = StoreState.VERIFIED  # so that no quarantine is repeated
         self._now_s, self._heartbeat_at_s = now_s, -math.inf
         self._intent.record_clock_step(step_s)
+        self._recovery.save_at_s += step_s
         self.forwarding.record_clock_step(step_s)
-        # With a clock that is far behind, a start with an empty disk looks like a first start.
         if self.is_first_start and step_s > 0 and not self.settings.is_before_epoch(now_s):
             self._erase_store("the clock was behind when the store was initialized")
         self.is_first_start = False
@@ -269,9 +287,13 @@ class Router:
 
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
+        settings, save_at_s = self.settings, self._recovery.save_at_s
         return min(
+            save_at_s if save_at_s > self._now_s else math.inf,
+            settings.epoch_s - 2 * settings.clock_error_s if self._may_be_late_start else math.inf,
             self.forwarding.next_deadline_s,
             self.synchronizer.get_next_deadline(),
+            self._reconnection.get_next_deadline(),
             self._record.admits_at_s if self._recovery.is_quarantined(self._now_s) else math.inf,
             self._intent.get_next_deadline(self._now_s),
         )
@@ -295,6 +317,7 @@ class Router:
             clock_s=self._now_s,
             heartbeat_age_s=self._now_s - self._heartbeat_at_s,
             granted_units=self.shares.granted_units,
+            has_failed_write=self._recovery.has_failed_write,
         )
 
     def get_operational_state(self) -> OperationalState:
@@ -343,7 +366,6 @@ class Router:
             )
         )
         self._recovery.discard_record(self._now_s)
-        self._recovery.must_save = True
         self._logged_values.pop(events.IntentChanged, None)  # A reader resets it at a start.
 
     def _apply_request(self, request: RouterRequest) -> RouterRecord:
@@ -422,9 +444,13 @@ class Router:
         if isinstance(request, Plan):
             return RouterReply(request.election_id, request.version, status)
         config = self.config
-        # A plan that has been in quarantine may be stale, and a frozen slice would renew it.
-        has_routing = request.election_id and self._record.admits_at_s == -math.inf
-        routing = self.forwarding.find_plan_routing() if has_routing else None
+        # A restored plan may be stale, and a frozen slice would renew it.
+        plan, routing = self._record.plan, None
+        if plan and request.election_id and not self._record.is_plan_copied:
+            routing = self.forwarding.find_plan_routing()
+            if routing is None:  # Its deployment is unloaded, so only its paths still apply.
+                arc = config.safe_routing.allowance.arc
+                routing = Routing(plan.routing.policies, Allowance(arc, np.zeros(len(arc))))
         return RouterReply(
             request.election_id,
             0,
@@ -446,6 +472,8 @@ class Router:
         if was_starting and not synchronizer.is_starting:
             self._recovery.start_quarantine(now_s)
         self._recovery.follow_generation(self._generation)
+        is_revoking = self._generation is not None and now_s < self._generation.until_s
+        self._reconnection.advance(is_revoking and not was_starting and self.admits_traffic, now_s)
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
 
@@ -463,7 +491,8 @@ class Router:
 
     def _update_forwarding(self) -> None:
         state = self._record, self._database.link_state, self.shares, self.admits_traffic
-        self.forwarding.update(ForwardingInputs(self.config, *state, self._now_s))
+        delayed_sites = self._reconnection.delayed_sites
+        self.forwarding.update(ForwardingInputs(self.config, *state, self._now_s, delayed_sites))
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

@@ -41,6 +41,7 @@ class ForwardingInputs(NamedTuple):
     shares: RouterShares
     admits_traffic: bool
     now_s: float
+    delayed_sites: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
 
 
 class Forwarding:
@@ -75,7 +76,7 @@ class Forwarding:
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
-        config, record, link_state, shares, admits_traffic, now_s = inputs
+        config, record, link_state, shares, admits_traffic, now_s, delayed_sites = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
         if now_s >= self._meter_at_s:
@@ -84,7 +85,14 @@ class Forwarding:
         has_grants = now_s < shares.expires_at_s
         source = config if self.kind is ForwardingKind.SAFE else record.empty_until_s
         routing_key = self.kind, record.plan, source
-        budget_key = config, link_state, shares.granted_units, has_grants, admits_traffic
+        budget_key = (
+            config,
+            link_state,
+            shares.granted_units,
+            has_grants,
+            admits_traffic,
+            delayed_sites,
+        )
         if routing_key != self._routing_key:
             self._refit_policies(self.kind)
         elif budget_key != self._budget_key:
@@ -129,12 +137,14 @@ class Forwarding:
             self._budget_key = None
 
     def _refit_policies(self, kind: ForwardingKind) -> None:
-        config, record, _, shares, admits_traffic, now_s = self._inputs
+        config, record, _, shares, admits_traffic, now_s, delayed_sites = self._inputs
         routing, share = self._select_routing(), migration.compute_usable_share(config)
         if shares.granted_units:
             granted_share = decode_granted_share(shares.granted_units, len(share))
             granted_share *= now_s < shares.expires_at_s
             share = np.maximum(granted_share, MIN_SHARE_FRACTION * share)
+        if delayed_sites:
+            share = share * ~np.isin(config.network.topology.arc_tail, list(delayed_sites))
         allowance = migration.rescale_allowance(routing.allowance, config.share, share)
         self.allowance = allowance if admits_traffic else NO_ALLOWANCE
         network = migration.build_forwarding_config(config).network

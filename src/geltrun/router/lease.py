@@ -36,6 +36,9 @@ class RouterRecord:
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
     sequence: int = INITIAL_SEQUENCE
     quarantined_until_s: float = -math.inf  # see ``router.recovery``
+    # A write that the store has lost can have a sequence up to this, on a clock that was ahead.
+    max_lost_sequence: int = 0
+    is_plan_copied: bool = False  # it was loaded with an invalid write marker
     intent: tuple[IntentRecord, ...] = ()
     witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
     generation: Generation | None = None  # the highest of the router's slice
@@ -111,6 +114,7 @@ class RouterRecord:
             generation_ids=generation_ids,
             empty_until_s=None,
             quarantined_until_s=-math.inf,
+            is_plan_copied=False,
         )
 
 

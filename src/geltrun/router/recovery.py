@@ -30,6 +30,11 @@ from geltrun.model.write_marker import WriteMarker
 from geltrun.router.lease import RouterRecord
 from geltrun.router.witnesses import WITNESS_COUNT
 
+SAVE_RETRY_DELAY_S = 5.0
+# Up to ``max_lost_sequence``, which the clock passes within seconds, sequences are consecutive.
+# That tells a router's later writes from those that it had lost before.
+MAX_CONSECUTIVE_WRITES = 64
+
 
 class StoreState(Enum):
     VERIFIED = auto()
@@ -57,9 +62,13 @@ class Recovery:
         now_s: float,
     ) -> None:
         self._settings = settings
+        if record and marker is WriteMarker.INVALID:
+            record = replace(record, is_plan_copied=True)
         self.record = self.saved_record = record or RouterRecord(site)
         self.state = _INITIAL_STATES[marker]
-        self.must_save = False  # the record has changed in a way that a restart must not undo
+        self.save_at_s = math.inf  # when to save a change that a restart must not undo
+        self.has_failed_write = False  # the last one
+        self._max_lost_sequence = 0
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
         if record is None:
@@ -69,8 +78,18 @@ class Recovery:
         return now_s < self.record.admits_at_s
 
     def is_rolled_back(self, witnessed_sequence: int) -> bool:
-        is_behind = witnessed_sequence > self.record.sequence
+        sequence, max_lost_sequence = self.record.sequence, self.record.max_lost_sequence
+        is_earlier = sequence + MAX_CONSECUTIVE_WRITES < witnessed_sequence <= max_lost_sequence
+        is_behind = witnessed_sequence > sequence and not is_earlier
         return is_behind and not self._written_sequence and self.state is not StoreState.LOST
+
+    def schedule_save(self, save_at_s: float = -math.inf) -> None:
+        self.save_at_s = min(self.save_at_s, save_at_s)
+
+    def record_write_result(self, is_durable: bool, now_s: float) -> None:
+        self.has_failed_write = not is_durable
+        if not is_durable:
+            self.schedule_save(now_s + SAVE_RETRY_DELAY_S)
 
     def discard_record(self, now_s: float) -> None:
         self.state = StoreState.LOST
@@ -82,11 +101,23 @@ class Recovery:
         until_s = self._settings.compute_lease_bound(now_s)
         if self.record.leased_plan and self.record.leased_plan.safe_at_s > until_s:
             self.state = StoreState.UNVERIFIABLE
+        if self.state is StoreState.VERIFIED:
+            return
+        self._max_lost_sequence = self._compute_sequence_bound(
+            now_s + 2 * self._settings.clock_error_s
+        )
+        if self.state is not StoreState.UNVERIFIED:
+            self.schedule_save()  # Otherwise each restart would count a new lease.
         if self.state is StoreState.LOST:
             # A witnessed sequence above a written one would make that write appear rolled back.
             sequence = self._written_sequence or self._compute_sequence_bound(now_s)
-            self.record = replace(self.record, empty_until_s=until_s, sequence=sequence)
-        elif self.state is not StoreState.VERIFIED:
+            self.record = replace(
+                self.record,
+                empty_until_s=until_s,
+                sequence=sequence,
+                max_lost_sequence=self._max_lost_sequence,
+            )
+        else:
             self.record = replace(self.record, quarantined_until_s=until_s)
 
     def record_response(self, neighbour: int, neighbour_count: int) -> None:
@@ -94,7 +125,8 @@ class Recovery:
         self._responded_neighbours.add(neighbour)
         missing_count = neighbour_count - len(self._responded_neighbours)
         if self.state is StoreState.UNVERIFIED and missing_count < WITNESS_COUNT:
-            self.must_save |= self.record is not self.saved_record  # to end a saved quarantine
+            if self.record is not self.saved_record:
+                self.schedule_save()  # to end a saved quarantine
             self.state, self.record = StoreState.VERIFIED, self.saved_record
 
     def follow_generation(self, generation: Generation | None) -> None:
@@ -113,8 +145,13 @@ class Recovery:
             self.state = StoreState.UNVERIFIABLE
         last_sequence = max(record.sequence, witnessed_sequence, self._written_sequence)
         sequence = max(last_sequence + 1, self._compute_sequence_bound(now_s))
+        if sequence <= record.max_lost_sequence:
+            # No lost write has a later sequence than the bound, so a gap must end above it.
+            is_consecutive = witnessed_sequence <= record.sequence
+            sequence = (last_sequence if is_consecutive else record.max_lost_sequence) + 1
         self._written_sequence = min(sequence, MAX_SEQUENCE)
-        return replace(record, sequence=self._written_sequence)
+        max_lost_sequence = max(record.max_lost_sequence, self._max_lost_sequence)
+        return replace(record, sequence=self._written_sequence, max_lost_sequence=max_lost_sequence)
 
     def finish_write(self, record: RouterRecord) -> None:
         previous, self.record, self.saved_record = self.record, record, record
@@ -128,5 +165,5 @@ class Recovery:
             )
 
     def _compute_sequence_bound(self, now_s: float) -> int:
-        """Return a sequence above any that a lost write had, on any tolerated clock."""
+        """Return the sequence of a write at ``now_s``."""
         return max(int((now_s + 2 * self._settings.clock_error_s) * 1000), INITIAL_SEQUENCE)

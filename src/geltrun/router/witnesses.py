@@ -16,6 +16,8 @@ from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 WITNESS_COUNT = 2
 # After this long without their confirmations, all neighbours are told.
 CONFIRMATION_TIMEOUT_S = 0.25
+# A witness saves a sequence this long after confirming it, so that no reply waits for its disk.
+SAVE_DELAY_S = 1.0
 MAX_HELD_REPLIES = 32  # While the witnesses are silent, the oldest are dropped.
 
 
@@ -28,6 +30,7 @@ class Witnesses:
         self.heard_sequences: dict[int, int] = {}  # of its record
         self.confirmed_sequences: dict[int, int] = {}  # of this router's record
         self._announced_sequences: dict[int, int] = {}
+        self.has_unsaved_sequence = False  # of a neighbour that asked for a confirmation
         self._overdue_sequence = 0  # announced to all neighbours
         self._neighbours_to_confirm: set[int] = set()
         self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
@@ -50,6 +53,8 @@ class Witnesses:
         return announced_sequence > self.confirmed_sequences.get(neighbour, 0)
 
     def record_update(self, neighbour: int, update: LinkStateUpdate) -> None:
+        is_new = update.record_sequence > self.heard_sequences.get(neighbour, INITIAL_SEQUENCE)
+        self.has_unsaved_sequence |= is_new and update.needs_confirmation
         for sequences, sequence in (
             (self.heard_sequences, update.record_sequence),
             (self.confirmed_sequences, update.witnessed_sequence),

@@ -1,0 +1,13 @@
+# A restored disk image resumed an old plan
+
+**Found by.** Reasoning, when the [write marker](durable-write-marker.md) was designed.
+
+**How it showed.** In a scripted run, a router's witnesses rebooted while their controller was down. Its restored image then admitted traffic by an old plan.
+
+**Cause.** A witness saved a sequence only with its own next write, which could be minutes later or never.
+
+**Fix.** It saves the sequence 1 s after confirming it. Saving it first would let another slice's slow disk delay acknowledgments. The rest cannot be fixed. If the router and all neighbours that heard a write return to images from before it, every disk and message equals that of a power loss just before the write, after which the plan must resume. The same holds if the only witness stays silent, since a router must resume with one neighbour down.
+
+**Cost.** At most one more write per second on a witness, during its neighbours' rollouts.
+
+**Test.** `test_rebooted_witnesses_without_a_controller_expose_a_restored_disk_image` in `tests/router/test_recovery.py`.

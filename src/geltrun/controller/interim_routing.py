@@ -1,0 +1,80 @@
+"""A routing without a solve: a router's safe allowance, with the forecast's candidate paths.
+
+The headend fits it to its traffic. It must be ready before numba has loaded, so it uses no kernel.
+See journal/late-first-start.md.
+"""
+
+from itertools import pairwise
+
+import networkx as nx
+import numpy as np
+from msgspec import UNSET
+
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
+from geltrun.model.deployment import ControllerConfig, Network
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.link_state import LinkState
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import PolicyTable, Routing
+from geltrun.model.topology import Topology
+
+UNSEEN_RATE_GBPS = 0.001  # the initial rate limit of a pair that the forecast lacks
+
+
+def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState) -> Routing:
+    """A pair without a usable candidate, as after a change of circuits, gets a shortest path."""
+    model, topology = config.planning_model, config.network.topology
+    allowance, avoided_sites = config.safe_allowances[site], drains.drained_sites - {site}
+    is_live = topology.compute_arc_capacity(drains.drained_links) > 0
+    is_live &= ~np.isin(topology.arc_tail, list(avoided_sites))
+    is_usable = is_live & (allowance.to_dense(topology.arc_count) > 0)
+
+    pairs = np.flatnonzero(model.forecast.source == site)
+    targets, candidates = model.forecast.target[pairs], model.paths.select_demands(pairs)
+    candidates = candidates.select_paths(~find_transit_paths(topology, candidates, avoided_sites))
+    site_paths: dict[int, list[list[int]]] = {target: [] for target in targets.tolist()}
+    for index, (start, end) in enumerate(pairwise(candidates.path_offset)):
+        site_paths[targets[candidates.path_demand[index]]].append(
+            candidates.arc[start:end].tolist()
+        )
+    for is_allowed in is_usable, is_live:
+        for target, path in _find_shortest_paths(config.network, site, is_allowed).items():
+            if not any(is_allowed[each].all() for each in site_paths.setdefault(target, [])):
+                site_paths[target].insert(0, path)
+
+    endpoint = np.array(sorted(site_paths), np.int32)
+    fraction: FloatArray = np.ones((1, len(pairs)))
+    traffic_class: ClassArray = NO_CLASSES
+    if model.class_fraction is not UNSET:
+        fraction = model.class_fraction[:, pairs]
+        traffic_class = np.tile(np.arange(CLASS_COUNT, dtype=np.int8), len(endpoint))
+    rate_gbps = np.full((topology.site_count, len(fraction)), UNSEEN_RATE_GBPS)
+    rate_gbps[targets] = (model.forecast.rate_gbps[pairs] * fraction).T
+    limit_gbps, endpoint = rate_gbps[endpoint].ravel(), endpoint.repeat(len(fraction))
+    paths = PathSet.from_lists(
+        [site_paths[each][:MAX_PATHS_PER_POLICY] for each in endpoint.tolist()]
+    )
+    weight = np.ones(paths.path_count, np.uint32)
+    return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)
+
+
+def find_transit_paths(topology: Topology, paths: PathSet, sites: frozenset[int]) -> BoolArray:
+    return paths.sum_along_paths(np.isin(topology.arc_tail, list(sites)).astype(np.float64)) > 0
+
+
+def _find_shortest_paths(
+    network: Network, site: int, is_allowed: BoolArray
+) -> dict[int, list[int]]:
+    """Return, by target, the arcs of a path with the fewest hops, if it fits the segment depth."""
+    topology = network.topology
+    graph: nx.DiGraph[int] = nx.DiGraph()
+    graph.add_node(site)
+    for arc in np.flatnonzero(is_allowed).tolist():
+        graph.add_edge(int(topology.arc_tail[arc]), int(topology.arc_head[arc]), arc=arc)
+    paths = nx.single_source_shortest_path(graph, site, network.max_segment_depth)
+    return {
+        target: [graph.edges[hop]["arc"] for hop in pairwise(sites)]
+        for target, sites in paths.items()
+        if target != site
+    }

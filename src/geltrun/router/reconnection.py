@@ -1,0 +1,45 @@
+"""Which sites a member of a generation must not yet send traffic through, after a cut has healed.
+
+A revoked router behind the cut still uses its allowance there, which members may hold too. It can
+hear of the generation up to one flooding time after they hear of the heal. No I/O.
+"""
+
+import math
+
+import numpy as np
+
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.router.shares.timing import FLOODING_BOUND_S
+
+
+class ReconnectionDelay:
+    def __init__(self, site: int, database: LinkStateDatabase) -> None:
+        self._site = site
+        self._database = database
+        self._down_links: frozenset[int] = frozenset()
+        self._usable_at_s: dict[int, float] = {}  # by site
+
+    @property
+    def delayed_sites(self) -> frozenset[int]:
+        return frozenset(self._usable_at_s)
+
+    def get_next_deadline(self) -> float:
+        return min(self._usable_at_s.values(), default=math.inf)
+
+    def advance(self, may_hold_revoked_allowance: bool, now_s: float) -> None:
+        topology, usable_at_s = self._database.topology, now_s + FLOODING_BOUND_S
+        previous_links, self._down_links = self._down_links, self._database.link_state.down_links
+        # The minimum bounds the delay after a backward step of the clock.
+        self._usable_at_s = {
+            site: min(at_s, usable_at_s) for site, at_s in self._usable_at_s.items() if at_s > now_s
+        }
+        if may_hold_revoked_allowance and previous_links - self._down_links:
+            was_reachable, is_reachable = (
+                topology.find_reachable_sites(
+                    [self._site],
+                    topology.compute_arc_capacity(links & set(range(topology.link_count))) > 0,
+                )
+                for links in (previous_links, self._down_links)
+            )
+            sites = np.flatnonzero(is_reachable & ~was_reachable).tolist()
+            self._usable_at_s |= dict.fromkeys(sites, usable_at_s)
