@@ -111,6 +111,13 @@ def test_successor_does_not_renew_a_plan_without_rate_limits_or_allowance(frozen
     assert frozen.routers[SITE].core.allowance.fraction.any()
 
 
+def test_frozen_plan_is_renewed_without_the_paths_that_exceed_a_new_segment_depth(frozen):
+    network = replace(frozen.deployment.network, max_segment_depth=1)
+    frozen.deployment = replace(frozen.deployment, network=network)
+    start_controller(frozen)
+    assert get_paths(frozen) == compute_digest(PathSet.from_lists([[[10]], [[12]]]))
+
+
 def test_router_that_is_safe_after_a_lost_store_gets_a_plan_in_a_frozen_slice(frozen):
     restart_router_without_store(frozen, SITE)
     run_cycles(frozen, LEASE_CYCLES)

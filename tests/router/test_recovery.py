@@ -1,5 +1,7 @@
 """Router 2 of the contended network restarts in cycle 1, when its controller is down."""
 
+from dataclasses import replace
+
 import pytest
 
 from checking.contended_network import build_adversarial_controller, build_contended_network
@@ -7,9 +9,11 @@ from checking.fuzzing import SETTINGS
 from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.clock import PeerClocks
+from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.write_marker import WriteMarker
+from geltrun.router.core import Router, build_initial_record
 from geltrun.router.recovery import Recovery
 
 SITE, HUBS = 2, (0, 1)
@@ -266,3 +270,15 @@ def test_rebooted_witnesses_without_a_controller_expose_a_restored_disk_image(cl
     cluster.start_router(SITE)
     run_for(cluster, 3)
     assert (cluster.routers[SITE].status.version, is_admitting(cluster)) == (0, False)
+
+
+def test_a_rebooted_router_does_not_wait_for_the_neighbours_of_retired_bundles():
+    config = build_contended_network(3, is_saturated=False)[1].build_router_config(0)
+    topology = config.network.topology
+    capacity_gbps = topology.link_capacity_gbps * (topology.link_target <= 2)
+    network = replace(config.network, topology=replace(topology, link_capacity_gbps=capacity_gbps))
+    arguments = replace(config, network=network), SETTINGS, build_initial_record(config), [].append
+    router = Router(*arguments, 100.0, 1, marker=WriteMarker.EARLIER_BOOT)
+    router.receive_response(1, LinkStateUpdate(clock_s=100.0), 0.01, 100.0)
+    router.advance(102.0)
+    assert router.admits_traffic

@@ -53,7 +53,7 @@ class LastRoutings:
             self._leaseless_sites.add(site)
         if site in self.by_site:
             return
-        if not (routing and self._fits_network(routing.policies, site)):
+        if not (routing := routing and self._fit_network(routing, site)):
             self._leaseless_sites.add(site)
             return
         if self._is_budgeted and self._is_withheld(routing):
@@ -112,16 +112,24 @@ class LastRoutings:
             for row, (site, each) in enumerate(self.by_site.items())
         }
 
-    def _fits_network(self, policies: PolicyTable, site: int) -> bool:
-        """The plan of another deployment may have paths that the router would now refuse."""
-        network, paths = self._config.network, policies.paths
-        return (
-            bool(np.all((paths.arc >= 0) & (paths.arc < network.topology.arc_count)))
-            and policies.endpoint.max(initial=0) < network.topology.site_count
-            and np.diff(paths.path_offset).max(initial=0) <= network.max_segment_depth
-            and np.diff(paths.demand_offset).max(initial=0) <= MAX_PATHS_PER_POLICY
-            and policies.has_valid_paths(network.topology, site)
-        )
+    def _fit_network(self, routing: Routing, site: int) -> Routing | None:
+        """Drop the paths of another deployment's plan that the router would now refuse.
+
+        Return None if a policy would lose all of its paths.
+        """
+        network, policies, paths = self._config.network, routing.policies, routing.policies.paths
+        is_kept = np.diff(paths.path_offset) <= network.max_segment_depth
+        is_kept &= paths.rank_paths(-1.0 * policies.weight) < MAX_PATHS_PER_POLICY
+        is_kept[paths.hop_path[(paths.arc < 0) | (paths.arc >= network.topology.arc_count)]] = False
+        if not is_kept.all():
+            kept, weight = paths.select_paths(is_kept), policies.weight[is_kept]
+            if not np.diff(kept.demand_offset)[paths.path_demand].all():
+                return None
+            weight[(kept.sum_by_demand(1.0 * weight) == 0)[kept.path_demand]] = 1
+            routing = Routing(replace(policies, paths=kept, weight=weight), routing.allowance)
+        has_known_endpoints = policies.endpoint.max(initial=0) < network.topology.site_count
+        is_valid = has_known_endpoints and routing.policies.has_valid_paths(network.topology, site)
+        return routing if is_valid else None
 
     def _is_withheld(self, routing: Routing) -> bool:
         """Return whether an unfinished rollout has left much of the traffic without allowance."""

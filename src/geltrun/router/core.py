@@ -251,7 +251,7 @@ class Router:
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
-        self._recovery.record_response(neighbour, len(self.synchronizer.bundles))
+        self._recovery.record_response(neighbour, self._database.topology)
         self.receive_advertisements(response.advertisements, now_s)
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:

@@ -26,6 +26,7 @@ from enum import Enum, auto
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import INITIAL_SEQUENCE, Generation
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.topology import Topology
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router.lease import RouterRecord
 from geltrun.router.witnesses import WITNESS_COUNT
@@ -120,10 +121,12 @@ class Recovery:
         else:
             self.record = replace(self.record, quarantined_until_s=until_s)
 
-    def record_response(self, neighbour: int, neighbour_count: int) -> None:
-        """Take a response that ``is_rolled_back`` has passed."""
+    def record_response(self, neighbour: int, topology: Topology) -> None:
+        """Take a response that ``is_rolled_back`` has passed. No retired bundle has to respond."""
         self._responded_neighbours.add(neighbour)
-        missing_count = neighbour_count - len(self._responded_neighbours)
+        is_in_service = topology.compute_arc_capacity().reshape(-1, 2).any(axis=1).repeat(2)
+        is_own = is_in_service & (topology.arc_tail == self.record.site)
+        missing_count = len(set(topology.arc_head[is_own].tolist()) - self._responded_neighbours)
         if self.state is StoreState.UNVERIFIED and missing_count < WITNESS_COUNT:
             if self.record is not self.saved_record:
                 self.schedule_save()  # to end a saved quarantine
