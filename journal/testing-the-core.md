@@ -13,9 +13,9 @@ Each has a directory in `tests/cases/core/`, with its figures and cause.
 
 ## Runs without a find
 
-- **Power losses.** 24 rounds hit one, two or all of six routers, just after a cycle's start. Each router had its own
+- **Power losses.** 36 rounds hit one, two or all of six routers, just after a cycle's start. Each router had its own
   ext4 or XFS loop mount, which was shut down without a flush. Every router returned and admitted traffic, with its
-  controller paused. The boot ID did not change, and the store still identified its markers by ctime.
+  controller paused. The boot ID did not change. The last 12 rounds used markers that are identified by birth time.
 - **Latency and clocks under load.** `tests/cases/audit/checker/load.py` ran 12 routers with standbys, and one-way
   delays of up to 107 ms. Seed 11 ran for 420 s with commands, and seed 12 for 330 s with TLS. Together they had 44
   settings of wall clocks, by up to an hour, and 15 kills, pauses and cuts. No link was overloaded. The checker reported:
@@ -25,7 +25,8 @@ Each has a directory in `tests/cases/core/`, with its figures and cause.
   - late first elections, slow process starts, and one router that was empty for 3 s after such a start. That run had
     24 nodes on two cores, so starvation is the likely cause.
 - **Unusual requests.** 22 accepted requests had empty tables, extreme weights, limits, allowances and times, or
-  every link drained. None ended a router or lowered the traffic that the other slice admitted.
+  every link drained. None ended a router or lowered the traffic that the other slice admitted. Neither did 8 s
+  of back-to-back plans, polls or new generations.
 
 ## Leads
 
@@ -37,5 +38,4 @@ These come from reading the code.
   a vote. Every router may then resynchronize (`model/clock.py`).
 - A controller that restarts while one connected router is unreachable limits its slice for a whole lease
   (`controller/reservations.py`). The loss was not measured.
-- Not tested: isolation against a reference run, packet loss, suspends, power losses with a new boot ID, and power
-  losses with markers that are identified by birth time.
+- Not tested: isolation against a reference run, packet loss, suspends, and power losses with a new boot ID.
