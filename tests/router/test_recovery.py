@@ -275,7 +275,7 @@ def test_rebooted_witnesses_without_a_controller_expose_a_restored_disk_image(cl
 def test_a_rebooted_router_does_not_wait_for_the_neighbours_of_retired_bundles():
     config = build_contended_network(3, is_saturated=False)[1].build_router_config(0)
     topology = config.network.topology
-    capacity_gbps = topology.link_capacity_gbps * (topology.link_target <= 2)
+    capacity_gbps = topology.link_capacity_gbps * (topology.link_source <= 2)
     network = replace(config.network, topology=replace(topology, link_capacity_gbps=capacity_gbps))
     arguments = replace(config, network=network), SETTINGS, build_initial_record(config), [].append
     router = Router(*arguments, 100.0, 1, marker=WriteMarker.EARLIER_BOOT)
