@@ -28,6 +28,14 @@ class RouterStarted(Event, frozen=True):
     is_erasure: bool = False  # the running process discarded a store that it found rolled back
 
 
+class StoreOpened(Event, frozen=True):
+    """What a router process found on its disk. It follows ``RouterStarted``."""
+
+    boot_id: str  # of the kernel
+    has_valid_marker: bool  # False for a copy of the files, and after a lost write
+    corrupt_name: str  # of the last store file that was set aside as corrupt, if any
+
+
 class RecordSaved(Event, frozen=True):
     """A router's store reported a write as durable. Each acceptance must follow one."""
 

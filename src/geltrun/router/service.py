@@ -10,8 +10,10 @@ import grpc
 from geltrun.clock import node_clock
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.events import StoreOpened
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
+from geltrun.model.write_marker import WriteMarker
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
@@ -44,7 +46,7 @@ from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.storage.store import SqliteStore
+from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
@@ -71,13 +73,14 @@ class RouterService:
         self._runtime: RouterRuntime = RouterRuntime(
             config,
             context.settings,
-            SqliteStore(context.store_path),
+            store := SqliteStore(context.store_path),
             context.event_log,
             self._data_plane,
             self._load_config,
             self._shares.send_message,
             locked_at_monotonic_s,
         )
+        context.event_log.append(_describe_store(store))
         self._shares.receive_message = self._runtime.receive_share_message
         self._hold_state_until_s = asyncio.get_running_loop().time() + STATE_HOLD_S
         self.StreamLinkState = StreamReceiver(
@@ -229,3 +232,13 @@ class RouterService:
             selection = await self._incomplete_selections.get()
             for deployment_id in filter(None, [selection.active_id, selection.other_id]):
                 await fetch_deployment(self._context, deployment_id)
+
+
+def _describe_store(store: SqliteStore) -> StoreOpened:
+    corrupt_paths = store.path.parent.glob(f"{store.path.name}.corrupt-*")
+    return StoreOpened(
+        node_clock.read_time(),
+        BOOT_ID_PATH.read_text().strip(),
+        store.marker is not WriteMarker.INVALID,
+        max((path.name for path in corrupt_paths), default=""),
+    )

@@ -11,6 +11,7 @@ from geltrun.lab.verification.fallback import check_fallback
 from geltrun.lab.verification.isolation import check_isolation
 from geltrun.lab.verification.traffic import CycleSummary, check_overload, check_throughput
 from geltrun.model import events
+from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
 from geltrun.model.plan import NO_POLICIES, ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
@@ -326,6 +327,61 @@ def test_a_fallback_in_another_slice_violates_isolation(run):
     assert check_isolation(build_history(run)).status == "held"
     run.change_table(0, 400, SAFE_TABLES[0], ForwardingKind.SAFE)
     assert_violated(check_isolation(build_history(run)), "only another slice's controller")
+
+
+@pytest.mark.parametrize(
+    ("kind", "target", "start_s", "expected_text"),
+    [
+        (FaultKind.ROUTER_PAUSE, 2, 300, "only another slice's controller"),
+        (FaultKind.ROUTER_PAUSE, 1, 10, "only another slice's controller"),
+        (FaultKind.CONTROLLER_PAUSE, 1, 10, "only another slice's controller"),
+        (FaultKind.ROUTER_PAUSE, 1, 300, "2 routers of other slices kept their leases"),
+    ],
+)
+def test_only_its_own_fault_during_its_lease_excuses_a_routers_fallback(
+    run, kind, target, start_s, expected_text
+):
+    run.log_fault(FaultKind.CONTROLLER_PAUSE, 0, 50)
+    run.log_fault(kind, target, start_s, start_s + 10)
+    run.install_plan(1, 101, 40)
+    run.change_table(1, 500, SAFE_TABLES[1], ForwardingKind.SAFE)
+    assert expected_text in check_isolation(build_history(run)).detail
+
+
+@pytest.mark.parametrize(
+    ("version", "store", "is_erased", "expected_text"),
+    [
+        (0, ("boot", False, ""), False, "1 of them with a lost disk"),
+        (0, ("boot", False, "store.sqlite.corrupt-1"), False, "restarted with a corrupt store"),
+        (2, ("boot", True, ""), True, "erased an intact store after acknowledging 2"),
+        (1, ("boot", False, ""), True, "1 of them with a lost disk"),
+        (1, ("boot", True, ""), True, "restarted with version 1 after acknowledging 2"),
+        (1, ("next boot", False, ""), True, "restarted with version 1 after acknowledging 2"),
+    ],
+)
+def test_only_a_missing_or_restored_store_excuses_a_lost_plan(
+    run, version, store, is_erased, expected_text
+):
+    run.log_router(0, events.StoreOpened(2, "boot", True, ""))
+    run.install_plan(0, 50, 40)
+    run.log_router(0, events.RouterStarted(60, version > 0, version, f"d{version}"))
+    run.log_router(0, events.StoreOpened(60, *store))
+    if is_erased:
+        run.log_router(0, events.RouterStarted(60.1, False, 0, "", is_erasure=True))
+    assert expected_text in check_durability(build_history(run)).detail
+
+
+@pytest.mark.parametrize(("limit_gbps", "expected_status"), [(0, "held"), (10, "violated")])
+def test_a_restored_router_may_hold_other_paths_while_it_admits_nothing(
+    run, limit_gbps, expected_status
+):
+    run.install_plan(0, 10, 40, paths_digest=compute_digest(SAFE_TABLES[0].paths))
+    run.install_plan(0, 50, 40)
+    run.log_fault(FaultKind.ROUTER_DISK_LOSS, 0, 55, 60)
+    run.log_router(0, events.RouterStarted(60, True, 2, "d2"))
+    run.versions[0] = 2
+    run.change_table(0, 60, build_table(limit_gbps, (0, 3)), ForwardingKind.PLAN)
+    assert check_durability(build_history(run)).status == expected_status
 
 
 @pytest.mark.parametrize(

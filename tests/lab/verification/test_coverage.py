@@ -61,7 +61,7 @@ def test_the_cycles_after_deleted_segments_are_checked(tmp_path):
         run.log_router(site, events.MigrationStepApplied(100_001, "test"))
     install_plans(run, 100_301, 53)
     checks = check_run(run.write_directory(), EvaluationOptions())
-    assert [each.cycle for each in checks.cycles] == [0, 1, 1002, 1003, 1004]
+    assert [each.cycle for each in checks.cycles] == [0, 1, 2, *range(1000, 1005)]
     assert checks.promises["overload"].status == "violated"
     recording = Recording(Cluster.from_directory(run.directory))
     assert recording.read_snapshot(50_000).routers.keys() == {2, 3}

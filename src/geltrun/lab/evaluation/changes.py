@@ -13,6 +13,7 @@ import numpy as np
 
 from geltrun.lab.evaluation.conditions import RunContext
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
+from geltrun.model.errors import RunError
 from geltrun.model.events import ForwardingChanged, SharesChanged
 from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.scenario import FaultKind
@@ -112,7 +113,9 @@ def _select_tables(
     version, policies = 0, NO_POLICIES
     if position.logged_at_s > -math.inf:
         later = itertools.dropwhile(lambda event: event.time_s != position.logged_at_s, tables)
-        first = next(itertools.islice(later, position.skipped_count, None))
+        first = next(itertools.islice(later, position.skipped_count, None), None)
+        if first is None:
+            raise RunError(f"the log of router-{site} was replaced while it was being evaluated")
         version, policies = first.version, first.policies
     # The trace omits the states before the first, so that one cannot be a repair of them.
     yield TableChange(-math.inf, site, position.lease_state, version, policies)

@@ -42,12 +42,13 @@ class Checks:
             get_start(cycles[0].cycle),
             min(get_start(cycles[-1].cycle + 1), history.end_s),
         )
+        duration_s = sum(min(get_start(c.cycle + 1), end_s) - get_start(c.cycle) for c in cycles)
         return cls(
             cycles,
             {
                 "isolation": check_isolation(history, cycles, references),
                 "durability": check_durability(history),
-                "overload": check_overload(cycles, end_s - start_s),
+                "overload": check_overload(cycles, duration_s),
                 "fallback": check_fallback(history, cycles),
                 "throughput": check_throughput(complete_cycles),
             },
@@ -60,10 +61,14 @@ class Checks:
 def _list_unknown_intervals(
     history: History, start_s: float, end_s: float
 ) -> Iterator[UnknownInterval]:
-    settings, periods = history.manifest.settings, history.unknown_periods
+    settings = history.manifest.settings
+    periods = {site: history.list_traffic_gaps(site) for site in history.states}
     for interval in merge_gaps(itertools.chain(*periods.values()), start_s, end_s):
         since_s, until_s = interval.since_s, interval.time_s
         sites = [site for site, gaps in periods.items() if merge_gaps(gaps, since_s, until_s)]
         cycle = settings.get_cycle(since_s + TIME_TOLERANCE_S)
         names = [history.network.topology.site_names[site] for site in sites]
         yield UnknownInterval(names, cycle, settings.get_offset(cycle, since_s), until_s - since_s)
+    if history.unlogged_s and end_s == history.end_s:
+        cycle, names = settings.get_cycle(end_s), list(history.network.topology.site_names)
+        yield UnknownInterval(names, cycle, settings.get_offset(cycle, end_s), history.unlogged_s)

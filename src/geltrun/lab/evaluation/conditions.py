@@ -11,14 +11,22 @@ import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
-from geltrun.model.events import GrantsChanged, LogGap, PlanSent
+from geltrun.model.events import (
+    ConditionsReceived,
+    DriverStarted,
+    GrantsChanged,
+    LogGap,
+    PlanSent,
+    RouterStarted,
+)
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.clock_steps import ClockCorrections
-from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval
+from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval, list_disconnections
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
+from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
 from geltrun.ops.history.reading import read_corrected_events
@@ -48,7 +56,7 @@ class RunContext:
     network: Network
     share: FloatArray  # [slice, arc], until a router logs its own
     settings: ClusterSettings
-    faults: list[FaultInterval]  # and absences
+    faults: list[FaultInterval]  # and absences and disconnections
     skew_s: float
     drains: list[LoggedIntent]
     end_s: float  # of the logs
@@ -57,6 +65,8 @@ class RunContext:
     unknown_periods: dict[int, list[LogGap]]  # by site
     clock_corrections: dict[int, ClockCorrections]
     controller_outages: list[list[tuple[float, float]]]  # [slice]
+    # By site, from each start until a replayer first offered it traffic.
+    idle_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -64,6 +74,8 @@ class RunContext:
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
         ]
+        if not history.manifest.is_simulated:
+            faults += list_disconnections(history.network.topology, history.logs, history.faults)
         settings, drains = history.manifest.settings, history.intent_changes
         return cls(
             history.network,
@@ -78,9 +90,10 @@ class RunContext:
                 site: history.logs.get_router_log(site).select_events(GrantsChanged)
                 for site in history.states
             },
-            {site: gaps for site, gaps in history.unknown_periods.items() if gaps},
+            {site: gaps for site in history.states if (gaps := history.list_traffic_gaps(site))},
             {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
             list(map(history.find_controller_outages, range(history.network.slice_count))),
+            {site: _list_idle_periods(history, site) for site in history.states},
         )
 
     @property
@@ -188,6 +201,20 @@ class RunContext:
             (fault.start_s, fault.start_s + self._exempt_s),
             (max(fault.end_s - self.skew_s, fault.start_s), fault.end_s),
         ]
+
+
+def _list_idle_periods(history: History, site: int) -> list[LogGap]:
+    log = history.logs.get_router_log(site)
+    if not log.event_counts[ConditionsReceived] or log.event_counts[DriverStarted]:
+        return []
+    events = [*log.select_events(RouterStarted, ConditionsReceived), NO_RESTART]
+    events = [e for e in events if not (isinstance(e, RouterStarted) and e.is_erasure)]
+    first = list(map(type, events)).index(ConditionsReceived)  # Release 0.4 logs none.
+    return [
+        LogGap(following.time_s, event.time_s)
+        for event, following in itertools.pairwise(events[max(first - 1, 0) :])
+        if isinstance(event, RouterStarted)
+    ]
 
 
 def _extend_rogue(fault: FaultInterval, history: History) -> FaultInterval:

@@ -35,6 +35,7 @@ from geltrun.lab.evaluation.trace import write_cycle_trace
 from geltrun.lab.verification.isolation import Deliveries
 from geltrun.lab.verification.traffic import CycleSummary, compute_ratio
 from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.events import LogGap
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import TrafficSeries
@@ -189,9 +190,12 @@ class _CycleEvaluation:
             max_utilization=max(self.summary.max_utilization, measured.max_utilization),
             measured_gbps=measured.delivered_gbps,
         )
-        if measured.sustained_gbps < (1 - MEASUREMENT_TOLERANCE) * replayed_gbps:
-            self._update_summary(delivered_gbps=measured.delivered_gbps)
-            result.deliveries[self._cycle].slice_gbps[:] *= measured.delivered_gbps / replayed_gbps
+        # No router can deliver the traffic that a stopped replayer did not offer.
+        unoffered_gbps = self._sum_offered_traffic(self._context.idle_periods)
+        if measured.sustained_gbps + unoffered_gbps < (1 - MEASUREMENT_TOLERANCE) * replayed_gbps:
+            delivered_gbps = measured.delivered_gbps + unoffered_gbps
+            self._update_summary(delivered_gbps=delivered_gbps)
+            result.deliveries[self._cycle].slice_gbps[:] *= delivered_gbps / replayed_gbps
 
     def bound_central(self) -> None:
         """Use the connected pairs' traffic, which no solver exceeds, if that proves promise 5."""
@@ -229,6 +233,17 @@ class _CycleEvaluation:
     def _update_summary(self, **values: Any) -> None:
         self.summary = dataclasses.replace(self.summary, **values)
 
+    def _sum_offered_traffic(self, periods: dict[int, list[LogGap]]) -> float:
+        """Return what each site is offered in ``periods[site]``, in mean Gbps of the cycle."""
+        mean, (start_s, end_s) = self._traffic.mean, self._traffic.period_s
+        site_count = self._context.network.topology.site_count
+        site_gbps = sum_by_index(mean.source, mean.rate_gbps, site_count)
+        gigabits = sum(
+            site_gbps[site] * sum_gaps(merge_gaps(gaps, start_s, end_s))
+            for site, gaps in periods.items()
+        )
+        return float(gigabits / (end_s - start_s))
+
     def _summarize_replay(self) -> CycleSummary:
         network, traffic, replay = self._context.network, self._traffic, self._replay
         rate_gbps, delivered_gbps = traffic.mean.rate_gbps, replay.pair_delivered_gbps
@@ -238,12 +253,7 @@ class _CycleEvaluation:
         pairs = np.flatnonzero(self._is_servable & (rate_gbps > 0))
         satisfaction = delivered_gbps[pairs] / rate_gbps[pairs]
         shortest_gbps_ms = float(delivered_gbps[pairs] @ self._job.pair_latency_ms[pairs])
-        gaps = {
-            site: merge_gaps(site_gaps, *traffic.period_s)
-            for site, site_gaps in self._context.unknown_periods.items()
-        }
-        site_gbps = sum_by_index(traffic.mean.source, rate_gbps, network.topology.site_count)
-        unknown_gigabits = sum(site_gbps[site] * sum_gaps(gaps[site]) for site in gaps)
+        gaps = itertools.chain(*self._context.unknown_periods.values())
         rates, max_utilization = replay.mean_rates, float(replay.peaks.utilization.max(initial=0.0))
         return CycleSummary(
             cycle=self._cycle,
@@ -266,8 +276,8 @@ class _CycleEvaluation:
             latency_stretch=compute_ratio(replay.pair_delay_gbps_ms.sum(), shortest_gbps_ms),
             pair_satisfaction_p1=float(np.percentile(satisfaction, 1)) if len(pairs) else 1.0,
             min_pair_satisfaction=float(satisfaction.min(initial=1.0)),
-            unknown_s=sum_gaps(itertools.chain(*gaps.values())),
-            unknown_gbps=float(unknown_gigabits / (traffic.boundary_s[-1] - traffic.boundary_s[0])),
+            unknown_s=sum_gaps(merge_gaps(gaps, *traffic.period_s)),
+            unknown_gbps=self._sum_offered_traffic(self._context.unknown_periods),
             starved_pair_count=int((satisfaction < STARVED_FRACTION).sum()),
         )
 
@@ -277,6 +287,7 @@ class _CycleEvaluation:
         self._update_summary(
             central_gbps=float(slice_gbps.sum()),
             healthy_slices_vs_central=ratio if is_up.any() else None,
+            healthy_slices_central_gbps=float(slice_gbps[is_up].sum()),
         )
 
     def _attribute_loss(self, estimates: CycleEstimates, rates: BaselineRates) -> dict[str, float]:

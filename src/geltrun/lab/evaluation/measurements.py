@@ -51,9 +51,14 @@ class MeasurementReader:
         result = CycleMeasurement(replay.mean_rates.delivered)
         site_gbps = sum_by_index(pair_target, replay.pair_delivered_gbps, topology.site_count)
         difference_gbps = replay.sample_load_gbps.copy()
+        start_s, end_s = replay.boundary_s[0], replay.boundary_s[-1]
         for site, readings in enumerate(map(next, self._readings)):
+            gaps = self._context.unknown_periods.get(site, ())
+            is_unknown = any(gap.since_s <= start_s and end_s <= gap.time_s for gap in gaps)
+            if is_unknown and all(each.time_s < start_s for each in readings):
+                readings.clear()
             if readings:
-                load_gbps = self._add_router(result, replay, site, readings)
+                load_gbps = self._add_router(result, replay, site, readings, float(site_gbps[site]))
                 difference_gbps[topology.find_outgoing_arcs(site)] -= load_gbps
             else:
                 result.delivered_gbps += float(site_gbps[site])
@@ -70,6 +75,7 @@ class MeasurementReader:
         replay: CycleReplay,
         site: int,
         readings: list[LinkLoadChanged],
+        replayed_gbps: float,
     ) -> FloatArray:
         """Return the loads of the router's arcs at the sample time.
 
@@ -85,6 +91,7 @@ class MeasurementReader:
             down_s = np.diff(boundary_s.clip(outage.start_s, outage.end_s))
             duration_s = np.maximum(duration_s - down_s, 0.0)
         delivered_gbps = np.array([each.delivered_gbps for each in readings])
+        delivered_gbps = np.nan_to_num(delivered_gbps, nan=replayed_gbps)  # A driver may omit it.
         result.delivered_gbps += float(delivered_gbps @ duration_s) / cycle_s
         down_fraction = float(boundary_s[-1] - boundary_s[0] - duration_s.sum()) / cycle_s
         sustained_gbps = self._average_peaks(period_s, time_s, delivered_gbps)

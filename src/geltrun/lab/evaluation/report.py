@@ -39,6 +39,7 @@ from geltrun.model.scenario import Scenario, TelemetryModel
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.formats.table import write_table
+from geltrun.ops.history.driver_traffic import add_unmeasured_periods, apply_driver_traffic
 from geltrun.ops.history.faults import CONTROLLER_FAULTS
 from geltrun.ops.history.history import History, find_largest_network
 from geltrun.ops.history.node_logs import (
@@ -47,6 +48,7 @@ from geltrun.ops.history.node_logs import (
     NodeLogs,
     summarize_router_log,
 )
+from geltrun.ops.history.pinned_logs import pin_log_segments
 from geltrun.ops.history.reading import get_read_time, list_log_paths, read_history_events
 from geltrun.ops.history.spilled_log import SpilledLog
 from geltrun.solver.paths import compute_distances
@@ -99,21 +101,23 @@ def write_slices(network: Network, run_directory: RunDirectory) -> None:
 def compute_report(
     run_directory: RunDirectory, write_trace: bool, options: EvaluationOptions
 ) -> Report:
-    with _open_evaluation(run_directory, options) as evaluation:
-        return _build_report(evaluation, run_directory, write_trace)
+    with _open_evaluation(run_directory, options) as (evaluation, directory, history):
+        return _build_report(evaluation, directory, history, write_trace)
 
 
 def _build_report(
-    evaluation: "_Evaluation", run_directory: RunDirectory, write_trace: bool
+    evaluation: "_Evaluation", run_directory: RunDirectory, history: History, write_trace: bool
 ) -> Report:
-    scenario, history = evaluation.scenario, evaluation.read_history(run_directory)
+    scenario = evaluation.scenario
     if (cycle_count := history.manifest.cycle_count) < 1:
         raise InputError("the run was stopped before the end of cycle 0")
     result = evaluation.evaluate_cycles(run_directory, history, range(cycle_count), write_trace)
     references = evaluation.read_references(run_directory, history, result)
     cycles = list(result.cycles.values())
     if later := history.later_cycles:
-        cycles += evaluation.evaluate_cycles(run_directory, history, later).cycles.values()
+        later_result = evaluation.evaluate_cycles(run_directory, history, later)
+        cycles += later_result.cycles.values()
+        result.peak_utilization = np.maximum(result.peak_utilization, later_result.peak_utilization)
     mean_gbps = scenario.compute_mean_rates(0, 0.0, cycle_count * scenario.cycle_s)
     end_s = history.manifest.settings.get_cycle_start(cycle_count)
     context = RunContext.from_history(history, evaluation.deployments.share)
@@ -132,16 +136,15 @@ def check_period(
     run_directory: RunDirectory, options: EvaluationOptions, since_s: float, until_s: float
 ) -> Checks:
     """Evaluate only the cycles that overlap the period."""
-    with _open_evaluation(run_directory, options) as evaluation:
-        history = evaluation.read_history(run_directory)
+    with _open_evaluation(run_directory, options) as (evaluation, directory, history):
         get_start = history.manifest.settings.get_cycle_start
         cycles = [
             cycle
             for cycle in history.logged_cycles
             if get_start(cycle) < until_s and since_s < get_start(cycle + 1)
         ]
-        result = evaluation.evaluate_cycles(run_directory, history, cycles)
-        references = evaluation.read_references(run_directory, history, result)
+        result = evaluation.evaluate_cycles(directory, history, cycles)
+        references = evaluation.read_references(directory, history, result)
         checks = Checks.from_cycles(history, references, list(result.cycles.values()))
     if any(result.is_central_bounded.values()):
         verdict = checks.promises["throughput"]
@@ -168,7 +171,8 @@ def choose_worker_count(pair_count: int, cycle_count: int) -> int:
 @contextmanager
 def _open_evaluation(
     directory: RunDirectory, options: EvaluationOptions
-) -> Iterator["_Evaluation"]:
+) -> Iterator[tuple["_Evaluation", RunDirectory, History]]:
+    """Also yield the directory through which to read the logs again, and their history."""
     cycle_count = directory.read_manifest().cycle_count
     if read_json(directory.manifest_path, dict)["settings"].get("has_scavenger_class"):
         raise InputError(
@@ -186,8 +190,17 @@ def _open_evaluation(
         worker_count = min(worker_count, pair_count * cycle_count // WORKER_START_PAIR_CYCLES or 1)
     if options.reference is None and directory.reference.manifest_path.exists():
         options = dataclasses.replace(options, reference=directory.reference)
-    with tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory:
-        yield _Evaluation(scenario, deployments, options, worker_count, Path(spill_directory))
+    read_at_s = get_read_time(directory)
+    with (
+        tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory,
+        pin_log_segments(directory, Path(spill_directory, "logs")) as pinned,
+    ):
+        evaluation = _Evaluation(
+            scenario, deployments, options, worker_count, Path(spill_directory)
+        )
+        history = evaluation.read_history(pinned, read_at_s)
+        scenario = apply_driver_traffic(scenario, history, pinned)
+        yield dataclasses.replace(evaluation, scenario=scenario), pinned, history
 
 
 class _Deployments(NamedTuple):
@@ -231,8 +244,8 @@ class _Evaluation:
         latency_ms = compute_distances(topology, latency_ms, traffic.source, traffic.target)
         return np.where(traffic.source == traffic.target, np.inf, latency_ms)
 
-    def read_history(self, directory: RunDirectory) -> History:
-        manifest, read_at_s = directory.read_manifest(), get_read_time(directory)
+    def read_history(self, directory: RunDirectory, read_at_s: float | None = None) -> History:
+        manifest, read_at_s = directory.read_manifest(), read_at_s or get_read_time(directory)
         topology = find_largest_network(self.deployments.networks).topology
         paths = list_log_paths(directory, self.deployments.first_network)
         sites = {str(NodeId(Role.ROUTER, site)): site for site in range(topology.site_count)}
@@ -246,13 +259,14 @@ class _Evaluation:
             jobs.append(job)
         logs = self._run_jobs(jobs, "Reading logs")
         by_writer = {path.stem: log for path, log in zip(paths, logs, strict=True)}
-        return History.from_logs(
+        history = History.from_logs(
             self.deployments.networks,
             manifest,
             NodeLogs(by_writer),
             self.scenario.faults,
             read_at_s,
         )
+        return add_unmeasured_periods(history, directory)
 
     def read_references(
         self, run_directory: RunDirectory, history: History, result: RangeResult
@@ -349,7 +363,9 @@ def _split_into_ranges(cycles: Sequence[int], max_length: int) -> list[range]:
 
 
 def _read_log(path: Path, spill_directory: Path) -> NodeLog:
-    return SpilledLog(NodeLog(list(read_history_events(path))), spill_directory / path.name)
+    return SpilledLog(
+        NodeLog.from_records(list(read_history_events(path))), spill_directory / path.name
+    )
 
 
 def _read_router_log(

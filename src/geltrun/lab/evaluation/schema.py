@@ -11,7 +11,7 @@ from geltrun.model.classes import NO_CLASSES, ClassName
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 
 
 @dataclass(frozen=True)

@@ -7,9 +7,11 @@ Every violation is a contradiction between records that exist.
 import math
 from collections import defaultdict
 from collections.abc import Iterator
+from enum import StrEnum
 
 from geltrun.lab.verification.verdict import Verdict, build_verdict
 from geltrun.model.events import (
+    Event,
     FenceAccepted,
     LogGap,
     PlanAccepted,
@@ -17,11 +19,19 @@ from geltrun.model.events import (
     PlanSent,
     RecordSaved,
     RouterStarted,
+    StoreOpened,
 )
 from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
+from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
+
+
+class _StoreFault(StrEnum):
+    RESTORED = "restarted with a copy of its store"
+    CORRUPT = "restarted with a corrupt store"
+    ERASED = "erased an intact store"
 
 
 def check_durability(history: History) -> Verdict:
@@ -102,14 +112,18 @@ def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
 def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
     """Under a lease the segment lists are all those of the plan. Repairs change only rates."""
     expected_digests: dict[int, str] = {}
+    is_restored = False  # An outdated plan can be for a deployment that the router has left.
     for event in log.events:
         if isinstance(event, PlanAccepted):
-            expected_digests[event.version] = event.paths_digest
+            expected_digests[event.version], is_restored = event.paths_digest, False
+        elif isinstance(event, RouterStarted):
+            is_restored = event.version < max(expected_digests, default=0)
         elif isinstance(event, ForwardingState):
             if not event.has_valid_paths:
                 yield event.time_s, "forwarded on a path that does not lead to its endpoint"
             expected_digest = expected_digests.get(event.version)
-            if event.is_leased and expected_digest and event.paths_digest != expected_digest:
+            is_in_use = event.is_leased and (event.admits_traffic or not is_restored)
+            if is_in_use and expected_digest and event.paths_digest != expected_digest:
                 yield event.time_s, f"forwarded on paths other than version {event.version}'s"
 
 
@@ -159,7 +173,9 @@ def _check_recoveries(
     skew_s = 2 * history.manifest.settings.clock_error_s
     acknowledged_versions = {event.version for event in acknowledgments}
     expected_version, started_at_s = 0, math.inf
-    for event in history.logs.get_router_log(site).events:
+    log = history.logs.get_router_log(site)
+    findings = _find_store_faults(history, site)
+    for event in log.events:
         if isinstance(event, PlanAccepted) and event.version in acknowledged_versions:
             expected_version = max(expected_version, event.version)
         elif isinstance(event, RouterStarted):
@@ -168,10 +184,40 @@ def _check_recoveries(
                 if started_at_s + skew_s < acknowledged.time_s < event.time_s - skew_s:
                     expected_version = max(expected_version, acknowledged.version)
             has_lost_disk = history.has_lost_disk(site, event)
+            if finding := findings.get(event):
+                has_lost_disk = finding is _StoreFault.RESTORED
             if event.version < expected_version and not has_lost_disk:
-                text = f"restarted with version {event.version} after acknowledging"
-                yield event.time_s, f"{text} {expected_version}"
+                text = finding or f"restarted with version {event.version}"
+                yield event.time_s, f"{text} after acknowledging {expected_version}"
             # A router discards a restored store, and starts again, once it finds that it is old.
             if has_lost_disk or event.version < expected_version:
                 expected_version = 0
             started_at_s = event.time_s
+
+
+def _find_store_faults(history: History, site: int) -> dict[Event, _StoreFault]:
+    """Return, by start or erasure, what the log proves about the store.
+
+    A write that was acknowledged before its fsync leaves an invalid marker too, but only after a
+    power loss.
+    """
+    faults: dict[Event, _StoreFault] = {}
+    power_losses = [
+        f for f in history.find_router_faults(site) if f.kind is FaultKind.ROUTER_POWER_LOSS
+    ]
+    start, store = NO_RESTART, None
+    for event in history.logs.get_router_log(site).select_events(RouterStarted, StoreOpened):
+        if isinstance(event, StoreOpened):
+            previous, store = store or StoreOpened(-math.inf, "", False, ""), event
+            has_lost_power = store.boot_id != previous.boot_id or any(
+                fault.end_s == start.time_s for fault in power_losses
+            )
+            if not start.has_store and store.corrupt_name not in ("", previous.corrupt_name):
+                faults[start] = _StoreFault.CORRUPT
+            elif start.has_store and not (store.has_valid_marker or has_lost_power):
+                faults[start] = _StoreFault.RESTORED
+        elif isinstance(event, RouterStarted) and not event.is_erasure:
+            start = event
+        elif store and store.has_valid_marker and store.time_s >= start.time_s:
+            faults[event] = _StoreFault.ERASED
+    return faults

@@ -14,12 +14,14 @@ from geltrun.lab.verification.traffic import UTILIZATION_TOLERANCE, CycleSummary
 from geltrun.lab.verification.verdict import PromiseStatus, Verdict, build_verdict
 from geltrun.model.arrays import FloatArray, sum_by_index
 from geltrun.model.deployment import Deployment, Network
-from geltrun.model.events import GrantsChanged, RolloutFinished
+from geltrun.model.events import GrantsChanged, LogGap, RolloutFinished
 from geltrun.model.scenario import SHARE_FAULTS, FaultKind, Scenario
+from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import Demands
-from geltrun.ops.history.faults import CONTROLLER_FAULTS
+from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
+from geltrun.ops.history.interruptions import merge_gaps
 from geltrun.ops.history.node_logs import ForwardingState
 
 DAMAGE_TOLERANCE = 1e-9  # of offered traffic
@@ -194,6 +196,8 @@ def _check_controller_faults(
         for cycle in cycles
         if cycle.rogue_damage_gbps > DAMAGE_TOLERANCE * cycle.offered_gbps
     ]
+    if reference is None:
+        return _check_leases(history, faults, violations)
     router_count = 0
     for slice_index in range(history.network.slice_count):
         # A slice's own fault changes its controller's state, and so its policies, from then on.
@@ -203,32 +207,64 @@ def _check_controller_faults(
         if faults[0].start_s < until_s:
             sites = history.network.find_slice_sites(slice_index)
             router_count += len(sites)
-            if reference is None:
-                violations += _check_leases(history, slice_index, faults[0].start_s, until_s)
-            else:
-                violations += _compare_policies(history, reference, sites, until_s)
-    evidence = f"{router_count} routers of other slices kept their leases (no reference run)"
-    if reference is not None:
-        evidence = f"{router_count} routers of other slices match the fault-free run bit for bit"
+            violations += _compare_policies(history, reference, sites, until_s)
+    evidence = f"{router_count} routers of other slices match the fault-free run bit for bit"
     return build_verdict(violations, evidence, router_count > 0)
 
 
-def _check_leases(
-    history: History, slice_index: int, since_s: float, until_s: float
-) -> Iterator[str]:
-    """No router falls back while it is up and its own controller is up and can reach it."""
-    rollouts = history.logs.get_controller_log(slice_index).select_events(RolloutFinished)
-    if any(rollout.unacknowledged_sites for rollout in rollouts):
-        return
+def _check_leases(history: History, faults: list[FaultInterval], violations: list[str]) -> Verdict:
+    """After another slice's controller fails, no router falls back without a cause in its own."""
+    kept_count = excused_count = 0
+    for slice_index in range(history.network.slice_count):
+        outages_s = history.find_controller_outages(slice_index)
+        outages_s += history.find_telemetry_outages(slice_index)
+        starts_s = [
+            fault.start_s
+            for fault in faults
+            if fault.target != slice_index
+            and not any(start_s <= fault.start_s < end_s for start_s, end_s in outages_s)
+        ]
+        for site in history.network.find_slice_sites(slice_index) if starts_s else ():
+            times_s = [
+                state.time_s
+                for previous, state in itertools.pairwise(history.states[site])
+                if is_fallback(state) and not is_fallback(previous)
+                if starts_s[0] <= state.time_s < history.end_s
+            ]
+            violations += [
+                f"{history.describe_router(site, time_s)} fell back although only another slice's"
+                " controller failed"
+                for time_s in times_s
+                if not _has_cause_in_slice(history, site, time_s, outages_s)
+            ][:1]
+            kept_count += not times_s and history.is_state_known(site, starts_s[0])
+            excused_count += bool(times_s)
+    evidence = f"{kept_count} routers of other slices kept their leases (no reference run)"
+    if excused_count:
+        evidence += f"; {excused_count} lost them to faults of their own slice"
+    return build_verdict(violations, evidence, kept_count > 0)
+
+
+def _has_cause_in_slice(
+    history: History, site: int, fell_back_at_s: float, outages_s: list[tuple[float, float]]
+) -> bool:
+    """Return whether, during the lease, its controller was out or lacked the router or a quorum."""
+    since_s = fell_back_at_s - LEASE_CYCLES * history.manifest.settings.cycle_s
+    slice_index = int(history.network.site_slice[site])
     sites = history.network.find_slice_sites(slice_index)
-    if any(history.find_router_faults(site) for site in sites):
-        return
-    for site in sites:
-        for state in history.states[site]:
-            if is_fallback(state) and since_s <= state.time_s < until_s:
-                router = history.describe_router(site, state.time_s)
-                yield f"{router} fell back although only another slice's controller failed"
-                break
+    unreachable_sites = {
+        each
+        for each in sites
+        for fault in history.find_router_faults(each)
+        if fault.compute_overlap(since_s, fell_back_at_s) >= 0
+    }
+    for rollout in history.logs.get_controller_log(slice_index).select_events(RolloutFinished):
+        if since_s <= rollout.time_s and rollout.planned_at_s <= fell_back_at_s:
+            unreachable_sites.update(rollout.unacknowledged_sites)
+    gaps = history.logs.get_controller_log(slice_index).select_events(LogGap)
+    gaps += [*history.unknown_periods[site], *(LogGap(end, start) for start, end in outages_s)]
+    lacks_router = site in unreachable_sites or 2 * len(unreachable_sites) >= len(sites)
+    return lacks_router or bool(merge_gaps(gaps, since_s, fell_back_at_s))
 
 
 def _compare_policies(

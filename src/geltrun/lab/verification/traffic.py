@@ -57,6 +57,7 @@ class CycleSummary:
     classes: dict[str, ClassCycle] | None = None
     unknown_s: float = 0.0  # for how long the logs lack the state of some router
     unknown_gbps: float = 0.0  # offered to those routers meanwhile, so its delivery is an estimate
+    healthy_slices_central_gbps: float | None = None  # since format 4
 
     @property
     def is_overloaded(self) -> bool:
@@ -87,7 +88,7 @@ class CycleSummary:
         if self.promised_ratio is None or self.central_gbps is None:
             return False
         margin = abs(self.promised_ratio - MIN_THROUGHPUT_VS_CENTRAL)
-        return margin * self.central_gbps < self.unknown_gbps
+        return margin * (self.healthy_slices_central_gbps or self.central_gbps) < self.unknown_gbps
 
     @property
     def is_throughput_proven(self) -> bool:
@@ -126,8 +127,9 @@ def check_overload(cycles: Sequence[CycleSummary], duration_s: float = math.inf)
     # The promise covers the worst pattern of demand, which fills every rate limit and share.
     peaks = [max(cycle.max_utilization, 1 + cycle.max_total_excess) for cycle in cycles]
     failed_count = sum(each > 1 + UTILIZATION_TOLERANCE for each in peaks)
-    is_violated = max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * len(
-        peaks
+    known_count = len(peaks) * max(1 - unknown_s / duration_s, 0.0) if unknown_s else len(peaks)
+    is_violated = max(peaks) > MAX_UTILIZATION or failed_count > MAX_OVERLOADED_FRACTION * round(
+        known_count
     )
     is_exercised = not math.isclose(unknown_s, duration_s, rel_tol=1e-6)
     return build_verdict([evidence] if is_violated else [], evidence, is_exercised)

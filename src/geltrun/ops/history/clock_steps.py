@@ -1,47 +1,111 @@
-"""Move the records that a router logged on a wrong clock to the clock that it later adopted."""
+"""Move the records that a node logged on a wrong clock to the clock that it later adopted."""
 
 import itertools
-from collections.abc import Iterable, Iterator
+import math
+from collections.abc import Iterable, Iterator, Sequence
 
 import msgspec
 
-from geltrun.model.events import ClockStepped, Event, LinkLoadChanged, PlanAccepted, RouterStarted
+from geltrun.model.events import (
+    ClockStepped,
+    ControllerStarted,
+    Event,
+    LinkLoadChanged,
+    LogGap,
+    PlanAccepted,
+    PlanAcknowledged,
+    RouterStarted,
+)
 from geltrun.model.settings import ClusterSettings
 
-# The seconds to add from a RouterStarted or ClockStepped event until the next of either type.
+# The seconds to add from a node's start or clock step until the next of either.
 ClockCorrections = dict[Event, float]
+CORRECTED_TYPES = RouterStarted, ControllerStarted, ClockStepped
+# A standby logs nothing that confirms its clock. A later step forward follows a stop of that clock.
+MAX_CONTROLLER_CORRECTION_DELAY_S = 60.0
+MAX_ORDER_ERROR_S = 10.0  # between the records of consecutive processes with right clocks
 
 
 def find_clock_corrections(events: Iterable[Event]) -> ClockCorrections:
-    """A router accepts a plan only on a confirmed clock, so a step before its first corrects it.
+    processes = _split_by_process(events)
+    corrections: ClockCorrections = {}
+    for records in processes:
+        corrections |= _find_step_corrections(records)
+    return corrections | _find_order_corrections(processes, corrections)
+
+
+def _split_by_process(events: Iterable[Event]) -> list[list[Event]]:
+    """Neither a router's erasure nor a controller's start after a clock step is a new process."""
+    processes: list[list[Event]] = []
+    for event in events:
+        is_start = isinstance(event, RouterStarted) and not event.is_erasure
+        if isinstance(event, ControllerStarted) and processes:
+            is_start = not isinstance(processes[-1][-1], ClockStepped)
+        if is_start or not processes:
+            processes.append([event])
+        elif not isinstance(event, LogGap):
+            processes[-1].append(event)
+    return processes
+
+
+def _find_step_corrections(records: Sequence[Event]) -> ClockCorrections:
+    """A plan is accepted only on a confirmed clock, so a step before the first corrects the start.
 
     Later steps are those of release 0.3's wall clock. One is undone if the next one reverses it.
     """
     corrections: ClockCorrections = {}
-    unconfirmed: list[Event] = []  # a start and its steps, or else the last step
-    for event in events:
-        if isinstance(event, RouterStarted | PlanAccepted):
-            unconfirmed = [event] if isinstance(event, RouterStarted) else []
-        elif isinstance(event, ClockStepped):
-            match unconfirmed:
-                case [RouterStarted(), *_]:
-                    for earlier in unconfirmed:
-                        corrections[earlier] = corrections.get(earlier, 0.0) + event.step_s
-                    unconfirmed.append(event)
-                case [ClockStepped(step_s=step_s)] if (
-                    abs(step_s + event.step_s) <= ClusterSettings.clock_error_s
-                ):
-                    corrections[unconfirmed.pop()] = -step_s
-                case _:
-                    unconfirmed = [event]
+    start, last_step = records[0], None
+    is_confirmed = not isinstance(start, RouterStarted | ControllerStarted)
+    unconfirmed: list[Event] = []
+    for event in records:
+        is_confirmed |= isinstance(event, PlanAccepted | PlanAcknowledged)
+        if isinstance(event, ClockStepped):
+            uptime_s = event.time_s - event.step_s - start.time_s - corrections.get(start, 0.0)
+            if isinstance(start, ControllerStarted) and event.step_s > 0:
+                is_confirmed |= uptime_s > MAX_CONTROLLER_CORRECTION_DELAY_S
+            if not is_confirmed:
+                for earlier in unconfirmed:
+                    corrections[earlier] = corrections.get(earlier, 0.0) + event.step_s
+            elif (
+                last_step and abs(last_step.step_s + event.step_s) <= ClusterSettings.clock_error_s
+            ):
+                corrections[last_step], last_step = -last_step.step_s, None
+            else:
+                last_step = event
+        elif isinstance(event, PlanAccepted):
+            last_step = None
+        if isinstance(event, CORRECTED_TYPES):
+            unconfirmed.append(event)
+    return corrections
+
+
+def _find_order_corrections(
+    processes: Sequence[Sequence[Event]], step_corrections: ClockCorrections
+) -> ClockCorrections:
+    """A process that exited before it could correct its clock follows the one before it."""
+    corrections: ClockCorrections = {}
+    pending: list[Sequence[Event]] = []
+    confirmed_at_s = previous_s = -math.inf
+    for records in [*processes, [ClockStepped(math.inf, 0.0)]]:
+        if not any(isinstance(e, PlanAccepted | PlanAcknowledged | ClockStepped) for e in records):
+            pending.append(records)
+            continue
+        until_s = records[0].time_s + step_corrections.get(records[0], 0.0)
+        for each in pending if confirmed_at_s > -math.inf else ():
+            start_s, step_s = each[0].time_s, 0.0
+            if not confirmed_at_s - MAX_ORDER_ERROR_S < start_s < until_s + MAX_ORDER_ERROR_S:
+                step_s = previous_s - start_s
+                corrections |= {e: step_s for e in each if isinstance(e, CORRECTED_TYPES)}
+            previous_s = each[-1].time_s + step_s
+        pending, confirmed_at_s, previous_s = [], records[-1].time_s, records[-1].time_s
     return corrections
 
 
 def correct_times(events: Iterable[Event], corrections: ClockCorrections) -> Iterator[Event]:
-    """``events`` must include the router's starts and clock steps."""
+    """``events`` must include the node's starts and clock steps."""
     step_s = 0.0
     for event, following in itertools.pairwise(itertools.chain(events, [Event(0.0)])):
-        if isinstance(event, RouterStarted | ClockStepped):
+        if isinstance(event, CORRECTED_TYPES):
             step_s = corrections.get(event, 0.0)
         elif isinstance(event, LinkLoadChanged) and isinstance(following, RouterStarted):
             step_s = corrections.get(following, 0.0)  # the data plane starts first

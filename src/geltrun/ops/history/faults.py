@@ -13,6 +13,7 @@ import numpy as np
 
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
+    ClockStepped,
     ControllerIdle,
     ControllerStarted,
     FaultChanged,
@@ -21,6 +22,7 @@ from geltrun.model.events import (
     LogGap,
     MigrationStepApplied,
     NeighbourLost,
+    NodesStarted,
     PlanAcknowledged,
     PlanSent,
     RouterStarted,
@@ -31,16 +33,21 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
-from geltrun.ops.history.interruptions import NO_RESTART, Interruption
-from geltrun.ops.history.node_logs import ForwardingState, NodeLog, NodeLogs
+from geltrun.ops.history.controller_activity import ControllerActivity
+from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps
+from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
+from geltrun.ops.history.supervisor_clocks import correct_supervisor_times
 from geltrun.storage.run_directory import RunManifest
 
 ROUTER_FAULTS = ROUTER_CRASHES | {FaultKind.ROUTER_PAUSE}  # the router forwards nothing
 CONTROLLER_FAULTS = frozenset(kind for kind in FaultKind if kind.role is Role.CONTROLLER)
 # These last until a process has started or resumed, so their times come from the logs.
 PROCESS_FAULTS = ROUTER_FAULTS | CONTROLLER_FAULTS
+_EXITS = ROUTER_CRASHES | {FaultKind.CONTROLLER_KILL}
 INFERRED_STEPS_PER_CYCLE = 50
 PAUSE_DETECTION_DELAY_S = 0.5  # a supervisor finds a stopped router by polling
+MIN_UNOBSERVED_PAUSE_S = 3.0  # the longest hold time of a neighbour that is not short of CPU time
+MAX_WITHDRAWAL_DELAY_S = 0.25  # from a resumed router's first record to its zero rate limits
 
 SignalLosses = dict[int, list[tuple[float, float]]]
 
@@ -70,7 +77,7 @@ class FaultInterval:
 def find_faults(
     network: Network,
     manifest: RunManifest,
-    scheduled_faults: Iterable[Fault],
+    scheduled_faults: Sequence[Fault],
     logs: NodeLogs,
     interruptions: Sequence[Interruption],
     end_s: float,
@@ -83,25 +90,28 @@ def find_faults(
         if fault.kind not in PROCESS_FAULTS
     ]
     skew_s = 2 * settings.clock_error_s
-    faults += [_correct_end(fault, logs, manifest) for fault in _pair_fault_changes(logs)]
-    faults += list(_infer_router_outages(interruptions, faults))
+    for fault in _pair_fault_changes(logs):
+        if fault.kind is FaultKind.CONTROLLER_ROGUE and not manifest.is_simulated:
+            fault = _end_rogue_period(fault, scheduled_faults, settings, end_s)
+        faults.append(_correct_end(fault, logs, manifest))
+    faults = _merge_failed_starts(faults)
+    faults += list(_infer_router_outages(interruptions, faults, settings.epoch_s))
     if not manifest.is_simulated:
         topology = network.topology
-        losses = [
-            _list_signal_losses(logs.get_router_log(site), topology)
-            for site in range(topology.site_count)
-        ]
+        losses = _list_all_signal_losses(topology, logs)
         faults += list(_infer_link_failures(topology, settings, losses, faults))
-        faults += list(_infer_pauses(topology, logs, faults))
-        faults = [_extend_pause(fault, topology, losses) for fault in faults]
+        faults += list(_infer_pauses(topology, logs, losses, faults))
+        faults = [_extend_pause(fault, topology, logs, losses, faults) for fault in faults]
     for index in range(network.slice_count):
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
         restarts = list(_infer_restarts(logs, network, index, known, settings.clock_error_s))
         faults += restarts
         if not manifest.is_simulated:
-            outages = find_slice_outages(known + restarts, logs.list_controllers(index))
-            log = logs.get_controller_log(index)
-            faults += _infer_inactivity(log, index, outages, settings, end_s)
+            activity = ControllerActivity(logs, index, network.find_slice_sites(index), settings)
+            nodes = logs.list_controllers(index)
+            stops = list(_infer_stops(activity, nodes, known + restarts, end_s))
+            outages = find_slice_outages(known + restarts + stops, nodes)
+            faults += [*stops, *_infer_inactivity(activity, index, outages, settings, end_s)]
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s - skew_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
@@ -194,66 +204,141 @@ def find_outage(
 
 
 def _infer_router_outages(
-    interruptions: Iterable[Interruption], known_faults: list[FaultInterval]
+    interruptions: Iterable[Interruption], known_faults: list[FaultInterval], epoch_s: float
 ) -> Iterator[FaultInterval]:
-    """Yield the restarts that no supervisor saw, and the routers that neighbours lost for good."""
+    """Yield the starts that no supervisor saw, and the routers that neighbours lost for good."""
     # A pause explains the end of a log, but not a restart.
     known_faults = [f for f in known_faults if f.kind in ROUTER_CRASHES or f.end_s == math.inf]
     for each in interruptions:
         start = each.restart
         if (each.timeouts or start is not NO_RESTART) and not find_outage(each, known_faults):
-            kind = FaultKind.ROUTER_RESTART if start.has_store else FaultKind.ROUTER_DISK_LOSS
-            start_s = min(each.last_alive_s, start.time_s)
+            has_lost_store = not (start.has_store or each.is_late_start)
+            kind = FaultKind.ROUTER_DISK_LOSS if has_lost_store else FaultKind.ROUTER_RESTART
+            alive_s = each.last_alive_s if each.last_alive_s > -math.inf else epoch_s
+            start_s = min(alive_s, start.time_s)
             yield FaultInterval(kind, each.site, start_s, start.time_s, "inferred")
 
 
 def _infer_pauses(
-    topology: Topology, logs: NodeLogs, known_faults: list[FaultInterval]
+    topology: Topology,
+    logs: NodeLogs,
+    losses: Sequence[SignalLosses],
+    known_faults: list[FaultInterval],
 ) -> Iterator[FaultInterval]:
     """Yield the pauses that no supervisor saw, as when a whole machine is suspended.
 
-    The router ran a timer late, and a neighbour's hold time expired while it logged nothing.
+    The router ran a timer late and logged nothing. Meanwhile a neighbour's hold time expired, or
+    it would have, but every neighbour was stopped or disconnected itself.
     """
-    timeouts = defaultdict(list)
+    timeouts, sites = defaultdict(list), range(topology.site_count)
     for log in logs.by_writer.values():
         for timeout in log.select_events(NeighbourLost):
             timeouts[timeout.neighbour].append(timeout)
-    for site in timeouts.keys() & range(topology.site_count):
-        log = logs.get_router_log(site)
-        if not (delays := log.select_events(TimerDelayed)):
-            continue
-        known = [f for f in known_faults if f.kind in ROUTER_FAULTS and f.target == site]
-        # A resumed router dates the expiry of its policies back into the pause.
-        live_events = [
-            e for e in log.events if not isinstance(e, ForwardingState) or e.admits_traffic
+    delays = [logs.get_router_log(site).select_events(TimerDelayed) for site in sites]
+    stops_s = [[(delay.due_at_s, delay.time_s) for delay in delays[site]] for site in sites]
+    known: list[list[FaultInterval]] = [[] for _ in sites]
+    for fault in known_faults:
+        if fault.kind in ROUTER_FAULTS and fault.target in sites:
+            known[fault.target].append(fault)
+            stops_s[fault.target].append((fault.start_s, fault.end_s))
+
+    def is_unobserved(site: int, delay: TimerDelayed) -> bool:
+        at_s = (delay.due_at_s + delay.time_s) / 2
+        return delay.time_s - delay.due_at_s > MIN_UNOBSERVED_PAUSE_S and all(
+            any(since_s < at_s < until_s for since_s, until_s in stops_s[peer] + losses[peer][link])
+            for link, peer in _list_neighbours(topology, site)
+        )
+
+    for site in sites:
+        # The time of each piece of evidence, and when the router last ran according to it.
+        evidence = [
+            (timeout.time_s, timeout.heard_at_s)
+            for timeout in timeouts[site]
+            if any(delay.due_at_s < timeout.time_s < delay.time_s for delay in delays[site])
         ]
+        evidence += [
+            ((delay.due_at_s + delay.time_s) / 2, delay.due_at_s)
+            for delay in delays[site]
+            if is_unobserved(site, delay)
+        ]
+        events = logs.get_router_log(site).events if evidence else ()
+        # A resumed router dates the expiry of its policies back into the pause.
+        live_events = [e for e in events if not isinstance(e, ForwardingState) or e.admits_traffic]
         for previous, event in itertools.pairwise(live_events):
             heard_at_s = [
-                max(timeout.heard_at_s, previous.time_s)
-                for timeout in timeouts[site]
-                if previous.time_s < timeout.time_s < event.time_s
-                and any(delay.due_at_s < timeout.time_s < delay.time_s for delay in delays)
+                max(ran_at_s, previous.time_s)
+                for time_s, ran_at_s in evidence
+                if previous.time_s < time_s < event.time_s
             ]
-            if heard_at_s and not isinstance(event, RouterStarted):
+            if heard_at_s and not isinstance(event, RouterStarted | LogGap):
                 start_s = statistics.median_high(heard_at_s)
-                if all(fault.compute_overlap(start_s, event.time_s) <= 0 for fault in known):
+                if all(fault.compute_overlap(start_s, event.time_s) <= 0 for fault in known[site]):
                     yield FaultInterval(
                         FaultKind.ROUTER_PAUSE, site, start_s, event.time_s, "inferred"
                     )
 
 
+def _list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
+    """Return each link of ``site``, with the site at its other end."""
+    links = select_own_links(topology, site, range(topology.link_count))
+    return [(k, int(topology.link_source[k] + topology.link_target[k]) - site) for k in links]
+
+
 def _extend_pause(
-    fault: FaultInterval, topology: Topology, losses: Sequence[SignalLosses]
+    fault: FaultInterval,
+    topology: Topology,
+    logs: NodeLogs,
+    losses: Sequence[SignalLosses],
+    faults: Sequence[FaultInterval],
 ) -> FaultInterval:
-    """A resumed router whose neighbours all took its links down is out until one restores them."""
+    """A resumed router is out until it has withdrawn its old rate limits, and has a link."""
     if fault.kind is not FaultKind.ROUTER_PAUSE:
         return fault
+    withdrawn_at_s = (
+        state.time_s
+        for state in logs.get_router_log(fault.target).select_events(ForwardingState)
+        if 0 <= state.time_s - fault.end_s <= MAX_WITHDRAWAL_DELAY_S and not state.admits_traffic
+    )
+    connected_at_s = _find_reconnection(fault, topology, losses, faults)
+    return dataclasses.replace(fault, end_s=max(connected_at_s, next(withdrawn_at_s, fault.end_s)))
+
+
+def _find_reconnection(
+    fault: FaultInterval,
+    topology: Topology,
+    losses: Sequence[SignalLosses],
+    faults: Sequence[FaultInterval],
+) -> float:
+    """Return when, after a router's ``fault``, a running neighbour first has a link to it."""
+    middle_s = (fault.start_s + fault.end_s) / 2
+    stopped_sites = {
+        f.target for f in faults if f.kind in ROUTER_FAULTS and f.covers_time(middle_s)
+    }
     restored_at_s = []
-    for link in select_own_links(topology, fault.target, range(topology.link_count)):
-        neighbour = topology.link_source[link] + topology.link_target[link] - fault.target
-        ends_s = [end_s for start_s, end_s in losses[neighbour][link] if start_s < fault.end_s]
-        restored_at_s.append(max([fault.end_s, *ends_s]))
-    return dataclasses.replace(fault, end_s=min(restored_at_s, default=fault.end_s))
+    for link, neighbour in _list_neighbours(topology, fault.target):
+        ends_s = [end for start, end in losses[neighbour][link] if start < fault.end_s < end]
+        # A neighbour that was stopped too could not take the link down.
+        if ends_s or neighbour not in stopped_sites:
+            restored_at_s.append(max(ends_s, default=fault.end_s))
+    return min(restored_at_s, default=fault.end_s)
+
+
+def list_disconnections(
+    topology: Topology, logs: NodeLogs, faults: Sequence[FaultInterval]
+) -> Iterator[FaultInterval]:
+    """Yield the time after each restart in which the neighbours still had all its links down."""
+    crashes = [f for f in faults if f.kind in ROUTER_CRASHES and f.end_s < math.inf]
+    losses = _list_all_signal_losses(topology, logs) if crashes else []
+    for fault in crashes:
+        if (end_s := _find_reconnection(fault, topology, losses, faults)) > fault.end_s:
+            yield FaultInterval(
+                FaultKind.ROUTER_PAUSE, fault.target, fault.end_s, end_s, "inferred"
+            )
+
+
+def _list_all_signal_losses(topology: Topology, logs: NodeLogs) -> list[SignalLosses]:
+    logs_by_site = map(logs.get_router_log, range(topology.site_count))
+    return [_list_signal_losses(log, topology) for log in logs_by_site]
 
 
 def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
@@ -264,6 +349,7 @@ def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
     losses = defaultdict(list)
     lost_at_s: dict[int, float] = {}
     timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
+    gap_starts_s = {gap.time_s: gap.since_s for gap in log.select_events(LogGap)}
 
     def find_failure_time(event: LinkStatusChanged) -> float:
         for site in topology.link_source[event.link], topology.link_target[event.link]:
@@ -281,14 +367,21 @@ def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
         elif not event.is_up:
             lost_at_s.setdefault(event.link, find_failure_time(event))
         elif event.link in lost_at_s:
-            losses[event.link].append((lost_at_s.pop(event.link), event.time_s))
+            # A checkpoint shows only that the link returned during the gap before it.
+            end_s = gap_starts_s.get(event.time_s, event.time_s)
+            losses[event.link].append((lost_at_s.pop(event.link), end_s))
     return losses
 
 
 def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
     for log in logs.by_writer.values():
         active: dict[tuple[FaultKind, int, int], FaultInterval] = {}
-        for event in log.select_events(FaultChanged):
+        for event in correct_supervisor_times(log, logs) if log.event_counts[FaultChanged] else ():
+            if isinstance(event, NodesStarted):  # A partition's proxy ended with its supervisor.
+                for key in [each for each in active if FaultKind.CONTROLLER_PARTITION in each]:
+                    yield dataclasses.replace(active.pop(key), end_s=event.time_s)
+            if not isinstance(event, FaultChanged):
+                continue
             if event.kind not in PROCESS_FAULTS and not event.is_external:
                 continue
             if fault := active.pop(key := (event.kind, event.target, event.instance), None):
@@ -305,21 +398,48 @@ def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
         yield from active.values()
 
 
+def _end_rogue_period(
+    fault: FaultInterval,
+    scheduled_faults: Iterable[Fault],
+    settings: ClusterSettings,
+    until_s: float,
+) -> FaultInterval:
+    """A controller ends the period itself, also if no supervisor is left to log that."""
+    ends_s = [
+        settings.get_time(each.end_cycle, each.offset_s)
+        for each in scheduled_faults
+        if (each.kind, each.target) == (fault.kind, fault.target) and each.end_cycle is not None
+    ]
+    bound_s = min(fault.end_s, until_s) - 2 * settings.clock_error_s
+    ends_s = [end_s for end_s in ends_s if fault.start_s + settings.clock_error_s < end_s < bound_s]
+    return dataclasses.replace(fault, end_s=min(ends_s, default=fault.end_s))
+
+
 def _correct_end(fault: FaultInterval, logs: NodeLogs, manifest: RunManifest) -> FaultInterval:
-    """A killed node is down until it logs its start. A router that logs anything is not paused."""
+    """A killed node is down until it logs its start. A node that logs anything is not paused."""
     if fault.kind in ROUTER_FAULTS:
         log = logs.get_router_log(fault.target)
-    elif fault.kind is FaultKind.CONTROLLER_KILL:
+    elif fault.kind in (FaultKind.CONTROLLER_KILL, FaultKind.CONTROLLER_PAUSE):
         log = logs.get_log(NodeId(Role.CONTROLLER, fault.target, fault.instance or 0))
     else:
         return fault
+    if fault.kind in _EXITS:
+        return _correct_restart(fault, log, manifest)
+    events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
+    times_s = [fault.end_s]
     if fault.kind is FaultKind.ROUTER_PAUSE:
-        events = [e for e in log.events if e.time_s > fault.start_s or e.time_s >= fault.end_s]
-        times_s = [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
-        # A supervisor that lost power with a paused router never logs the end of the pause.
-        if not manifest.is_simulated:  # A simulated pause continues across a restart.
-            times_s += [e.time_s for e in events if isinstance(e, RouterStarted)]
-        return dataclasses.replace(fault, end_s=min([fault.end_s, *times_s]))
+        times_s += [e.time_s for e in events if e.time_s > fault.end_s - PAUSE_DETECTION_DELAY_S]
+    # A supervisor that exits during the pause never logs its end.
+    if not manifest.is_simulated:  # A simulated pause continues across a restart.
+        since_s = fault.start_s + 2 * manifest.settings.clock_error_s
+        times_s += [e.time_s for e in events if isinstance(e, RouterStarted | ControllerStarted)]
+        # A resumed router dates the expiry of its policies back into the pause.
+        live_events = (e for e in events if not isinstance(e, ForwardingState | DrainUse))
+        times_s += [e.time_s for e in live_events if e.time_s > since_s]
+    return dataclasses.replace(fault, end_s=min(times_s))
+
+
+def _correct_restart(fault: FaultInterval, log: NodeLog, manifest: RunManifest) -> FaultInterval:
     # On the node's clock, a fast restart can precede the supervisor's record of the crash.
     skew_s = 2 * manifest.settings.clock_error_s
     starts = [
@@ -328,13 +448,26 @@ def _correct_end(fault: FaultInterval, logs: NodeLogs, manifest: RunManifest) ->
         if not (isinstance(event, RouterStarted) and event.is_erasure)
         if event.time_s > fault.start_s or event.time_s >= fault.end_s - skew_s
     ]
-    if not starts:
+    start = min(starts, key=lambda event: abs(event.time_s - fault.end_s), default=NO_RESTART)
+    for gap in log.list_running_gaps():
+        if fault.start_s < gap.time_s < start.time_s:  # The record of its restart was deleted.
+            return dataclasses.replace(fault, end_s=min(fault.end_s, gap.time_s))
+    if start is NO_RESTART and (manifest.is_simulated or not log.event_counts):
         return fault
-    start = min(starts, key=lambda event: abs(event.time_s - fault.end_s))
     # A supervisor sees that a process died, but not what happened to its disk.
     if isinstance(start, RouterStarted) and not start.has_store and fault.origin == "external":
         fault = dataclasses.replace(fault, kind=FaultKind.ROUTER_DISK_LOSS)
     return dataclasses.replace(fault, start_s=min(fault.start_s, start.time_s), end_s=start.time_s)
+
+
+def _merge_failed_starts(faults: Iterable[FaultInterval]) -> list[FaultInterval]:
+    """Keep the first of a node's exits that no start of it separates."""
+    merged: dict[object, FaultInterval] = {}
+    for index, fault in enumerate(faults):
+        is_exit = fault.kind in _EXITS and fault.origin == "external"
+        key = fault.kind, fault.target, fault.instance, fault.end_s
+        merged.setdefault(key if is_exit else index, fault)
+    return list(merged.values())
 
 
 def _infer_restarts(
@@ -357,21 +490,37 @@ def _infer_restarts(
         # A controller starts its core again to follow its routers to a deployment.
         followed_s = {min((s for s in starts_s if s >= at_s), default=None) for at_s in commits_s}
         for last, start_s in zip(log.last_records, starts_s, strict=False):
-            if last is None or start_s in followed_s:
+            if last is None or isinstance(last, ClockStepped) or start_s in followed_s:
                 continue
             if all(fault.compute_overlap(last.time_s, start_s) < 0 for fault in known):
                 kind, period_s = FaultKind.CONTROLLER_KILL, (last.time_s, start_s)
                 yield FaultInterval(kind, slice_index, *period_s, "inferred", node.instance)
 
 
+def _infer_stops(
+    activity: ControllerActivity,
+    nodes: Iterable[NodeId],
+    known_faults: list[FaultInterval],
+    until_s: float,
+) -> Iterator[FaultInterval]:
+    """Yield the outages of single instances that no other fault explains."""
+    for node in nodes:
+        known = [fault for fault in known_faults if fault.instance == node.instance]
+        for start_s, end_s in activity.list_outages(node, until_s):
+            kind = FaultKind.CONTROLLER_PAUSE if end_s < math.inf else FaultKind.CONTROLLER_KILL
+            if all(fault.compute_overlap(start_s, end_s) <= 0 for fault in known):
+                yield FaultInterval(kind, node.index, start_s, end_s, "inferred", node.instance)
+
+
 def _infer_inactivity(
-    log: NodeLog,
+    activity: ControllerActivity,
     slice_index: int,
     known_outages: list[tuple[float, float]],
     settings: ClusterSettings,
     until_s: float,
 ) -> Iterator[FaultInterval]:
     """Yield the complete cycles in which a controller logged nothing, or reached no router."""
+    log = activity.merged_log
     gaps = log.select_events(LogGap)
     isolated_cycles = {e.cycle for e in log.select_events(ControllerIdle) if not e.has_routers}
     logged_types: dict[int, set[type]] = {}
@@ -383,9 +532,12 @@ def _infer_inactivity(
         middle_s = settings.get_cycle_start(cycle) + settings.cycle_s / 2
         if any(start_s <= middle_s < end_s for start_s, end_s in known_outages):
             return None
-        if any(gap.since_s <= middle_s < gap.time_s for gap in gaps):
+        period_s = settings.get_cycle_start(cycle), settings.get_cycle_start(cycle + 1)
+        if merge_gaps(gaps, *period_s):
             return None
         if cycle not in logged_types:
+            if activity.has_unlogged_plan(*period_s):
+                return None
             has_resumed = cycle < max(logged_types, default=-1)
             return FaultKind.CONTROLLER_PAUSE if has_resumed else FaultKind.CONTROLLER_KILL
         types = logged_types[cycle]

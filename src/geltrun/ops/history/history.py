@@ -3,8 +3,8 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Mapping
-from dataclasses import dataclass, replace
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field, replace
 from functools import cached_property, reduce
 
 from geltrun.model.deployment import Network
@@ -13,6 +13,7 @@ from geltrun.model.events import (
     ControllerIdle,
     Heartbeat,
     LogGap,
+    NodesStarted,
     NodesStopped,
     PlanAccepted,
     PlanAcknowledged,
@@ -59,6 +60,9 @@ class History:
     skew_s: float  # bounds the error between the time of a state and that of a fault
     capacity_changes: list[CapacityChange]
     unknown_periods: dict[int, list[LogGap]]  # by site, when no record shows the router's state
+    read_at_s: float = math.inf  # inf if the cluster had stopped
+    # By site, when it had a driver whose traffic it did not log, as in release 0.4.
+    unmeasured_periods: Mapping[int, LogGap] = field(default_factory=dict)
 
     @classmethod
     def from_logs(
@@ -66,7 +70,7 @@ class History:
         networks: Mapping[str, Network],
         manifest: RunManifest,
         logs: NodeLogs,
-        scheduled_faults: Iterable[Fault] = (),
+        scheduled_faults: Sequence[Fault] = (),
         read_at_s: float = math.inf,
     ) -> "History":
         """``networks`` is by deployment ID, and starts with the run's first deployment."""
@@ -85,7 +89,11 @@ class History:
             alignment = align_forwarding_states(logs.get_controller_log(index), routers, error_s)
             corrected_s |= alignment.corrected_s
             has_one_clock &= not alignment.has_offsets
-        interruptions = list(find_interruptions(network.topology, logs))
+        first_sites = range(next(iter(networks.values())).topology.site_count)
+        due_at_s = dict.fromkeys(
+            () if manifest.is_simulated else first_sites, manifest.settings.epoch_s
+        )
+        interruptions = list(find_interruptions(network.topology, logs, due_at_s))
         faults = find_faults(network, manifest, scheduled_faults, logs, interruptions, end_s)
         topologies = {name: each.topology for name, each in networks.items()}
         absences = list(find_absences(topologies, logs))
@@ -96,7 +104,17 @@ class History:
             manifest, logs, interruptions, faults + absences, end_s, read_at_s == math.inf
         )
         return cls(
-            network, manifest, end_s, logs, states, faults, absences, skew_s, changes, unknown
+            network,
+            manifest,
+            end_s,
+            logs,
+            states,
+            faults,
+            absences,
+            skew_s,
+            changes,
+            unknown,
+            read_at_s,
         )
 
     @property
@@ -107,13 +125,32 @@ class History:
     def started_cycle_count(self) -> int:
         return self.manifest.settings.get_cycle(self.end_s - TIME_TOLERANCE_S) + 1
 
+    @cached_property
+    def later_cycles(self) -> list[int]:
+        """The cycles from the first deleted record on, of which some router has records left.
+
+        Without a deletion, that is at most an incomplete last cycle.
+        """
+        settings, first_cycle = self.manifest.settings, self.manifest.cycle_count
+        cycles: set[int] = set()
+        last_s = start_s = settings.get_cycle_start(first_cycle)
+        for site, gaps in self.deleted_periods.items():
+            end_s = min(self.logs.get_router_log(site).last_record_s, self.end_s)
+            gaps, last_s = merge_gaps(gaps, start_s, end_s), max(last_s, end_s)
+            starts_s = [start_s, *(gap.time_s for gap in gaps)]
+            for since_s, until_s in zip(starts_s, [*(g.since_s for g in gaps), end_s], strict=True):
+                if since_s < until_s:
+                    first = settings.get_cycle(since_s + TIME_TOLERANCE_S)
+                    cycles.update(range(first, settings.get_cycle(until_s - TIME_TOLERANCE_S) + 1))
+        last_cycle = settings.get_cycle(last_s + TIME_TOLERANCE_S)
+        return sorted(cycles.union(range(last_cycle, self.started_cycle_count)))
+
     @property
-    def later_cycles(self) -> range:
-        """The cycles after those that retention deleted, and an incomplete last one."""
-        get_cycle = self.manifest.settings.get_cycle
-        gaps = _list_deleted_periods(self.manifest, self.logs.by_writer.values())
-        start = max([self.manifest.cycle_count, *(get_cycle(gap.time_s) + 2 for gap in gaps)])
-        return range(start, self.started_cycle_count)
+    def unlogged_s(self) -> float:
+        """The age of logs that end without a stop; 0 if they are those of running nodes."""
+        delay_s = self.read_at_s - self.end_s
+        max_delay_s = 2 * (HEARTBEAT_INTERVAL_S + self.manifest.settings.clock_error_s)
+        return delay_s if max_delay_s < delay_s < math.inf else 0.0
 
     @property
     def logged_cycles(self) -> list[int]:
@@ -139,6 +176,11 @@ class History:
             site: _list_deleted_periods(self.manifest, [self.logs.get_router_log(site)])
             for site in range(self.network.topology.site_count)
         }
+
+    def list_traffic_gaps(self, site: int) -> list[LogGap]:
+        """Return when the logs lack the router's policies or its traffic."""
+        gaps = [*self.unknown_periods.get(site, ()), self.unmeasured_periods.get(site)]
+        return merge_gaps(filter(None, gaps), self.manifest.settings.epoch_s, self.end_s)
 
     def find_router_faults(self, site: int) -> list[FaultInterval]:
         return [
@@ -180,12 +222,17 @@ def find_largest_network(networks: Mapping[str, Network]) -> Network:
     largest_id = max(networks, key=lambda name: get_topology_size(networks[name].topology))
     for name, network in networks.items():
         try:
-            check_compatible(network, networks[largest_id])
+            check_compatible(*map(_remove_circuit_ids, (network, networks[largest_id])))
         except InputError as error:
             names = f"{name} and {largest_id}"
             raise InputError(f"cannot evaluate deployments {names} together: {error}") from error
     topology = reduce(merge_topologies, (network.topology for network in networks.values()))
     return replace(networks[largest_id], topology=topology)
+
+
+def _remove_circuit_ids(network: Network) -> Network:
+    """An ID may move to another link through a deployment in which its first link is retired."""
+    return replace(network, topology=replace(network.topology, circuit_ids={}))
 
 
 def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
@@ -195,6 +242,7 @@ def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
     if manifest.is_simulated:
         return scheduled_s
     last_events = [event for log in logs.by_writer.values() if (event := log.last_records[-1])]
+    last_events = [event for event in last_events if not isinstance(event, NodesStarted)]
     times_s = [event.time_s for event in last_events] or [settings.epoch_s]
     # The medians keep one machine's wrong clock from adding years of cycles.
     stop_times_s = [event.time_s for event in last_events if isinstance(event, NodesStopped)]
@@ -203,11 +251,29 @@ def _find_end(manifest: RunManifest, logs: NodeLogs, read_at_s: float) -> float:
         statistics.median_high(times_s) + (LEASE_CYCLES + 1) * settings.cycle_s,
         statistics.median_low(stop_times_s or [scheduled_s]),
     )
+    bound_s = _extend_to_surviving_nodes(bound_s, logs, (LEASE_CYCLES + 1) * settings.cycle_s)
     if RUN_SUPERVISOR_NAME in logs.by_writer:
         bound_s = scheduled_s
     if read_at_s > settings.epoch_s:
         bound_s = min(bound_s, read_at_s - 2 * settings.clock_error_s)
     return max(min(max(times_s), bound_s), settings.epoch_s)
+
+
+def _extend_to_surviving_nodes(bound_s: float, logs: NodeLogs, max_downtime_s: float) -> float:
+    """Return the last record of any process whose clock is credible, or else ``bound_s``.
+
+    A node clock counts elapsed time, so it is credible if its start is, or if a plan confirms it.
+    Release 0.3, which logs no heartbeats, follows every step of its wall clock.
+    """
+    node_logs = [log for log in logs.by_writer.values() if log.event_counts[Heartbeat]]
+    node_logs = [log for log in node_logs if log.last_record_s > bound_s]
+    for log in node_logs:
+        bound_s = max([bound_s, *(plan.time_s for plan in log.select_events(PlanAccepted)[-1:])])
+    periods_s = ((a.time_s, b.time_s) for log in node_logs for a, b in log.list_processes())
+    for start_s, last_s in sorted(periods_s):
+        if start_s <= bound_s + max_downtime_s:
+            bound_s = max(bound_s, last_s)
+    return bound_s
 
 
 def _list_deleted_periods(manifest: RunManifest, logs: Iterable[NodeLog]) -> list[LogGap]:
@@ -216,7 +282,7 @@ def _list_deleted_periods(manifest: RunManifest, logs: Iterable[NodeLog]) -> lis
     return [
         gap
         for log in logs
-        for gap in log.select_events(LogGap)
+        for gap in log.list_running_gaps()
         if gap.time_s > settings.get_cycle_start(manifest.cycle_count)
         and settings.epoch_s <= gap.since_s < gap.time_s - settings.cycle_s
     ]
@@ -247,7 +313,7 @@ def _find_unknown_periods(
         else:
             is_complete = has_stopped and each.restart is NO_RESTART
             is_complete = is_complete and not _ends_early(log, versions.get(each.site, 0), end_s)
-        if not (is_complete or each.has_exit_record):
+        if not (is_complete or each.has_exit_record or each.is_late_start):
             is_observed = outage and outage.origin != "inferred"
             until_s = outage.start_s if outage and is_observed else each.detected_at_s
             gaps[each.site].append(LogGap(until_s, each.last_record_s))

@@ -2,12 +2,11 @@
 
 import math
 from bisect import bisect_right
-from collections import defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
-from geltrun.model.events import IntentChanged
-from geltrun.ops.history.node_logs import NodeLogs
+from geltrun.model.events import IntentChanged, RouterStarted
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 
 
 class LoggedIntent(NamedTuple):
@@ -26,25 +25,44 @@ NO_INTENT = LoggedIntent(-math.inf)
 
 
 def list_intent_changes(logs: NodeLogs) -> list[LoggedIntent]:
-    """A drain or a freeze starts or ends when the first router learns so."""
+    """A drain or a freeze starts or ends when the first router learns so.
+
+    What a router loads from its store is no news, and may be outdated. It counts only once every
+    router knows the same, as after a restore of them all.
+    """
     records = [
-        (LoggedIntent.from_event(event), writer)
+        (intent, writer, is_stored)
         for writer, log in logs.by_writer.items()
-        for event in log.select_events(IntentChanged)
+        for intent, is_stored in _list_known_intents(log)
     ]
     changes = [NO_INTENT]
-    known: dict[str, LoggedIntent] = defaultdict(lambda: NO_INTENT)  # by writer
-    for record, writer in sorted(records, key=lambda each: each[0].since_s):
+    known = {writer: NO_INTENT[1:] for _, writer, _ in records}
+    for record, writer, is_stored in sorted(records, key=lambda each: each[0].since_s):
         targets = tuple(
             (current - (old - new)) | (new - old)
-            for current, old, new in zip(
-                changes[-1][1:], known[writer][1:], record[1:], strict=True
-            )
+            for current, old, new in zip(changes[-1][1:], known[writer], record[1:], strict=True)
         )
-        known[writer] = record
+        known[writer] = record[1:]
+        if is_stored:
+            is_unanimous = all(each == record[1:] for each in known.values())
+            targets = record[1:] if is_unanimous else changes[-1][1:]
         if targets != changes[-1][1:]:
             changes.append(LoggedIntent(record.since_s, *targets))
     return changes
+
+
+def _list_known_intents(log: NodeLog) -> list[tuple[LoggedIntent, bool]]:
+    """Return what a router knew over time, and whether it had just loaded that from its store."""
+    intents: list[tuple[LoggedIntent, bool]] = []
+    for event in log.select_events(IntentChanged, RouterStarted):
+        start = LoggedIntent(event.time_s), True
+        if isinstance(event, IntentChanged):
+            if is_stored := intents[-1:] == [start]:
+                intents.pop()
+            intents.append((LoggedIntent.from_event(event), is_stored))
+        elif isinstance(event, RouterStarted) and not event.is_erasure:
+            intents.append(start)
+    return intents
 
 
 def find_intent(changes: Sequence[LoggedIntent], time_s: float) -> LoggedIntent:

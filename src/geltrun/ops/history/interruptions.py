@@ -7,7 +7,7 @@ router may have run, and changed its state, after its last record.
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Mapping
 from typing import NamedTuple
 
 from geltrun.model.events import (
@@ -15,6 +15,7 @@ from geltrun.model.events import (
     LogGap,
     NeighbourLost,
     PlanAccepted,
+    PlanAcknowledged,
     ProcessExited,
     RouterStarted,
 )
@@ -26,16 +27,23 @@ NO_RESTART = RouterStarted(math.inf, has_store=True, version=0, digest="")
 
 class Interruption(NamedTuple):
     site: int
-    last_record_s: float  # -inf if the log is empty
+    last_record_s: float  # -inf if the log has none
     restart: RouterStarted  # NO_RESTART at the end of the log
     timeouts: list[NeighbourLost]  # of the neighbours' hold timers, between the two
     has_exit_record: bool = False  # so none was lost
+    # Before the log's first record: its last acknowledgment in a controller's log.
+    acknowledged_at_s: float = -math.inf
 
     @property
     def last_alive_s(self) -> float:
         """The median tolerates a neighbour with a wrong clock."""
         heard_at_s = statistics.median_low([t.heard_at_s for t in self.timeouts] or [-math.inf])
-        return max(heard_at_s, self.last_record_s)
+        return max(heard_at_s, self.last_record_s, self.acknowledged_at_s)
+
+    @property
+    def is_late_start(self) -> bool:
+        """Whether no log shows that the router ran before ``restart``."""
+        return self.restart is not NO_RESTART and self.last_alive_s == -math.inf
 
     @property
     def detected_at_s(self) -> float:
@@ -43,14 +51,20 @@ class Interruption(NamedTuple):
         return statistics.median_low([t.time_s for t in self.timeouts] or [self.restart.time_s])
 
 
-def find_interruptions(topology: Topology, logs: NodeLogs) -> Iterator[Interruption]:
-    """Yield one for each restart of a router, and one for the end of its log."""
+def find_interruptions(
+    topology: Topology, logs: NodeLogs, due_at_s: Mapping[int, float]
+) -> Iterator[Interruption]:
+    """Yield one for each restart of a router, and one for the end of its log.
+
+    A log that begins after ``due_at_s[site]`` has one for its first start too.
+    """
     timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)  # by the site that was lost
     final_timeouts: dict[int, list[NeighbourLost]] = defaultdict(list)
     for site in range(topology.site_count):
         for timeout, is_final in _list_timeouts(topology, logs, site):
             timeouts[timeout.neighbour].append(timeout)
             final_timeouts[timeout.neighbour] += [timeout] if is_final else []
+    acknowledgments = _list_earlier_acknowledgments(logs, due_at_s)
     for site in range(topology.site_count):
         log = logs.get_router_log(site)
         starts = [*log.select_events(RouterStarted), NO_RESTART]
@@ -60,17 +74,48 @@ def find_interruptions(topology: Topology, logs: NodeLogs) -> Iterator[Interrupt
                 candidates = (final_timeouts if start is NO_RESTART else timeouts)[site]
                 evidence = [each for each in candidates if last_s < each.time_s < start.time_s]
                 yield Interruption(site, last_s, start, evidence, isinstance(last, ProcessExited))
+            elif site in acknowledgments:
+                alive_s = _find_earlier_acknowledgment(log, acknowledgments[site])
+                evidence = [each for each in timeouts[site] if alive_s < each.time_s < start.time_s]
+                yield Interruption(site, -math.inf, start, evidence, acknowledged_at_s=alive_s)
+
+
+def _list_earlier_acknowledgments(
+    logs: NodeLogs, due_at_s: Mapping[int, float]
+) -> dict[int, list[PlanAcknowledged]]:
+    """Return those before its first start, for each site whose log begins after ``due_at_s``."""
+    started_at_s = {
+        site: start.time_s
+        for site in due_at_s
+        for start in logs.get_router_log(site).select_events(RouterStarted)[:1]
+        if start.time_s > due_at_s[site]
+    }
+    acknowledgments: dict[int, list[PlanAcknowledged]] = {site: [] for site in started_at_s}
+    for log in logs.by_writer.values() if started_at_s else ():
+        for each in log.select_events(PlanAcknowledged):
+            if each.time_s < started_at_s.get(each.headend, -math.inf):
+                acknowledgments[each.headend].append(each)
+    return acknowledgments
+
+
+def _find_earlier_acknowledgment(log: NodeLog, acknowledgments: list[PlanAcknowledged]) -> float:
+    """Return the time of the last one whose plan the router's ``log`` lacks."""
+    keys = {(plan.election_id, plan.version) for plan in log.select_events(PlanAccepted)}
+    times_s = (
+        each.time_s for each in acknowledgments if (each.election_id, each.version) not in keys
+    )
+    return max(times_s, default=-math.inf)
 
 
 def find_damaged_periods(log: NodeLog) -> Iterator[LogGap]:
     """Yield each gap of a router's log, extended to the next record of its policies."""
-    since_s = math.inf
-    for event in log.events if log.select_events(LogGap) else ():
-        if isinstance(event, LogGap):
+    since_s, gaps = math.inf, set(log.list_running_gaps())
+    for event in log.events if gaps else ():
+        if isinstance(event, LogGap) and event in gaps:
             since_s = min(since_s, event.since_s)
-        elif isinstance(event, RouterStarted):  # A torn last record is part of an interruption.
-            since_s = math.inf
-        elif isinstance(event, ForwardingState | PlanAccepted) and since_s < math.inf:
+        elif (
+            isinstance(event, ForwardingState | PlanAccepted | RouterStarted) and since_s < math.inf
+        ):
             yield LogGap(event.time_s, since_s)
             since_s = math.inf
     yield LogGap(math.inf, since_s)

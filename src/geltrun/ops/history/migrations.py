@@ -15,7 +15,7 @@ import numpy as np
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.errors import InputError
-from geltrun.model.events import MigrationStepApplied
+from geltrun.model.events import LogGap, MigrationStepApplied
 from geltrun.model.link_state import select_own_links
 from geltrun.model.migration import get_topology_size, merge_topologies
 from geltrun.model.scenario import FaultKind
@@ -51,6 +51,11 @@ def find_capacity_changes(
         loaded_gbps = compute_capacity(step.deployment_id, step.other_id)
         is_changed = (loaded_gbps != capacity_gbps[: len(loaded_gbps)]).any(axis=1)
         for link in select_own_links(merged, site, np.flatnonzero(is_changed).tolist()):
+            # A checkpoint shows only that the step was during the gap before it.
+            for gap in logs.get_router_log(site).select_events(LogGap):
+                if gap.time_s == step.time_s:
+                    max_gbps = np.maximum(capacity_gbps[link], loaded_gbps[link])
+                    changes.append(CapacityChange(gap.since_s, link, max_gbps))
             capacity_gbps[link] = loaded_gbps[link]
             changes.append(CapacityChange(step.time_s, link, loaded_gbps[link]))
     return changes

@@ -15,7 +15,6 @@ import numpy as np
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.events import (
-    ClockStepped,
     ControllerStarted,
     Event,
     ForwardingChanged,
@@ -80,7 +79,7 @@ class NodeLog:
 
     @classmethod
     def from_records(cls, events: Sequence[Event]) -> "NodeLog":
-        corrections = find_clock_corrections(events) if ClockStepped in map(type, events) else {}
+        corrections = find_clock_corrections(events)
         log = cls(list(correct_times(events, corrections)) if corrections else events)
         log.clock_corrections = corrections
         return log
@@ -107,6 +106,25 @@ class NodeLog:
             elif not isinstance(event, LogGap):
                 records[-1] = event
         return records
+
+    def list_processes(self) -> list[tuple[Event, Event]]:
+        """Return each start of the node, with the last record before the next."""
+        starts = self.select_events(RouterStarted, ControllerStarted)
+        return list(zip(starts, filter(None, self.last_records[1:]), strict=True))
+
+    def list_running_gaps(self) -> list[LogGap]:
+        """Return the gaps that are more than the torn last record of a process."""
+        starts = self.select_events(RouterStarted, ControllerStarted)
+        outages_s = [
+            (last.time_s, start.time_s)
+            for last, start in zip(self.last_records, starts, strict=False)
+            if last
+        ]
+        return [
+            gap
+            for gap in self.select_events(LogGap)
+            if not any(last_s < gap.time_s <= start_s for last_s, start_s in outages_s)
+        ]
 
     @property
     def last_record_s(self) -> float:

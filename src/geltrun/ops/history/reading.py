@@ -11,7 +11,7 @@ from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
-from geltrun.ops.history.clock_steps import ClockCorrections, correct_times
+from geltrun.ops.history.clock_steps import CORRECTED_TYPES, ClockCorrections, correct_times
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
@@ -59,7 +59,8 @@ def list_log_paths(directory: RunDirectory, first_network: Network) -> list[Path
                 f"{path} is missing; collect the logs of every machine,"
                 " or create it empty if its machine was lost"
             )
-    return sorted(directory.log_directory.glob("*.events"))
+    paths = sorted(directory.log_directory.glob("*.events"))
+    return [directory.get_event_log_path(path.stem) for path in paths]
 
 
 def read_history_events(
@@ -99,7 +100,7 @@ def read_corrected_events(
     if not corrections:
         return read_events(path, event_types, since_s)
     # The records of a wrong clock are out of order, so none can be skipped by its time.
-    records = read_events(path, {*event_types, events.RouterStarted, events.ClockStepped})
+    records = read_events(path, {*event_types, *CORRECTED_TYPES})
     return correct_times(records, corrections)
 
 

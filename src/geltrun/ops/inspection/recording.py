@@ -23,18 +23,26 @@ from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import Demands
 from geltrun.ops.formats.scenario import read_scenario
+from geltrun.ops.history.driver_traffic import add_unmeasured_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import find_intent
+from geltrun.ops.history.migrations import apply_capacity_changes
 from geltrun.ops.history.node_logs import get_lease_state
 from geltrun.ops.history.reading import get_read_time, read_control_logs, read_corrected_events
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
-from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 from geltrun.storage.selection import DeploymentCatalog
 
 NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
+_SAMPLED_TYPES = (
+    events.ForwardingChanged,
+    events.SharesChanged,
+    events.LinkLoadChanged,
+    events.OfferedRatesChanged,
+)
 
 
 @dataclass(frozen=True, eq=False)
@@ -44,6 +52,7 @@ class _RouterSample:
     policies: PolicyTable = NO_POLICIES
     share: FloatArray | None = None  # [slice, outgoing arc]; None for the provisioned shares
     measurement: events.LinkLoadChanged | None = None
+    offered_gbps: FloatArray | None = None  # only a driver logs it
 
 
 class Recording:
@@ -58,13 +67,14 @@ class Recording:
         later_directories = DeploymentCatalog(directory.deployment_directory).list_directories()[1:]
         clusters = [cluster, *map(partial(Cluster.from_directory, directory), later_directories)]
         self._clusters = {each.deployment_id: each for each in clusters}
-        self.history = History.from_logs(
+        history = History.from_logs(
             {name: each.network for name, each in self._clusters.items()},
             cluster.manifest,
             read_at_s=get_read_time(directory),
             logs=read_control_logs(directory, cluster.network, cluster.manifest.is_simulated),
             scheduled_faults=self.scenario.faults if self.scenario else (),
         )
+        self.history = add_unmeasured_periods(history, directory)
         self._read_demands = lru_cache(CACHED_MATRIX_COUNT)(self._read_last_demands)
 
     @cached_property
@@ -102,8 +112,15 @@ class Recording:
 
     def find_unreachable_traffic(self, snapshot: Snapshot) -> dict[int, float]:
         """Return the Gbps offered to each site whose router ``snapshot`` lacks."""
-        sites = snapshot.unreachable_sites
-        return {site: float(self._find_offered_rates(site, snapshot).sum()) for site in sites}
+        traffic_gbps = {}
+        for site in snapshot.unreachable_sites:
+            offered_gbps = None
+            if self.history.logs.get_router_log(site).event_counts[events.DriverStarted]:
+                offered_gbps = next(self._sample_router(site, [snapshot.time_s])).offered_gbps
+            if offered_gbps is None:
+                offered_gbps = self._find_offered_rates(site, snapshot)
+            traffic_gbps[site] = float(offered_gbps.sum())
+        return traffic_gbps
 
     def read_snapshots(self, times_s: Sequence[float], has_routers: bool) -> list[Snapshot]:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
@@ -150,6 +167,8 @@ class Recording:
                 node_errors.setdefault(NodeId(Role.ROUTER, site), NO_RECORDS)
         controllers = self._find_controllers(cluster, time_s, node_errors)
         leaders = {node.index: node for node, state in controllers.items() if not state.is_standby}
+        merged = apply_capacity_changes(history.network.topology, history.capacity_changes, time_s)
+        link_gbps = merged.compute_link_capacity()[: topology.link_count]
         return Snapshot(
             cluster,
             time_s,
@@ -160,7 +179,7 @@ class Recording:
                 intent.links.intersection(range(topology.link_count)),
                 intent.sites.intersection(range(topology.site_count)),
             ),
-            capacity_gbps=topology.compute_arc_capacity(down_links),
+            capacity_gbps=topology.replace_capacity(link_gbps).compute_arc_capacity(down_links),
             share=cluster.share.copy(),
             slice_load_gbps=np.zeros_like(cluster.share),
             policer_drop_gbps=np.zeros_like(cluster.share),
@@ -206,7 +225,7 @@ class Recording:
     def _list_gaps(self, site: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""
         history = self.history
-        gaps = history.deleted_periods[site] + history.unknown_periods.get(site, [])
+        gaps = history.deleted_periods[site] + history.list_traffic_gaps(site)
         return [gap for gap in gaps if gap.since_s < history.end_s - 2 * HEARTBEAT_INTERVAL_S]
 
     def _find_deployment_id(self, site: int, time_s: float) -> str:
@@ -220,18 +239,19 @@ class Recording:
         # Only a plan or a start leaves the safe plan, and a repair does not name its lease state.
         causes = [*log.select_events(events.PlanAccepted), *log.select_events(events.RouterStarted)]
         since_s = max((e.time_s for e in causes if e.time_s <= times_s[0]), default=-np.inf)
-        types = events.ForwardingChanged, events.SharesChanged, events.LinkLoadChanged
         sample, index = _RouterSample(), 0
-        for event in read_corrected_events(path, types, since_s, log.clock_corrections):
+        for event in read_corrected_events(path, _SAMPLED_TYPES, since_s, log.clock_corrections):
             while event.time_s > times_s[index]:
                 yield sample
                 if (index := index + 1) == len(times_s):
                     return
             if isinstance(event, events.ForwardingChanged):
                 lease_state = get_lease_state(event, sample.lease_state)
-                sample = _RouterSample(
-                    lease_state, event.version, event.policies, sample.share, sample.measurement
+                sample = replace(
+                    sample, lease_state=lease_state, version=event.version, policies=event.policies
                 )
+            elif isinstance(event, events.OfferedRatesChanged):
+                sample = replace(sample, offered_gbps=event.offered_gbps.astype(np.float64))
             elif isinstance(event, events.SharesChanged):
                 sample = replace(sample, share=event.share)
             elif isinstance(event, events.LinkLoadChanged):
@@ -243,7 +263,8 @@ class Recording:
         if sample.policies.paths.arc.max(initial=-1) >= topology.arc_count:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
-        offered_gbps = self._find_offered_rates(site, snapshot)
+        if (offered_gbps := sample.offered_gbps) is None:
+            offered_gbps = self._find_offered_rates(site, snapshot)
         grants = self._find_grants(site, time_s)
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
@@ -278,7 +299,9 @@ class Recording:
     def _read_last_demands(self, node: NodeId, time_s: float) -> Demands | None:
         path = self.cluster.directory.get_event_log_path(node)
         demands = None
-        for event in read_events(path, [events.DemandEstimated, events.TrafficPolled], time_s):
+        types = events.DemandEstimated, events.TrafficPolled
+        corrections = self.history.logs.get_log(node).clock_corrections
+        for event in read_corrected_events(path, types, time_s, corrections):
             if event.time_s > time_s:
                 break
             if isinstance(event, events.DemandEstimated | events.TrafficPolled):
@@ -307,6 +330,7 @@ def _finish_snapshot(snapshot: Snapshot, measured: dict[int, events.LinkLoadChan
         arcs = snapshot.topology.find_outgoing_arcs(site)
         load_gbps[:, arcs] = resize_with_zeros(measurement.slice_load_gbps, len(arcs))
         drop_gbps[:, arcs] = resize_with_zeros(measurement.policer_drop_gbps, len(arcs))
-    if not measured or NO_RECORDS in snapshot.node_errors.values():
+    delivered_gbps = sum(each.delivered_gbps for each in measured.values())
+    if not measured or np.isnan(delivered_gbps) or NO_RECORDS in snapshot.node_errors.values():
         return snapshot
-    return replace(snapshot, delivered_gbps=sum(each.delivered_gbps for each in measured.values()))
+    return replace(snapshot, delivered_gbps=delivered_gbps)

@@ -1,0 +1,58 @@
+"""When the logs show that a slice's controller instances ran."""
+
+import itertools
+import math
+from collections.abc import Iterator
+from functools import cached_property
+
+from geltrun.model.events import (
+    Event,
+    Heartbeat,
+    LeadershipChanged,
+    LogGap,
+    PlanAccepted,
+    PlanSent,
+)
+from geltrun.model.node import NodeId
+from geltrun.model.settings import ClusterSettings
+from geltrun.ops.history.node_logs import NodeLogs
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
+
+MAX_RECORD_INTERVAL_S = 2 * HEARTBEAT_INTERVAL_S  # of a running controller
+
+
+class ControllerActivity:
+    def __init__(
+        self, logs: NodeLogs, slice_index: int, sites: list[int], settings: ClusterSettings
+    ) -> None:
+        self._logs, self._sites, self._settings = logs, sites, settings
+        self.merged_log = logs.get_controller_log(slice_index)
+
+    def has_unlogged_plan(self, start_s: float, end_s: float) -> bool:
+        """Return whether a router then accepted a plan whose sender's records are missing."""
+        return any(start_s <= time_s < end_s for time_s in self._unlogged_plan_times_s)
+
+    def list_outages(self, node: NodeId, until_s: float) -> Iterator[tuple[float, float]]:
+        """Yield when ``node`` logged no heartbeat for a cycle, or while another one took over."""
+        log, settings = self._logs.get_log(node), self._settings
+        if not log.event_counts[Heartbeat]:  # Release 0.3 logs none.
+            return
+        changes = self.merged_log.select_events(LeadershipChanged)
+        for last, event in itertools.pairwise([Event(-math.inf), *log.events, Event(math.inf)]):
+            start_s, end_s = max(last.time_s, settings.epoch_s), min(event.time_s, until_s)
+            if end_s - start_s <= MAX_RECORD_INTERVAL_S or isinstance(event, LogGap):
+                continue
+            was_replaced = any(start_s < e.time_s < end_s and not e.is_standby for e in changes)
+            is_outage = was_replaced or end_s - start_s >= settings.cycle_s
+            if is_outage and not self.has_unlogged_plan(start_s + MAX_RECORD_INTERVAL_S, end_s):
+                yield start_s, event.time_s
+
+    @cached_property
+    def _unlogged_plan_times_s(self) -> list[float]:
+        sent = {(each.headend, each.version) for each in self.merged_log.select_events(PlanSent)}
+        return [
+            plan.time_s
+            for site in self._sites
+            for plan in self._logs.get_router_log(site).select_events(PlanAccepted)
+            if (site, plan.version) not in sent
+        ]

@@ -1,0 +1,99 @@
+"""The traffic of the routers that have a driver, and so do not carry the scenario's."""
+
+import itertools
+import math
+from bisect import bisect_left, bisect_right
+from dataclasses import replace
+
+import numpy as np
+
+from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
+from geltrun.model.events import (
+    DriverStarted,
+    LinkLoadChanged,
+    LogGap,
+    OfferedRatesChanged,
+    RouterStarted,
+)
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Scenario
+from geltrun.model.traffic import Demands, compute_pair_keys, split_pair_keys
+from geltrun.ops.history.history import History
+from geltrun.ops.history.reading import read_corrected_events
+from geltrun.storage.event_log import read_events
+from geltrun.storage.run_directory import RunDirectory
+
+
+def add_unmeasured_periods(history: History, directory: RunDirectory) -> History:
+    """The emulated data plane logs a reading at its start. A driver of release 0.4 logs none."""
+    if not directory.inventory_path.exists():
+        return history
+    periods = {}
+    for site in range(history.network.topology.site_count):
+        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+        events = read_events(path, [LinkLoadChanged, DriverStarted])
+        first = next((e for e in events if not isinstance(e, LogGap)), DriverStarted(math.inf))
+        starts = history.logs.get_router_log(site).select_events(RouterStarted)
+        if starts and isinstance(first, DriverStarted):
+            drivers = history.logs.get_router_log(site).select_events(DriverStarted)
+            periods[site] = LogGap((drivers or [first])[0].time_s, starts[0].time_s)
+    return replace(history, unmeasured_periods=periods)
+
+
+def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDirectory) -> Scenario:
+    """Return ``scenario`` with each driver's mean offered rates in the logged cycles' rows."""
+    site_count, settings = history.network.topology.site_count, history.manifest.settings
+    logs = map(history.logs.get_router_log, range(site_count))
+    sites = [site for site, log in enumerate(logs) if log.event_counts[DriverStarted]]
+    if not sites or not history.logged_cycles:
+        return scenario
+    pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
+    rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
+    rate_gbps = np.zeros((rows[-1] + 1, len(pairs.source)), np.float32)
+    columns, row_s = scenario.traffic.find_pairs_in(pairs), settings.cycle_s / row_count
+    for row in rows:
+        scenario_row = min(row, scenario.traffic.row_count - 1)
+        rate_gbps[row, columns] = scenario.traffic.rate_gbps[scenario_row]
+    starts_s = [settings.epoch_s + row * row_s for row in rows]
+    for site in sites:
+        path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
+        corrections = history.logs.get_router_log(site).clock_corrections
+        events = read_corrected_events(path, [OfferedRatesChanged], -math.inf, corrections)
+        readings = (event for event in events if isinstance(event, OfferedRatesChanged))
+        own = slice(*pairs.source.searchsorted([site, site + 1]))
+        own_pairs, cleared_rows = pairs.select_pairs(own), set()
+        last = OfferedRatesChanged(math.inf, np.zeros(0))
+        for reading, following in itertools.pairwise(itertools.chain(readings, [last])):
+            offered_gbps = resize_with_zeros(reading.offered_gbps, site_count)
+            offered_gbps = _select_rates(offered_gbps, own_pairs)
+            first = max(bisect_right(starts_s, reading.time_s) - 1, 0)
+            for index in range(first, bisect_left(starts_s, following.time_s)):
+                row, start_s = rows[index], starts_s[index]
+                overlap_s = min(start_s + row_s, following.time_s) - max(start_s, reading.time_s)
+                if row not in cleared_rows:
+                    cleared_rows.add(row)
+                    rate_gbps[row, own] = 0.0
+                rate_gbps[row, own] += offered_gbps * max(overlap_s / row_s, 0.0)
+    traffic = pairs.build_series(
+        rate_gbps, scenario.traffic.start_time_s, scenario.traffic.interval_s
+    )
+    return replace(scenario, traffic=traffic)
+
+
+def _list_pairs(scenario: Scenario, sources: list[int], site_count: int) -> Demands:
+    """Return the scenario's pairs, and every pair that starts at one of ``sources``."""
+    has_classes = scenario.traffic.has_classes
+    classes = range(CLASS_COUNT) if has_classes else [TrafficClass.DEFAULT]
+    grid = np.meshgrid(sources, range(site_count), classes)
+    keys = compute_pair_keys(*(axis.ravel() for axis in grid))
+    source, target, pair_class = split_pair_keys(np.union1d(keys, scenario.traffic.pair_keys))
+    return Demands(source, target, np.zeros(len(source)), pair_class if has_classes else NO_CLASSES)
+
+
+def _select_rates(offered_gbps: FloatArray, pairs: Demands) -> FloatArray:
+    """``offered_gbps`` is ``[site]`` or ``[class, site]``, and ``pairs`` have a single source."""
+    if offered_gbps.ndim == 2 and pairs.has_classes:
+        return offered_gbps[pairs.pair_class, pairs.target]
+    total_gbps = np.atleast_2d(offered_gbps).sum(axis=0)
+    return np.where(pairs.pair_class == TrafficClass.DEFAULT, total_gbps[pairs.target], 0.0)
