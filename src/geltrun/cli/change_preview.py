@@ -68,15 +68,20 @@ class Preview:
                 await client.run_command(proposal.withdraw_records(states))
 
     def print_prediction(self) -> None:
-        network, headends = self.guard.model.deployment.network, self.guard.model.headends
+        network, headends = self.guard.model.deployment.network, self.guard.headends
         for index in range(network.slice_count):
             sites = network.find_slice_sites(index)
             counts = Counter(headends[site].reaction for site in sites if site in headends)
             for reaction, warning in REACTION_WARNINGS.items():
                 if counts[reaction]:
                     print(warning.format(index, f"{counts[reaction]} of its {len(sites)}"))
-        if silent_sites := self.guard.silent_sites:
-            print(f"No response from {format_routers(silent_sites)}, whose traffic is not counted.")
+        silent_sites, forwarding_sites = self.guard.silent_sites, set(self.guard.model.headends)
+        for silent_group, text in (
+            (silent_sites - forwarding_sites, "is not counted"),
+            (silent_sites & forwarding_sites, "is taken from the deployment's forecast"),
+        ):
+            if silent_group:
+                print(f"No response from {format_routers(silent_group)}, whose traffic {text}.")
         print(f"Predicted loss: {self.guard.predict_loss()}.", flush=True)
 
 

@@ -9,10 +9,13 @@ from collections.abc import Iterable, Set
 from dataclasses import dataclass
 
 from geltrun.model.arrays import BoolArray
-from geltrun.model.intent import IntentRecord
+from geltrun.model.intent import COPY_COUNT, IntentRecord
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.messages import Advertisement, LinkAdvertisement, RouterStatus
 from geltrun.model.topology import Topology
+
+# A record has flooded to every connected router this long after one of them has reported it.
+MAX_FLOODING_DELAY_S = 3.0
 
 
 @dataclass
@@ -28,6 +31,7 @@ class ReportedLinkState:
         self._reports: dict[int, dict[int, _BootReport]] = {}  # by site, then by boot nonce
         self._stored_intent: list[IntentRecord] = []
         self._answering_sites: Set[int] = set()
+        self._received_at_s: dict[int, float] = {}  # by site, of its last status, while that counts
         self.database = LinkStateDatabase(topology)
 
     def merge_stored_intent(self, records: list[IntentRecord]) -> None:
@@ -56,7 +60,9 @@ class ReportedLinkState:
         ]
         if earlier_nonces:
             self._discard_boots(status, earlier_nonces)
-        return has_changed or bool(earlier_nonces)
+        self._received_at_s[status.site] = now_s
+        has_discarded = self._discard_unconfirmed_intent(status, requested_at_s)
+        return has_changed or bool(earlier_nonces) or has_discarded
 
     def may_reach(self, sources: Iterable[int], targets: Iterable[int], generation_id: int) -> bool:
         """Return False if each path has a bundle down at an end that knows the generation."""
@@ -78,6 +84,32 @@ class ReportedLinkState:
                 del reports[nonce]
         self._rebuild_database()
 
+    def _discard_unconfirmed_intent(self, status: RouterStatus, requested_at_s: float) -> bool:
+        """Discard the intent of unresponsive routers, if ``status`` has every confirmed record.
+
+        That holds once too few routers are out of its reach to have every copy of such a record.
+        """
+        sites = [
+            site
+            for site in self._received_at_s.keys() - self._answering_sites
+            if self._received_at_s[site] + MAX_FLOODING_DELAY_S <= requested_at_s
+        ]
+        if not (sites and self.database.intent_records):
+            return False
+        is_live = self._find_live_arcs(status.advertisements)
+        is_reachable = self._topology.find_reachable_sites([status.site], is_live)
+        is_reachable = is_reachable[list(self._topology.linked_sites)]
+        if (~is_reachable).sum() >= min(COPY_COUNT, is_reachable.sum()):
+            return False
+        previous_records = self.database.intent_records
+        for site in sites:
+            del self._received_at_s[site]
+            for report in self._reports[site].values():
+                entries = report.advertisements
+                report.advertisements = tuple(e for e in entries if not isinstance(e, IntentRecord))
+        self._rebuild_database()
+        return self.database.intent_records != previous_records
+
     def _rebuild_database(self) -> None:
         entries: list[Advertisement] = [*self._stored_intent]
         for site, reports in self._reports.items():
@@ -95,5 +127,5 @@ class ReportedLinkState:
 
     def _find_live_arcs(self, advertisements: Iterable[Advertisement]) -> BoolArray:
         database = LinkStateDatabase(self._topology)
-        database.merge_advertisements(advertisements)
+        database.merge_advertisements(e for e in advertisements if isinstance(e, LinkAdvertisement))
         return self._topology.compute_arc_capacity(database.link_state.down_links) > 0

@@ -16,6 +16,8 @@ from geltrun.model.shares import ShareMode
 
 MAX_SEQUENCE = 2**62
 MAX_STEP = 2**31 - 1
+# A command is confirmed once this many routers, or all if there are fewer, have it on disk.
+COPY_COUNT = 3
 
 
 class IntentKind(StrEnum):
@@ -129,4 +131,9 @@ class OperationalState:
 
 
 def select_latest(records: Iterable[IntentRecord]) -> dict[IntentKey, IntentRecord]:
-    return {record.key: record for record in sorted(set(records))}
+    latest: dict[IntentKey, IntentRecord] = {}
+    for record in records:
+        current = latest.setdefault(record.key, record)
+        if current is not record and current < record:
+            latest[record.key] = record
+    return latest

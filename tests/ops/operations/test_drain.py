@@ -1,6 +1,10 @@
 """Drains and versions against scripted routers, on a ring of five sites."""
 
+import asyncio
 from dataclasses import replace
+from itertools import cycle
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -8,7 +12,9 @@ import pytest
 from geltrun.model.deployment import Network
 from geltrun.model.errors import RunError
 from geltrun.model.intent import IntentKey, IntentKind, Version
+from geltrun.model.messages import ControllerState
 from geltrun.model.migration import LoadedDeployments
+from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import ShareMode
 from geltrun.ops.operations import drain
 from geltrun.ops.operations.ballot import Ballot
@@ -18,6 +24,10 @@ from geltrun.ops.operations.commands import (
     collect_intent,
     omit_later_records,
     write_flags,
+)
+from geltrun.protocols.rpc.operations_messages import (
+    decode_operational_state,
+    encode_operational_state,
 )
 from tests.scripted_routers import ScriptedRouters
 from tests.topologies import build_topology
@@ -146,3 +156,37 @@ def test_later_migration_takes_over_while_both_wait_for_a_router(routers):
 def test_delayed_first_read_omits_only_a_command_that_started_meanwhile(routers, clock_ms, is_kept):
     routers.run_command(write_flags(routers.states, [FREEZE], True, Version(clock_ms)))
     assert bool(omit_later_records(routers.states[0], Version(1000), 2000).records) == is_kept
+
+
+def test_routers_with_equal_records_share_one_decoded_copy(routers):
+    write_drains(routers, range(5))
+    first, second = (
+        decode_operational_state(encode_operational_state(routers.states[site])) for site in (0, 1)
+    )
+    assert first == routers.states[0]
+    assert first.records is second.records
+
+
+def run_freeze(routers, controller_flags):
+    """``controller_flags`` is what the controller reports at each poll; empty for no response."""
+    states = [{NodeId(Role.CONTROLLER, 0): ControllerState(e, "", "old")} for e in controller_flags]
+    client = SimpleNamespace(
+        catalog=SimpleNamespace(read_active_network=lambda: build_networks(old=RING)["old"]),
+        start_states=routers.states,
+        version=Version(1),
+        timeout_s=60 if True in controller_flags else 0.01,
+        fetch_quorum=AsyncMock(return_value=routers.states),
+        run_command=AsyncMock(side_effect=routers.run_command),
+        fetch_controller_states=AsyncMock(side_effect=cycle(states or [{}])),
+    )
+    asyncio.run(drain.set_freeze(client, 0, True))
+
+
+def test_freeze_is_confirmed_by_the_controller_or_by_all_of_its_routers(routers):
+    run_freeze(routers, [])
+    del routers.states[4]
+    run_freeze(routers, [False, True])
+    with pytest.raises(RunError, match="still planning"):
+        run_freeze(routers, [False])
+    with pytest.raises(RunError, match="no response from it or from router-4"):
+        run_freeze(routers, [])

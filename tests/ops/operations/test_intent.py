@@ -335,6 +335,31 @@ def test_controllers_discard_a_record_that_every_router_has_lost(cluster, key, w
     assert {state.avoided_links for state in list_states(cluster)} == {expected_links}
 
 
+@pytest.mark.parametrize("key", [FREEZE, LINK_DRAIN, HUB_DRAIN])
+@pytest.mark.parametrize("was_set", [False, True])
+def test_controller_discards_a_record_whose_only_router_stays_down(cluster, key, was_set):
+    if was_set:
+        assert not run_flag_command(cluster, key)
+    write_and_lose_record(cluster, key, not was_set)
+    stop_router(cluster, 2)
+    run_cycles(cluster, 2)
+    database = cluster.routers[3].synchronizer.database
+    assert cluster.controllers[0][0].core._link_state.database.intent == database.intent
+
+
+def test_controller_keeps_a_confirmed_freeze_whose_routers_are_all_down(cluster):
+    topology = cluster.deployment.network.topology
+    for link in np.flatnonzero(np.maximum(topology.link_source, topology.link_target) > 2):
+        cluster.log_external_fault(events.FaultKind.LINK_DOWN, int(link), is_active=True)
+        cluster.link_layer.set_link_failure(int(link), True)
+    assert not run_flag_command(cluster, FREEZE, unreachable_sites=[0, 1, 2])
+    for site in 3, 4, 5:
+        stop_router(cluster, site)
+    run_cycles(cluster, 2)
+    assert not cluster.routers[2].synchronizer.database.intent_records
+    assert cluster.controllers[0][0].core.is_frozen
+
+
 def test_controller_keeps_a_freeze_that_its_partitioned_routers_have_lost(cluster):
     snapshot = read_disks(cluster, [0, 1])
     assert not run_flag_command(cluster, IntentKey(IntentKind.FREEZE, 1))

@@ -5,10 +5,12 @@ A command is a generator. It yields a ``Round`` of calls to routers, and receive
 
 from collections.abc import Callable, Collection, Generator, Mapping
 from dataclasses import dataclass, replace
+from itertools import chain
 from typing import TypeVar
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import (
+    COPY_COUNT,
     MAX_SEQUENCE,
     SHARE_MODE_KEY,
     Intent,
@@ -21,8 +23,6 @@ from geltrun.model.intent import (
 )
 from geltrun.model.shares import ShareMode
 
-# A command is confirmed once this many routers, or all if there are fewer, have it on disk.
-COPY_COUNT = 3
 MAX_NAMED_ROUTERS = 5
 NONCES_PER_MS = 2**20
 
@@ -110,23 +110,26 @@ def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command
 def _store_records(
     states: States, records: tuple[IntentRecord, ...], min_copy_count: int = 0
 ) -> Command[States]:
-    sites = set(states)
+    sites, keys = set(states), {record.key for record in records}
     required_count = max(min(COPY_COUNT, len(sites)), min_copy_count)
 
     def has_records(state: OperationalState) -> bool:
-        stored = select_latest(state.records)
+        stored = select_latest(each for each in state.records if each.key in keys)
         return all(each.key in stored and stored[each.key] >= each for each in records)
 
+    def find_holders(replies: States) -> set[int]:
+        return {site for site, state in replies.items() if has_records(state)}
+
     def find_pending_sites(replies: States) -> Collection[int]:
-        holders = {site for site, state in replies.items() if has_records(state)}
+        holders = find_holders(replies)
         return sites - holders if len(holders) < required_count else ()
 
     replies = yield Round(dict.fromkeys(sites, IntentWrite(records)), find_pending_sites)
-    if pending_sites := find_pending_sites(replies):
+    if len(holders := find_holders(replies)) < required_count:
         raise RunError(
-            f"{len(sites) - len(pending_sites)} routers stored the command; expected at least "
-            f"{required_count}. It may take effect or be lost: repeat it. "
-            f"Not stored by {format_routers(pending_sites)}"
+            f"{len(holders)} routers stored the command; expected at least {required_count}. "
+            f"It may take effect or be lost: repeat it. "
+            f"Not stored by {format_routers(sites - holders)}"
         )
     return replies
 
@@ -229,12 +232,14 @@ def omit_later_records(
 
     A record dated after ``read_at_ms`` is from a clock that is ahead, and counts as earlier.
     """
-    records = (e for e in state.records if not start.sequence < e.version.sequence <= read_at_ms)
-    return replace(state, records=tuple(records))
+    records = [e for e in state.records if not start.sequence < e.version.sequence <= read_at_ms]
+    return state if len(records) == len(state.records) else replace(state, records=tuple(records))
 
 
 def collect_records(states: States) -> dict[IntentKey, IntentRecord]:
-    return select_latest(record for state in states.values() for record in state.records)
+    """Routers with equal records share one decoded tuple, which is merged only once."""
+    distinct = {id(state.records): state.records for state in states.values()}
+    return select_latest(chain.from_iterable(distinct.values()))
 
 
 def collect_intent(states: States) -> Intent:

@@ -69,18 +69,22 @@ def write_undrains(
     yield from write_flags(states, keys, False, version)
 
 
+def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:
+    """Return the drains of removed links and sites whose index ``target`` gives to another one."""
+    records = collect_records(states)
+    links, sites = map(range, get_topology_size(source), get_topology_size(target))
+    return Intent.from_records(
+        records[key]
+        for key in records.keys() & _list_keys(_DRAIN_KINDS, links, sites)
+        if records[key].version.step != _compute_name_checksum(target, key)
+    )
+
+
 def end_inherited_drains(
     states: States, source: Topology, target: Topology, version: Version
 ) -> Command[None]:
-    """End each drain of a removed link or site whose index ``target`` gives to another one."""
-    records = collect_records(states)
-    links, sites = map(range, get_topology_size(source), get_topology_size(target))
-    keys = [
-        key
-        for key in records.keys() & _list_keys(_DRAIN_KINDS, links, sites)
-        if records[key].is_set and records[key].version.step != _compute_name_checksum(target, key)
-    ]
-    if keys:
+    drains = find_inherited_drains(states, source, target)
+    if keys := _list_keys(_DRAIN_KINDS, drains.drained_links, drains.drained_sites):
         yield from write_flags(states, keys, False, version)
 
 
@@ -131,12 +135,14 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
     states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
     await client.run_command(write_flags(client.start_states, [key], is_frozen, client.version))
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
-    sites = set(network.find_slice_sites(slice_index))
+    # The record floods to every router whose link to a responding one is up.
+    reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))
+    sites = network.topology.linked_sites.intersection(network.find_slice_sites(slice_index))
     if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
         if is_frozen not in reported_flags:
             raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
-    elif 2 * len(silent_sites := sites - states.keys()) > len(sites):
-        raise RunError(f"{failure}: no response from it or from {format_routers(silent_sites)}")
+    elif cut_off_sites := sites - reached_sites:
+        raise RunError(f"{failure}: no response from it or from {format_routers(cut_off_sites)}")
 
 
 async def _poll_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> set[bool]:

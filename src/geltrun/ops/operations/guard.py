@@ -7,7 +7,7 @@ their joint loss: from the state at its own start, to the state after all of the
 """
 
 from collections.abc import Mapping
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
 from functools import cached_property
 
 import numpy as np
@@ -17,7 +17,8 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
 from geltrun.ops.operations.commands import States, collect_intent, collect_records, format_routers
-from geltrun.ops.operations.impact import ClusterModel, Loss, check_connectivity
+from geltrun.ops.operations.drain import find_inherited_drains
+from geltrun.ops.operations.impact import ClusterModel, Headend, Loss, check_connectivity
 from geltrun.ops.operations.migrate import list_loaded_ids
 
 MBPS_PER_GBPS = 1000
@@ -84,9 +85,9 @@ class Guard:
 
     def check_change(self) -> None:
         """Raise ``InputError`` if the change needs ``--force``."""
-        if self.change.is_reduction and len(self.model.headends) < self.majority_count:
+        if self.change.is_reduction and len(self.headends) < self.majority_count:
             raise InputError(
-                f"{len(self.model.headends)} routers respond; expected at least "
+                f"{len(self.headends)} routers respond; expected at least "
                 f"{self.majority_count} to rule out a conflicting command. "
                 f"No response from {format_routers(self.silent_sites)}"
             )
@@ -98,13 +99,18 @@ class Guard:
                 context = f"in deployment {after.deployment.deployment_id} of the open migration, "
             self._check_outcome(before, after, context)
 
+    @cached_property
+    def headends(self) -> dict[int, Headend]:
+        """By site, of the routers that have responded."""
+        return {site: each for site, each in self.model.headends.items() if each.has_responded}
+
     @property
     def silent_sites(self) -> frozenset[int]:
-        return self.model.deployment.network.topology.linked_sites.difference(self.model.headends)
+        return self.model.deployment.network.topology.linked_sites.difference(self.headends)
 
     @property
     def majority_count(self) -> int:
-        return (len(self.model.headends) + len(self.silent_sites)) // 2 + 1
+        return (len(self.headends) + len(self.silent_sites)) // 2 + 1
 
     @cached_property
     def _outcomes(self) -> list[tuple[ClusterModel, ClusterModel]]:
@@ -112,8 +118,10 @@ class Guard:
         change = self.change
         if change.migration:
             source, target = change.migration
-            before = self.models[source.deployment_id]
-            return [(before, replace(before, deployment=target))]
+            topologies = source.network.topology, target.network.topology
+            ended = find_inherited_drains(self.states, *topologies)
+            before, after = self.models[source.deployment_id], self.models[target.deployment_id]
+            return [(before, after.remove_drains(ended.drained_links, ended.drained_sites))]
         models = (self.models[each] for each in list_loaded_ids(self.states))
         return [(each, each.add_drains(change.links, change.sites)) for each in models]
 

@@ -21,7 +21,7 @@ from geltrun.model.limits import MAX_SITE_COUNT
 from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import RouterState
 from geltrun.model.migration import get_topology_size
-from geltrun.model.plan import ForwardingKind, Routing
+from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Routing
 from geltrun.model.settings import LEASE_CYCLES, ClusterSettings, Mode
 from geltrun.model.shares import decode_granted_share
 from geltrun.model.topology import Topology
@@ -54,6 +54,7 @@ class Headend:
     reaction: Reaction
     routing: Routing  # in force, with its allowance as a fraction of its slice's share
     network: Network | None = None  # the largest that is loaded, if ``routing`` may need it
+    has_responded: bool = True  # otherwise the other fields are estimates
 
 
 @dataclass(frozen=True, eq=False)
@@ -63,7 +64,7 @@ class ClusterModel:
     deployment: Deployment
     settings: ClusterSettings  # with the share mode in force
     link_state: LinkState
-    headends: Mapping[int, Headend]  # by site, of the routers that responded
+    headends: Mapping[int, Headend]  # by site, of the routers that responded or have a link up
 
     @property
     def usable_topology(self) -> Topology:
@@ -114,6 +115,31 @@ class ClusterModel:
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
         return np.asarray(delivered_gbps.sum(axis=0))
 
+    def find_routed_pairs(self) -> BoolArray:
+        """Return ``[source, target]``: whether the pair's traffic has a path."""
+        topology, max_depth = self.usable_topology, self.deployment.network.max_segment_depth
+        is_routed = find_connected_pairs(topology, self.link_state.drained_sites, max_depth)
+        for site, headend in self.headends.items():
+            if headend.reaction is not Reaction.NEW_PLAN and site < topology.site_count:
+                _, routing, capacity_gbps = self._select_routing(site, topology)
+                paths, targets = routing.policies.paths, np.arange(topology.site_count)
+                live_policies = paths.path_demand[paths.compute_path_minimum(capacity_gbps) > 0]
+                is_idle = ~resize_with_zeros(headend.offered_gbps, len(targets)).any(axis=0)
+                is_routed[site] &= is_idle | np.isin(
+                    targets, routing.policies.endpoint[live_policies]
+                )
+        return is_routed
+
+    def _select_routing(self, site: int, topology: Topology) -> tuple[Network, Routing, FloatArray]:
+        """For a router without a new plan. The capacity in Gbps is that of the network's arcs."""
+        headend, capacity_gbps = self.headends[site], topology.compute_arc_capacity()
+        network, routing = headend.network or self.deployment.network, headend.routing
+        if headend.reaction is Reaction.SAFE_PLAN:
+            network, routing = self.deployment.network, self.deployment.safe_routings[site]
+            avoided_sites = list(self.link_state.drained_sites - {site})
+            capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
+        return network, routing, resize_with_zeros(capacity_gbps, network.topology.arc_count)
+
     def _build_demands(self) -> Demands:
         network = self.deployment.network
         site_count = network.topology.site_count
@@ -127,19 +153,14 @@ class ClusterModel:
     def _fit_headend(self, site: int, topology: Topology, share: FloatArray) -> FloatArray:
         """Return what a router without a new plan admits of each class under ``share``."""
         deployment, headend = self.deployment, self.headends[site]
-        routing, capacity_gbps = headend.routing, topology.compute_arc_capacity()
-        network, index = headend.network or deployment.network, deployment.network.site_slice[site]
-        routing_share = np.ones(network.topology.arc_count)
+        network, routing, capacity_gbps = self._select_routing(site, topology)
+        index, routing_share = deployment.network.site_slice[site], np.ones(len(capacity_gbps))
         if headend.reaction is Reaction.SAFE_PLAN:
-            network, routing = deployment.network, deployment.safe_routings[site]
             routing_share = deployment.share[index]
-            avoided_sites = list(self.link_state.drained_sites - {site})
-            capacity_gbps[np.isin(topology.arc_tail, avoided_sites)] = 0.0
         allowance = rescale_allowance(routing.allowance, routing_share, share[index])
-        budget_gbps = allowance.to_dense(topology.arc_count) * capacity_gbps
+        budget_gbps = allowance.to_dense(len(capacity_gbps)) * capacity_gbps
         if self.settings.mode is not Mode.BUDGETED:
             budget_gbps = np.where(capacity_gbps > 0, np.inf, 0.0)
-        budget_gbps = resize_with_zeros(budget_gbps, network.topology.arc_count)
         offered_gbps = resize_with_zeros(headend.offered_gbps, network.topology.site_count)
         policies = fit_policies(routing.policies, budget_gbps, offered_gbps, network)
         admitted_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
@@ -159,7 +180,7 @@ def build_models(
     networks = (each.network for each in deployments.values())
     network = max(networks, key=lambda each: get_topology_size(each.topology))
     database, headends, models = LinkStateDatabase(network.topology), {}, {}
-    database.merge_advertisements({each for s in states for each in s.status.advertisements})
+    database.merge_advertisements(each for s in states for each in s.status.advertisements)
     intent = database.intent
     for state in states:
         active = deployments[state.status.deployment_id]
@@ -177,11 +198,32 @@ def build_models(
         offered_gbps = _read_offered_rates(state, network.topology.site_count)
         routing = _read_routing(state, share)
         headends[state.status.site] = Headend(offered_gbps, reaction, routing, network)
+    if states:
+        database.set_topology(active.network.topology)
+        live_sites = database.topology.fail_links(database.link_state.down_links).linked_sites
+        planned_slices = set(controlled_slices) - intent.frozen_slices
+        headends |= _estimate_headends(active, live_sites.difference(headends), planned_slices)
     settings = replace(settings, share_mode=intent.share_mode or settings.share_mode)
     for deployment_id, deployment in deployments.items():
         database.set_topology(deployment.network.topology)
         models[deployment_id] = ClusterModel(deployment, settings, database.link_state, headends)
     return models
+
+
+def _estimate_headends(
+    deployment: Deployment, sites: Collection[int], planned_slices: Collection[int]
+) -> dict[int, Headend]:
+    """A router that forwards but does not respond counts with the peak of its traffic history."""
+    network, headends = deployment.network, {}
+    for site in sites:
+        demands = deployment.planning_model.build_estimate().demands
+        demands, index = demands.select_pairs(demands.source == site), network.site_slice[site]
+        offered_gbps = np.zeros((CLASS_COUNT, network.topology.site_count))
+        offered_gbps[demands.pair_class, demands.target] = demands.rate_gbps
+        reaction = Reaction.NEW_PLAN if index in planned_slices else Reaction.SAFE_PLAN
+        routing = Routing(NO_POLICIES, NO_ALLOWANCE)
+        headends[site] = Headend(offered_gbps, reaction, routing, has_responded=False)
+    return headends
 
 
 def _has_current_plan(state: RouterState, settings: ClusterSettings) -> bool:
@@ -260,14 +302,7 @@ def find_connected_pairs(
 
 def check_connectivity(before: ClusterModel, after: ClusterModel) -> None:
     """Raise ``InputError`` if any pair of sites would lose its last path."""
-    was_connected, is_connected = (
-        find_connected_pairs(
-            each.usable_topology,
-            each.link_state.drained_sites,
-            each.deployment.network.max_segment_depth,
-        )
-        for each in (before, after)
-    )
+    was_connected, is_connected = before.find_routed_pairs(), after.find_routed_pairs()
     common = slice(min(len(was_connected), len(is_connected)))
     is_lost = was_connected[common, common] & ~is_connected[common, common]
     lost_count = (is_lost | is_lost.T).sum(axis=1)

@@ -1,0 +1,207 @@
+"""The guard on scripted states. Sites 0 to 2 are a triangle, and 3 and 4 have two links to it."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.intent import DEPLOYMENT_KEY, IntentKey, IntentKind, IntentRecord, Version
+from geltrun.model.messages import LinkAdvertisement
+from geltrun.model.migration import LoadedDeployments
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, ForwardingKind, PolicyTable
+from geltrun.model.settings import LEASE_CYCLES, ClusterSettings
+from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.operations import circuits
+from geltrun.ops.operations.commands import Proposal, collect_records, write_flags
+from geltrun.ops.operations.guard import Change, Guard
+from geltrun.ops.operations.impact import build_models
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.scripted_routers import ScriptedRouters
+from tests.topologies import build_topology
+
+TRIANGLE = [(0, 1, 800, 1), (1, 2, 800, 1), (2, 0, 800, 1)]
+TOPOLOGY = build_topology(
+    [*TRIANGLE, (3, 0, 400, 1), (3, 1, 98.4, 1), (4, 0, 400, 1), (4, 2, 98.4, 1)]
+)
+SETTINGS = ClusterSettings()
+# To site 0. A drain of link 3 or of link 5 loses 0.8% of it.
+OFFERED_GBPS = {1: 0.1, 3: 100.0, 4: 100.0}
+
+
+@pytest.fixture(scope="module")
+def deployment():
+    source, rate_gbps = np.array([*OFFERED_GBPS], np.int32), np.array([[*OFFERED_GBPS.values()]])
+    history = TrafficSeries(source, 0 * source, rate_gbps, 0.0, 300.0)
+    provisioned = provision_deployment(TOPOLOGY, history, ProvisionSettings(slice_count=1))
+    return replace(provisioned, deployment_id="old")
+
+
+class Cluster(ScriptedRouters):
+    def __init__(self, deployment):
+        super().__init__(5, "old")
+        self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
+
+    def build_migration(self, topology):
+        source = self.deployments["old"]
+        target = replace(circuits.replace_topology(source, topology), deployment_id="new")
+        return Change(migration=(source, target))
+
+    def load_target(self, change, selection):
+        self.deployments["new"] = change.migration[1]
+        record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=(selection,))
+        self.update_states(selection=selection, records=(record,))
+
+    def write_flag(self, kind, target):
+        self.run_command(write_flags(self.states, [IntentKey(kind, target)], True, Version(1)))
+
+    def write_proposal(self, change, sequence=1, copy_count=3):
+        proposal = Proposal(change.proposals)
+        self.run_command(proposal.write_records(self.states, Version(sequence), copy_count))
+        return proposal
+
+    def build_router_state(self, site):
+        state = self.states[site]
+        active = self.deployments[state.selection.active_id]
+        status = SimpleNamespace(
+            site=site,
+            deployment_id=active.deployment_id,
+            advertisements=state.records + self.link_advertisements,
+            kind=ForwardingKind.PLAN,
+            safe_at_s=LEASE_CYCLES * SETTINGS.cycle_s,
+            granted_units=b"",
+        )
+        return SimpleNamespace(
+            status=status,
+            time_s=0.0,
+            offered_gbps=OFFERED_GBPS.get(site, 0.0) * np.eye(5)[0],
+            policies=self.policies.get(site, active.safe_routings[site].policies),
+            allowance=Allowance.from_dense(active.share[0]),
+        )
+
+    def check_drain(self, link, start_states=None):
+        self.check_change(Change(frozenset([link])), start_states)
+
+    def check_change(self, change, start_states=None):
+        routers = [self.build_router_state(site) for site in self.states]
+        deployments = self.deployments | {e.deployment_id: e for e in change.migration or ()}
+        models = build_models(deployments, SETTINGS, routers, [0])
+        Guard(change, start_states or self.states, self.states, models).check_change()
+
+
+@pytest.fixture
+def cluster(deployment):
+    return Cluster(deployment)
+
+
+def test_drain_is_checked_against_a_prepared_deployment(cluster):
+    cluster.check_drain(4)
+    change = cluster.build_migration(TOPOLOGY.fail_links([3]))
+    cluster.load_target(change, LoadedDeployments("old", "new", is_prepared=True))
+    with pytest.raises(InputError, match=r"in deployment new .* cut off site 's3'"):
+        cluster.check_drain(4)
+
+
+@pytest.mark.parametrize(
+    ("link", "expected_text"), [(4, "cut off site 's3'"), (5, r"lose 1\.\d+%")]
+)
+def test_drain_includes_a_retirement_that_finished_after_its_start(cluster, link, expected_text):
+    start_states = cluster.states
+    cluster.load_target(cluster.build_migration(TOPOLOGY.fail_links([3])), LoadedDeployments("new"))
+    with pytest.raises(InputError, match=expected_text):
+        cluster.check_drain(link, start_states)
+
+
+def test_concurrent_resize_counts_with_its_remaining_capacity(cluster):
+    cluster.write_proposal(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 300)))
+    cluster.check_drain(4)
+    cluster.write_proposal(cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 10)), 2)
+    with pytest.raises(InputError, match=r"reducing link 3 .* lose 4\d"):
+        cluster.check_drain(4)
+
+
+def test_limit_applies_to_the_joint_loss_of_concurrent_drains(cluster):
+    start_states, proposal = cluster.states, cluster.write_proposal(Change(frozenset([3])))
+    with pytest.raises(InputError, match=r"together with it, this would lose 1\.\d+%"):
+        cluster.check_drain(5)
+    cluster.write_flag(IntentKind.LINK_DRAIN, 3)
+    cluster.run_command(proposal.withdraw_records(cluster.states))
+    with pytest.raises(InputError, match=r"together with it, this would lose 1\.\d+%"):
+        cluster.check_drain(5, start_states)
+    cluster.check_drain(5)
+
+
+def test_withdrawal_keeps_a_later_proposal_for_the_same_link(cluster):
+    earlier = cluster.write_proposal(Change(frozenset([3])), 1)
+    cluster.write_proposal(Change(frozenset([3])), 2)
+    cluster.run_command(earlier.withdraw_records(cluster.states))
+    assert [record.is_set for record in collect_records(cluster.states).values()] == [True]
+
+
+def test_path_above_the_segment_depth_connects_no_pair(cluster, deployment):
+    cluster.check_drain(3)
+    network = replace(deployment.network, max_segment_depth=2)
+    cluster.deployments["old"] = replace(deployment, network=network)
+    with pytest.raises(InputError, match="cut off site 's3' from 1 sites"):
+        cluster.check_drain(3)
+
+
+def test_unforced_drain_needs_a_majority_of_the_routers(cluster):
+    del cluster.states[0], cluster.states[1]
+    cluster.check_drain(4)
+    with pytest.raises(RunError, match="expected at least 4"):
+        cluster.write_proposal(Change(frozenset([4])), copy_count=4)
+    del cluster.states[2]
+    with pytest.raises(InputError, match="2 routers respond; expected at least 3"):
+        cluster.check_drain(4)
+
+
+def test_unresponsive_router_counts_while_its_links_are_up(cluster):
+    cluster.load_target(
+        cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 10)), LoadedDeployments("new")
+    )
+    del cluster.states[3]
+    with pytest.raises(InputError, match="of all traffic"):
+        cluster.check_drain(3)
+    cluster.link_advertisements = LinkAdvertisement(0, 1, (3,)), LinkAdvertisement(1, 1, (4,))
+    cluster.check_drain(3)
+
+
+def build_policies(arc):
+    return PolicyTable.from_flows(np.zeros(1, np.int32), PathSet.from_lists([[[arc]]]), np.ones(1))
+
+
+def test_frozen_router_is_connected_only_by_its_own_paths(cluster):
+    cluster.policies[1] = build_policies(TOPOLOGY.find_arc("s1", "s0"))
+    cluster.check_drain(0)
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    with pytest.raises(InputError, match="cut off site"):
+        cluster.check_drain(0)
+
+
+@pytest.mark.parametrize("is_frozen", [False, True])
+def test_drain_is_predicted_while_routers_use_an_added_bundle(cluster, is_frozen):
+    topology = circuits.add_circuit(TOPOLOGY, "X-1", ["s1", "s4"], 1, 100)
+    cluster.load_target(cluster.build_migration(topology), LoadedDeployments("new", "old"))
+    arcs = [topology.find_arc(*ends) for ends in (("s1", "s4"), ("s4", "s0"), ("s1", "s0"))]
+    paths = PathSet.from_lists([[arcs[:2], arcs[2:]]])
+    cluster.policies[1] = PolicyTable.from_flows(np.zeros(1, np.int32), paths, np.ones(2))
+    if is_frozen:
+        cluster.write_flag(IntentKind.FREEZE, 0)
+    cluster.check_drain(1)
+    cluster.check_drain(7)
+
+
+def test_return_to_a_smaller_topology_is_checked_with_the_drains_in_force(cluster):
+    change = cluster.build_migration(circuits.add_circuit(TOPOLOGY, "X-1", ["s3", "s2"], 1, 400))
+    cluster.load_target(change, LoadedDeployments("new"))
+    reversal, states = Change(migration=change.migration[::-1]), cluster.states
+    cluster.write_flag(IntentKind.LINK_DRAIN, 7)
+    cluster.check_change(reversal)
+    cluster.states = states
+    for link in 3, 4:
+        cluster.write_flag(IntentKind.LINK_DRAIN, link)
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_change(reversal)
