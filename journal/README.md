@@ -114,6 +114,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Repeating the run on 1,000 machines](thousand-machines.md)
 - [An independent review of recovery](recovery-review.md)
 - [Auditing inputs, outputs and specifications](input-audit.md)
+- [Testing the connectors](testing-the-connectors.md)
 - [Reading the code against its specifications](specification-audit.md)
 - [Design review](design-review.md)
 - [A second reading of the changed tests](review-of-changed-tests.md)
