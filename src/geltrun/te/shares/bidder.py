@@ -31,7 +31,8 @@ class SliceBidder:
         self._slice_index = slice_index
         self._slice_share = provisioned_share
         self._settings = settings
-        self._model = ClaimModel(network.topology, network.find_slice_sites(slice_index), settings)
+        sites = network.find_slice_sites(slice_index)
+        self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
         self.drop_price = self._model.drop_price
         self._static_prices = Prices(network.topology.arc_count, settings)
         self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]

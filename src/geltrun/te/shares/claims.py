@@ -1,11 +1,14 @@
 """The load that some headends' traffic would put on each arc, at given prices.
 
-A pair's traffic divides over *all* walks to its target in proportion to the product of their arcs'
-weights, ``w = width * exp(-cost - price)``. This is Markovian logit assignment: the flow of least
-cost minus entropy. It needs no path list, so it depends on no plan and follows any failure.
+A pair's traffic divides over *all* walks to its target within the segment depth, in proportion to
+the product of their arcs' weights, ``w = width * exp(-cost - price)``. This is Markovian logit
+assignment: the flow of least cost minus entropy. It needs no path list, so it depends on no plan
+and follows any failure.
 
     Z[s, t] = sum over walks from s to t of the product of w       (one series of sparse products)
     load[u -> v] = w * sum over s, t of Z[s, u] * Z[v, t] * rate[s, t] / Z[s, t]      (another one)
+
+The second sum pairs only those terms of the two series whose hops together fit the depth.
 
 ``width`` is an arc's capacity over the geometric mean of the capacity at its two ends. That matrix
 has a spectral radius of at most 1, so both series converge by ``exp(-hop_cost)`` per hop.
@@ -15,7 +18,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray, IntArray, list_blocks, sum_by_index
+from geltrun.model.arrays import FloatArray, IntArray, sum_by_index
 from geltrun.model.topology import Topology
 from geltrun.te.latency import compute_distances_from, compute_relative_latency
 from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
@@ -34,14 +37,15 @@ class ClaimModel:
         topology: Topology,
         sources: Sequence[int],
         settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+        max_segment_depth: int | None = None,
     ) -> None:
+        self._max_hop_count = min(max_segment_depth or topology.site_count, topology.site_count)
         self._topology = topology
         self._settings = settings
         self._row_site, self._arc_groups = _group_outgoing_arcs(topology)
         self._site_row = np.argsort(self._row_site)
-        self._tail_row = self._site_row[topology.arc_tail]
-        self._head_row = self._site_row[topology.arc_head]
-        self._neighbour_groups = [np.append(self._head_row, 0)[arcs] for arcs in self._arc_groups]
+        head_row = np.append(self._site_row[topology.arc_head], 0)
+        self._neighbour_groups = [head_row[arcs] for arcs in self._arc_groups]
         self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
         self._latency = compute_relative_latency(topology)
         self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
@@ -60,7 +64,7 @@ class ClaimModel:
         width = capacity_gbps / np.sqrt(sent_gbps * received_gbps + _MIN_WEIGHT)
         self._idle_weight = width * np.exp(-self._arc_cost)
         self._drained_rows = self._site_row[sorted(drained_sites)]
-        idle_total = self._sum_walks(_reverse_arcs(self._idle_weight), self._is_source)
+        idle_total, _ = self._sum_walks(self._idle_weight)
         self._drop_weight = idle_total * np.exp(-self.drop_price) + _MIN_WEIGHT
         self._is_routed = (idle_total > _MIN_WEIGHT) & (self._is_source == 0)
         self._interactive_weights: tuple[FloatArray, FloatArray] | None = None
@@ -90,7 +94,7 @@ class ClaimModel:
         max_cost = settings.latency_cost * max(_MAX_COST / pair_cost, 1.0)
         added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
         weight = self._idle_weight * np.exp(-added_cost * self._latency)
-        total = self._sum_walks(_reverse_arcs(weight), self._is_source)
+        total, _ = self._sum_walks(weight)
         return weight, total * np.exp(-self.drop_price) + _MIN_WEIGHT
 
     def _assign_traffic(
@@ -100,39 +104,50 @@ class ClaimModel:
         weight: FloatArray,
         drop_weight: FloatArray,
     ) -> tuple[FloatArray, FloatArray]:
-        upstream = self._sum_walks(_reverse_arcs(weight), self._is_source)
+        upstream, terms = self._sum_walks(weight)
         carried_gbps = rate_gbps.T[self._row_site] * np.minimum(upstream / drop_weight, 1.0)
         carried_gbps = self._is_routed * np.maximum(carried_gbps, min_rate_gbps.T[self._row_site])
         unit_gbps = carried_gbps / (upstream + _MIN_WEIGHT)
         carried_gbps = unit_gbps * upstream  # less if the weights underflow
-        downstream = self._sum_walks(weight, unit_gbps)
-        upstream[self._drained_rows] = downstream[self._drained_rows] = 0.0
-        upstream += self._is_source
-        downstream += unit_gbps
-        load_gbps = weight.copy()
-        for arcs in list_blocks(len(weight), len(rate_gbps)):
-            load_gbps[arcs] *= np.einsum(
-                "as,as->a",
-                upstream.take(self._tail_row[arcs], axis=0),
-                downstream.take(self._head_row[arcs], axis=0),
-            )
-        return load_gbps, carried_gbps[self._site_row].T
+        return self._compute_load(weight, terms, unit_gbps), carried_gbps[self._site_row].T
 
-    def _sum_walks(self, weight: FloatArray, end_value: FloatArray) -> FloatArray:
-        """Return, for each row, the sum over its nonempty walks of weight times ``end_value``."""
-        padded_weight = np.append(weight, 0.0)
+    def _sum_walks(self, weight: FloatArray) -> tuple[FloatArray, list[FloatArray]]:
+        """Return Z, and for 0, 1, ... hops the weight of the walks that may take another hop."""
+        padded_weight = np.append(_reverse_arcs(weight), 0.0)
         groups = [
             (padded_weight[arcs][:, None, :], neighbours)
             for arcs, neighbours in zip(self._arc_groups, self._neighbour_groups, strict=True)
         ]
-        term, total = end_value, np.zeros_like(end_value)
-        for _ in self._row_site:
+        term, total, terms = self._is_source, np.zeros_like(self._is_source), []
+        for _ in range(self._max_hop_count):
+            terms.append(term)
             term = np.concatenate([each @ term.take(rows, axis=0) for each, rows in groups])[:, 0]
             total += term
             if (term <= _SERIES_TOLERANCE * total).all():
                 break
             term[self._drained_rows] = 0.0
-        return total
+        return total, terms
+
+    def _compute_load(
+        self, weight: FloatArray, terms: list[FloatArray], unit_gbps: FloatArray
+    ) -> FloatArray:
+        """Return the load by arc, from the last hop to the first. ``unit_gbps`` is rate / Z."""
+        padded_weight = np.append(weight, 0.0)
+        weights = [padded_weight[arcs][:, None, :] for arcs in self._arc_groups]
+        sums = [np.zeros((*arcs.shape, 1)) for arcs in self._arc_groups]
+        downstream = unit_gbps
+        for term in reversed(terms):
+            onward, rows = np.empty_like(unit_gbps), slice(0, 0)
+            for each, neighbours, total in zip(weights, self._neighbour_groups, sums, strict=True):
+                rows = slice(rows.stop, rows.stop + len(each))
+                head_value = downstream.take(neighbours, axis=0)
+                np.add(total, head_value @ term[rows, :, None], out=total)
+                onward[rows] = (each @ head_value)[:, 0]
+            onward[self._drained_rows] = 0.0
+            downstream = onward + unit_gbps
+        for arcs, total in zip(self._arc_groups, sums, strict=True):
+            padded_weight[arcs] *= total[:, :, 0]
+        return padded_weight[:-1]
 
 
 def _sample_detour_cost(topology: Topology, arc_cost: FloatArray) -> float:
