@@ -1,8 +1,9 @@
-"""What a relay's own slice bids, and whether it can afford to lend at all.
+"""What a relay's own slice bids, and which of its loans it recalls.
 
 A slice lends on some arcs because it expects to borrow on others. Another slice's fault can deny
 those loans, or stop the rounds. So each reading is checked against the shares in force, which needs
-no other relay, and a slice that stays short takes back all of its provisioned shares.
+no other relay. The slice recalls what it lacks of each arc, and if it stays short, it returns to
+its static routing.
 """
 
 import math
@@ -17,13 +18,17 @@ from geltrun.te.shares.bidder import SliceBidder
 from geltrun.te.shares.deadband import apply_deadband
 from geltrun.te.shares.division import raise_shares
 from geltrun.te.shares.reserve import LoadReserve
+from geltrun.te.shares.settings import DEFAULT_SHARE_RULE
 from geltrun.te.traffic_change import has_traffic_changed
 
 MAX_SHORTFALL = 0.02  # of the slice's claims, summed over the arcs; on one arc, of its traffic
 MAX_EXPECTED_SHORTFALL = 0.05  # of those claims, by bids whose prices have not converged
 MIN_RESERVE_CHANGE = 0.02  # likewise
+# A loan is recalled once the load exceeds the share by these fractions of itself and of the arc.
+MIN_RECALLED_LOAD = 0.05
+MIN_RECALLED_SHARE = 0.002
 FLOOD_FACTOR = 3.0
-# In leases: how long a shortfall is tolerated, and how long the slice then lends nothing.
+# In leases: how long a shortfall is tolerated, and how long the slice then keeps its static routing.
 SHORTFALL_DURATION = 0.6
 SUSPENSION_DURATION = 8.0
 
@@ -39,18 +44,24 @@ class SliceLending:
         )
         self._reserve = LoadReserve(len(view.capacity_gbps))
         self._rate_gbps: FloatArray = np.zeros(0)  # [class, source, site]
+        self._bid_price: FloatArray | None = None
         self._bid_rate_gbps: FloatArray | None = None
         self._bid_reserve_gbps = self._reserve.reserve_gbps
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
         self._load_gbps: FloatArray = np.zeros(len(view.capacity_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
-        self.is_recalling = False  # it retains that load without waiting for a publication
+        self.is_recalling = False  # the last reading has raised the recalled share
+        self._recalled_share = self._load_gbps  # retained without waiting for a publication
+        self._published_price: FloatArray | None = None  # for which the shares were divided
         self.published_bid: FloatArray | None = None  # [row, slice, arc], of usable capacity
 
     def set_rates(
         self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
     ) -> None:
-        timing, load_gbps = self._timing, self.bidder.compute_claims(rate_gbps, price).sum(axis=0)
+        timing, capacity_gbps = self._timing, self.view.capacity_gbps
+        load_gbps = self.bidder.compute_guaranteed_load(
+            rate_gbps, price if self._published_price is None else self._published_price
+        )
         if self._rate_gbps.shape == rate_gbps.shape:
             offered_gbps = self.bidder.compute_offered_load(rate_gbps, price)
             change_gbps = offered_gbps - self.bidder.compute_offered_load(self._rate_gbps, price)
@@ -58,9 +69,9 @@ class SliceLending:
                 change_gbps, offered_gbps, now_s / timing.reading_interval_s
             )
         self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
-        unmet_gbps = np.maximum(load_gbps - share * self.view.capacity_gbps, 0.0)
+        unmet_gbps = np.maximum(load_gbps - share * capacity_gbps, 0.0)
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
-        is_short = lent_share @ self.view.capacity_gbps > MAX_SHORTFALL * total_gbps and (
+        is_short = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps and (
             unmet_gbps.sum() > MAX_SHORTFALL * total_gbps
             or unmet_gbps.max() > MAX_SHORTFALL * rate_gbps.sum()
         )
@@ -70,7 +81,13 @@ class SliceLending:
         if self._is_suspended != (now_s < self._suspended_until_s or self._reserve.is_volatile):
             self._is_suspended, self._bid_rate_gbps = not self._is_suspended, None
         self._load_gbps = load_gbps
-        self.is_recalling = bool(unmet_gbps.sum() > MAX_EXPECTED_SHORTFALL * total_gbps)
+        is_recalled = (lent_share > MIN_RECALLED_SHARE) & (
+            unmet_gbps > MIN_RECALLED_LOAD * load_gbps + MIN_RECALLED_SHARE * capacity_gbps
+        )
+        recalled_gbps = (1 + DEFAULT_SHARE_RULE.reading_error) * load_gbps * is_recalled
+        recalled_share = compute_utilization(recalled_gbps, capacity_gbps)
+        self.is_recalling = bool((recalled_share > self._recalled_share).any())
+        self._recalled_share = np.maximum(self._recalled_share, recalled_share)
 
     @property
     def is_flooding(self) -> bool:
@@ -92,24 +109,28 @@ class SliceLending:
             self.view, self._suspended_until_s, self._is_suspended = view, -math.inf, False
             self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
-        reserve_gbps = math.inf if self._is_suspended else self._reserve.reserve_gbps
+        self._bid_price = price
+        reserves_gbps = self._reserve.reserve_gbps, self._reserve.soft_reserve_gbps
         bid_gbps = self.bidder.compute_bid(
-            self._rate_gbps, price, reserve_gbps, self._reserve.soft_reserve_gbps, has_faulty_peer
+            self._rate_gbps, price, *reserves_gbps, has_faulty_peer, self._is_suspended
         )
         if self._reserve.is_volatile:  # Others would reroute for a load that has already ended.
-            bid_gbps[:-1] = 0.0
+            bid_gbps[:-1] *= self._reserve.sustained_fraction
         return bid_gbps
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool
     ) -> None:
         """Overwrite ``bid_gbps``, and publish it if it differs enough."""
-        self.is_recalling = False
         divisor_gbps = np.where(capacity_gbps > 0, capacity_gbps, np.inf)
         bid = np.divide(bid_gbps, divisor_gbps.astype(np.float32), out=bid_gbps)
+        previous = self.published_bid
         self.published_bid = apply_deadband(
-            self.published_bid, bid, self._config.min_share, capacity_gbps, is_repair
+            previous, bid, self._config.min_share, capacity_gbps, is_repair
         )
+        if self.published_bid is not previous:
+            self._published_price = self._bid_price
+            self._recalled_share = np.zeros_like(capacity_gbps)
         claim, index = bid[:-1].sum(axis=0), self._config.slice_index
         unmet = np.maximum(claim[index] - raise_shares(bid[-1], claim)[index], 0.0)
         self._expects_shortfall = bool(
@@ -119,11 +140,10 @@ class SliceLending:
     def get_retained_share(self) -> FloatArray | None:
         if self.published_bid is None:
             return None
-        is_lending = not (self._is_suspended or self._expects_shortfall)
-        share = self.published_bid[-1] if is_lending else self._config.max_share
-        own_share: FloatArray = share[self._config.slice_index]
-        if self.is_recalling:
-            return np.maximum(
-                own_share, compute_utilization(self._load_gbps, self.view.capacity_gbps)
-            )
-        return own_share
+        share: FloatArray = np.maximum(
+            self.published_bid[-1, self._config.slice_index], self._recalled_share
+        )
+        if self._is_suspended or self._expects_shortfall:
+            static_gbps = self.bidder.compute_static_reserve() + self._reserve.reserve_gbps
+            share = np.maximum(share, compute_utilization(static_gbps, self.view.capacity_gbps))
+        return share

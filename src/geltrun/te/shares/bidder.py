@@ -3,6 +3,8 @@
 A slice reroutes for others at any price, but drops nothing for them. A second, private price
 iteration against its provisioned shares tells it how much of each pair those would carry, and it
 claims at least that. All slices' static routings fit together, so the common prices still converge.
+
+A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
 """
 
 import numpy as np
@@ -36,6 +38,7 @@ class SliceBidder:
         self.drop_price = self._model.drop_price
         self._static_prices = Prices(network.topology.arc_count, settings)
         self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]
+        self._static_load_gbps: FloatArray = np.zeros((1, network.topology.arc_count))  # by class
         self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
         self._requested_gbps: FloatArray | float = 0.0  # [arc], the loans that others ask for
         self._displacing_gbps: FloatArray | None = None
@@ -45,10 +48,15 @@ class SliceBidder:
         self._settled_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
 
-    def compute_claims(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
-        """Return ``claim_gbps[class, arc]``, and change nothing."""
-        fraction = self._static_fraction if self._static_fraction.shape == rate_gbps.shape else 0.0
-        return self._model.compute_claims(rate_gbps, price, fraction * rate_gbps)[0]
+    def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
+        """Return the load by arc of the traffic that the provisioned shares would carry."""
+        fraction = self._static_fraction if self._static_fraction.shape == rate_gbps.shape else 1.0
+        return self.compute_offered_load(fraction * rate_gbps, price)
+
+    def compute_static_reserve(self) -> FloatArray:
+        """Return the load by arc of the static routing, with a margin for the readings' error."""
+        load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
+        return (1 + self._settings.reading_error) * load_gbps
 
     def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc if no traffic were dropped."""
@@ -63,10 +71,12 @@ class SliceBidder:
         reserve_gbps: FloatArray | float = 0.0,
         soft_reserve_gbps: FloatArray | float = 0.0,
         has_faulty_peer: bool = False,
+        keeps_static_routes: bool = False,
     ) -> FloatArray:
         """Return ``bid_gbps[row, arc]`` (see ``prices``) for one round.
 
-        With ``has_faulty_peer``, the slice lends only where it is far from needing its share.
+        With ``has_faulty_peer``, the slice retains its static load on the contended arcs. With
+        ``keeps_static_routes``, the prices route only what the provisioned shares cannot carry.
         """
         settings = self._settings
         for _ in range(_STATIC_STEPS_PER_ROUND):
@@ -75,19 +85,23 @@ class SliceBidder:
         static_gbps = self._static_fraction * rate_gbps
         claim_gbps, carried_gbps = self._model.compute_claims(rate_gbps, price, static_gbps)
         lost_gbps = np.maximum(static_gbps - carried_gbps, 0.0).sum()
-        if lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
-            reserve_gbps = np.inf  # Another slice has driven the prices beyond the model's range.
+        # A loss means that another slice has driven the prices beyond the model's range.
+        if keeps_static_routes or lost_gbps > _MAX_STATIC_RESIDUAL * static_gbps.sum():
+            excess_gbps = np.maximum(rate_gbps - static_gbps, 0.0)
+            claim_gbps, carried_gbps = self._model.compute_claims(excess_gbps, price, 0 * rate_gbps)
+            claim_gbps += self._static_load_gbps
+            carried_gbps += static_gbps
         error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
         margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
         max_price = settings.max_price
         if has_faulty_peer:
-            margin, max_price = settings.headroom, settings.contended_price
+            margin, max_price = settings.reading_error, settings.contended_price
         load_gbps = (1 + margin) * claim_gbps.sum(axis=0)
+        np.maximum(load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price)
         unclaimed_gbps = self._provisioned_gbps - self._requested_gbps - load_gbps
         retained_gbps = load_gbps + np.maximum(
             reserve_gbps, np.minimum(soft_reserve_gbps, unclaimed_gbps)
         )
-        retained_gbps[price >= max_price] = np.inf
         retained_gbps = np.minimum(retained_gbps, self._provisioned_gbps)
         if self._displacing_gbps is not None and len(claim_gbps) > 1:
             lower_gbps = np.maximum(retained_gbps - claim_gbps[:-1].sum(axis=0), 0.0)
@@ -113,6 +127,7 @@ class SliceBidder:
         claim_gbps, carried_gbps = self._model.compute_claims(
             rate_gbps, prices.price, 0 * rate_gbps
         )
+        self._static_load_gbps = claim_gbps
         self._static_fraction = carried_gbps / (rate_gbps + EPSILON_GBPS)
         bid_gbps = np.vstack([claim_gbps, np.zeros_like(prices.price)])[:, None]
         if prices.update(bid_gbps, self._provisioned_gbps) <= _MAX_STATIC_RESIDUAL:

@@ -1,8 +1,9 @@
 """The load that a slice retains beyond its claims, because its traffic may soon return.
 
 A loan takes a reading and a transfer to come back, so it loses traffic if the lender was idle only
-briefly. So after a large fall of its load, a slice retains the earlier load for two readings.
-Where its load has had a short dip or burst, it retains later falls of up to that size.
+briefly. But a reserve is idle capacity, so one fall of the load is no reason for one. Where the load
+falls repeatedly, in short dips or bursts, a slice retains falls of up to that size until the next
+one is overdue.
 """
 
 import math
@@ -10,13 +11,15 @@ from collections import deque
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.packing import EPSILON_GBPS
 
 # Times are in reading intervals.
-HOLD_TIME = 1.5
 MAX_DIP_DURATION = 6.5
 MAX_BURST_DURATION = 2.5
+MAX_FALL_PERIOD = 13.5  # between two falls that count as repeated
 DIP_HALF_LIFE = 90.0
+HOLD_PERIOD_COUNT = 1.5  # how many of those periods a repeated fall is retained
 LARGE_CHANGE = 0.5  # of the load; smaller changes average out over a slice's arcs
 
 
@@ -27,8 +30,10 @@ class LoadReserve:
         self._dip_gbps = self._fall_gbps = self.reserve_gbps = self._level_gbps
         # Any large fall. It is lent for other slices' claims, but not for their headroom.
         self._past_fall_gbps = self.soft_reserve_gbps = self._level_gbps
+        self._fall_time = self._hold_end_time = np.full(arc_count, -math.inf)
         self._peak_gbps = 0.0  # of the total load
         self.is_volatile = False  # most of that comes and goes too quickly for loans
+        self.sustained_fraction: FloatArray = np.ones(arc_count)  # present in most recent readings
 
     def record_change(self, change_gbps: FloatArray, load_gbps: FloatArray, time: float) -> None:
         """``change_gbps[arc]`` is due to traffic alone; rerouting leaves no reserve behind."""
@@ -43,16 +48,27 @@ class LoadReserve:
             levels.popleft()
         self._level_gbps = level_gbps = self._level_gbps + change_gbps
         past_gbps = np.array([each for _, each in levels])
+        rise_gbps = np.maximum(level_gbps - np.quantile(past_gbps, 0.4, axis=0, method="lower"), 0.0)
+        self.sustained_fraction = np.maximum(1 - rise_gbps / (load_gbps + EPSILON_GBPS), 0.0)
         rebound_gbps = np.minimum(np.maximum.accumulate(past_gbps), level_gbps) - past_gbps
         past_gbps = past_gbps[[end > time - MAX_BURST_DURATION for end, _ in levels]]
         burst_gbps = past_gbps - np.maximum(np.minimum.accumulate(past_gbps), level_gbps)
         self._dip_gbps = np.vstack([self._dip_gbps, rebound_gbps, burst_gbps]).max(axis=0)
         self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, self._dip_gbps)
-        recent_gbps = np.max([each for end, each in levels if end > time - HOLD_TIME], axis=0)
-        fall_gbps = np.maximum(self._fall_gbps, recent_gbps - level_gbps)
+        is_held = self._update_holds(-change_gbps > LARGE_CHANGE * load_gbps, time)
+        fall_gbps = self._fall_gbps * is_held
         self._peak_gbps = max(self._peak_gbps, float(load_gbps.sum()))
-        self.is_volatile = bool(self._dip_gbps.sum() > LARGE_CHANGE * self._peak_gbps)
+        self.is_volatile = bool(self._dip_gbps @ is_held > LARGE_CHANGE * self._peak_gbps)
         self._past_fall_gbps = np.maximum(self._past_fall_gbps - change_gbps, 0.0)
         self.reserve_gbps, self.soft_reserve_gbps = (
             each * (each > LARGE_CHANGE * load_gbps) for each in (fall_gbps, self._past_fall_gbps)
         )
+
+    def _update_holds(self, has_fallen: BoolArray, time: float) -> BoolArray:
+        """Return the arcs on which the load is expected to return."""
+        period = time - self._fall_time
+        is_repeated = has_fallen & (period < MAX_FALL_PERIOD)
+        end_time = np.where(is_repeated, time + HOLD_PERIOD_COUNT * period, -math.inf)
+        self._hold_end_time = np.maximum(self._hold_end_time, end_time)
+        self._fall_time = np.where(has_fallen, time, self._fall_time)
+        return self._hold_end_time > time
