@@ -22,6 +22,7 @@ MAX_CLOCK_ERROR_FRACTION = 0.05
 # How late a router may leave an expired plan, as a fraction of the tolerated clock error.
 TIMER_LATENESS = 0.25
 SHARE_READING_SCENARIO_S = 10.0
+MAX_READINGS_PER_CYCLE = 90  # a cycle above 15 minutes has longer intervals
 SHARE_LEASE_READINGS = 4
 # Also in a run whose cycles are compressed, the lease outlasts a stall of a busy machine.
 MIN_SHARE_LEASE_S = 30.0

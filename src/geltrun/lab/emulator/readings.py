@@ -19,11 +19,10 @@ from geltrun.lab.emulator.observation import (
 )
 from geltrun.model.arrays import FloatArray
 from geltrun.model.scenario import Scenario
-from geltrun.model.settings import TIME_TOLERANCE_S
+from geltrun.model.settings import MAX_READINGS_PER_CYCLE, TIME_TOLERANCE_S
 from geltrun.model.traffic import MIN_READ_INTERVAL_S
 
 READING_DELAY_S = 1.0
-MAX_READINGS_PER_CYCLE = 90  # a cycle above 15 minutes has longer intervals
 
 
 class RouterReadings:

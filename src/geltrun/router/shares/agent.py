@@ -221,7 +221,7 @@ class ShareAgent:
         is_marked = inputs.resets.get(own_reset.origin) == replace(own_reset, is_isolated=True)
         if (was_foreign > is_foreign).any():
             self._reset_grants(now_s, was_foreign | is_foreign)
-        elif is_foreign.any():
+        elif (is_foreign & view.is_connected).any():
             self._held.reset_grants(is_foreign, now_s)
         elif is_marked:  # It has missed its isolation.
             self._reset_grants(now_s)

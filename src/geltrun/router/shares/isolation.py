@@ -16,8 +16,8 @@ from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
 from geltrun.router.shares.view import NetworkView, find_components
 
-# A router that reaches this fraction of all sites acknowledges for the others. They reach at most
-# half, also of a migration's other topology, and so know that it may have.
+# A router that reaches this fraction of its connected sites acknowledges for the others. They reach
+# at most half, also of a migration's other topology, and so know that it may have.
 MIN_PROXY_REACH = 0.6
 # A single router reads of its isolation in the database of the first neighbour to return.
 SINGLE_DELAY_S = 2 * FLOODING_BOUND_S
@@ -42,7 +42,8 @@ class IsolationTimer:
         self, topology: Topology, view: NetworkView, resets: Mapping[int, GrantReset], now_s: float
     ) -> BoolArray:
         is_reachable, site_count = view.is_reachable, topology.site_count
-        is_majority, is_marked = is_reachable.mean() >= MIN_PROXY_REACH, np.zeros(site_count, bool)
+        is_majority = view.reachable_fraction >= MIN_PROXY_REACH
+        is_marked = np.zeros(site_count, bool)
         for site in resets.keys() & np.flatnonzero(~is_reachable).tolist():
             is_marked[site] = resets[site].is_isolated
         cut_at_s = resize_with_zeros(self._cut_at_s, site_count)

@@ -117,7 +117,7 @@ class ShareOwner:
     def _acknowledge_isolated_slices(self, view: NetworkView, now_s: float) -> None:
         """Such a slice has no relay to do this."""
         if len(view.relays) < len(self._min_share):
-            is_isolated = np.bincount(self._site_slice, ~view.is_isolated) == 0
+            is_isolated = view.find_isolated_slices(self._site_slice)
             time_s = np.array([[now_s], [now_s + self._timing.lease_s]])
             self.reservations.record_acknowledgments(time_s, is_isolated)
             self._retained_share = self._retained_share * ~is_isolated[:, None]

@@ -123,7 +123,9 @@ class Relay:
         )
         slices = frozenset(index for index in self._view.relays if is_heard[index])
         lenders = frozenset(i for i in slices if lease_end_s[i] > now_s + timing.min_lease_s)
-        claims = rounds.advance(Participants(self._view, slices, lenders), now_s)
+        is_isolated = self._view.find_isolated_slices(self._tables.config.network.site_slice)
+        isolated = frozenset(np.flatnonzero(is_isolated).tolist())
+        claims = rounds.advance(Participants(self._view, slices, lenders, isolated), now_s)
         self._batches.record_pricing(rounds.is_running, now_s)
         if rounds.lending.published_bid is not published_bid:
             self._batches.record_publication(now_s)
@@ -137,8 +139,7 @@ class Relay:
             return
         if not self._rates:
             return
-        is_complete = self._rates.keys() >= set(sites[self._view.is_reachable[sites]].tolist())
-        if not is_complete and now_s < self._started_at_s + ROUND_TIMEOUT_S / 2:
+        if not self._has_all_rates() and now_s < self._started_at_s + ROUND_TIMEOUT_S / 2:
             self._rates_at_s = now_s + self._timing.batch_delay_s
             return
         site_count = config.network.topology.site_count
@@ -152,12 +153,17 @@ class Relay:
         if self._rounds.lending.is_recalling:
             self._batches.schedule_reports(True, now_s)
 
+    def _has_all_rates(self) -> bool:
+        sites = self._tables.member_sites
+        return self._rates.keys() >= set(sites[self._view.is_reachable[sites]].tolist())
+
     def _get_retained_share(self, share: FloatArray, now_s: float) -> FloatArray:
         """A new relay continues its predecessor's loans until it has prices."""
         sites, timing = self._tables.member_sites, self._timing
         read_at_s = self._read_at_s[sites[self._view.is_reachable[sites]]].min()
         retained_share = self._rounds.lending.get_retained_share() if self._rounds else None
-        if retained_share is not None and now_s < read_at_s + timing.lease_s:
+        has_readings = self._has_all_rates() and now_s < read_at_s + timing.lease_s
+        if retained_share is not None and has_readings:
             return retained_share
         is_new = now_s < self._started_at_s + timing.renewal_interval_s
         return np.where((share > 0) & is_new, share, 1.0)

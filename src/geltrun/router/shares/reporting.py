@@ -4,7 +4,7 @@ import math
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.reservations import Grant
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.te.traffic_change import has_traffic_changed, smooth_rates
@@ -20,6 +20,7 @@ class ReportSchedule:
         self.renew_at_s = start_at_s  # when the owner must issue and report a grant
         self._issued_at_s = self._read_at_s = -math.inf  # of the last reported grant and reading
         self._rate_gbps: FloatArray = np.zeros(0)
+        self._is_unread: BoolArray = np.zeros(0, bool)  # all readings of the pair were lost
         self._reported_gbps: FloatArray | None = None
 
     def record_reading(self, reading_gbps: FloatArray, now_s: float) -> None:
@@ -28,7 +29,14 @@ class ReportSchedule:
         reading_gbps, timing = np.atleast_2d(reading_gbps), self._timing
         if self._rate_gbps.shape != reading_gbps.shape:
             self._rate_gbps = np.zeros(reading_gbps.shape)
-        self._rate_gbps, self._read_at_s = smooth_rates(self._rate_gbps, reading_gbps), now_s
+            self._is_unread = np.ones(reading_gbps.shape, bool)
+        self._rate_gbps = smooth_rates(self._rate_gbps, reading_gbps)
+        self._is_unread &= np.isnan(reading_gbps)
+        if self._is_unread.sum() >= max(np.count_nonzero(self._rate_gbps), 1):
+            # An unread pair is reported as idle, and the slice would lend what that pair needs.
+            self._read_at_s = -math.inf
+            return
+        self._read_at_s = now_s
         is_due = self.renew_at_s - now_s < 4 * _RENEWAL_TOLERANCE * timing.renewal_interval_s
         if is_due or has_traffic_changed(self._reported_gbps, self._rate_gbps):
             earliest_at_s = self._issued_at_s + timing.reading_interval_s / 10
@@ -42,5 +50,6 @@ class ReportSchedule:
         if (last_at_s := grant.loan_end_s + timing.clock_margin_s - timing.min_lease_s) > now_s:
             self.renew_at_s = min(self.renew_at_s, last_at_s)
         self._issued_at_s = min(grant.issued_at_s, now_s)
-        self._reported_gbps = self._rate_gbps if now_s < self._read_at_s + timing.lease_s else None
+        is_recent = now_s < self._read_at_s + timing.reading_timeout_s
+        self._reported_gbps = self._rate_gbps if is_recent else None
         return self._reported_gbps, is_urgent

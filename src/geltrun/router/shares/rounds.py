@@ -6,7 +6,7 @@ owners. Rounds run only while one is pending.
 
 Relays that missed a message would drift apart, so they regularly adopt the median of their prices.
 A relay that is late is not awaited again until it sends. A slice that does not take part counts as
-retaining its provisioned shares.
+retaining its provisioned shares, unless all of its routers are isolated.
 """
 
 import math
@@ -18,7 +18,7 @@ import numpy as np
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.shares import SliceClaims
 from geltrun.router.shares.lending import SliceLending
-from geltrun.router.shares.timing import ROUND_TIMEOUT_S, ShareTiming
+from geltrun.router.shares.timing import MIN_BATCH_DELAY_S, ROUND_TIMEOUT_S, ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
 from geltrun.te.shares.bid_filter import BidFilter
 from geltrun.te.shares.prices import Prices
@@ -43,6 +43,7 @@ class Participants(NamedTuple):
     view: NetworkView
     slices: frozenset[int]  # those whose relay is heard
     lenders: frozenset[int]  # those of them whose routers all acknowledge
+    isolated_slices: frozenset[int]  # those whose routers are all isolated
 
 
 @dataclass
@@ -134,6 +135,7 @@ class PricingRounds:
             self._schedule_publications(FAILURE_ROUNDS if is_lost.any() else HEAL_ROUNDS)
             self._repair_until_s = now_s + REPAIR_INTERVAL_COUNT * self._timing.renewal_interval_s
         self._participants, self._has_input = participants, False
+        is_alone = len(participants.slices) < 2
         if self._round.timeout_at_s < math.inf:
             missing_slices = participants.slices - self._late_slices
             missing_slices -= {
@@ -141,11 +143,11 @@ class PricingRounds:
                 for index, claims in self._claims.items()
                 if claims[-1].round_index >= self._round.index
             }
-            if missing_slices and now_s < self._round.timeout_at_s:
+            if (missing_slices or is_alone) and now_s < self._round.timeout_at_s:
                 return None
             self._late_slices |= missing_slices
             self._finish_round(participants, now_s)
-        if len(participants.slices) < 2:
+        if is_alone and not participants.isolated_slices:  # There is no share to borrow.
             self._publication_rounds.clear()
         return self._build_claims(participants, now_s) if self.is_running else None
 
@@ -159,7 +161,9 @@ class PricingRounds:
 
     def _build_claims(self, participants: Participants, now_s: float) -> SliceClaims:
         current, price = self._round, self._prices.price.astype(np.float32)
-        current.timeout_at_s = now_s + ROUND_TIMEOUT_S
+        # A relay that awaits no other pauses between its rounds, or they would block its router.
+        timeout_s = ROUND_TIMEOUT_S if len(participants.slices) > 1 else MIN_BATCH_DELAY_S
+        current.timeout_at_s = now_s + timeout_s
         has_price = current.index % PRICE_PERIOD == 0 or not current.follows_round
         has_faulty_peer = self._filter.is_active or any(
             index in self._late_slices
@@ -213,6 +217,7 @@ class PricingRounds:
         row_count = max((len(claims.load_root) for claims in round_claims.values()), default=2)
         bid_gbps = np.zeros((row_count, *provisioned_gbps.shape), np.float32)
         bid_gbps[-1] = provisioned_gbps
+        bid_gbps[-1, list(participants.isolated_slices)] = 0.0
         for index in participants.lenders.intersection(round_claims):
             root = round_claims[index].load_root.astype(np.float32)
             bid_gbps[-len(root) :, index] = root * root

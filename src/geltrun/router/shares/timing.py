@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.settings import MAX_READINGS_PER_CYCLE, SHARE_LEASE_READINGS, ClusterSettings
 from geltrun.router.liveness import MAX_HOLD_TIME_S
 
 ROUND_TIMEOUT_S = 1.0
@@ -18,11 +18,17 @@ class ShareTiming:
     reading_interval_s: float
     lease_s: float
     clock_margin_s: float
+    cycle_s: float = ClusterSettings.cycle_s
 
     @classmethod
     def from_settings(cls, settings: ClusterSettings) -> "ShareTiming":
         interval_s, lease_s = settings.share_reading_interval_s, settings.share_lease_s
-        return cls(interval_s, lease_s, _CLOCK_MARGIN * settings.clock_error_s)
+        return cls(interval_s, lease_s, _CLOCK_MARGIN * settings.clock_error_s, settings.cycle_s)
+
+    @property
+    def reading_timeout_s(self) -> float:
+        """A router reports no rates after this long without a reading."""
+        return max(self.lease_s, SHARE_LEASE_READINGS * self.cycle_s / MAX_READINGS_PER_CYCLE)
 
     @property
     def renewal_interval_s(self) -> float:

@@ -72,11 +72,22 @@ class NetworkView:
     is_reachable: BoolArray  # [site]
     relays: dict[int, int]  # by slice, its most central reachable site
     is_isolated: BoolArray  # [site]; see ``isolation``
+    is_connected: BoolArray  # [site], reachable if no link were down
+
+    @cached_property
+    def reachable_fraction(self) -> float:
+        """Of the connected sites, so that each part of a disconnected topology has a majority."""
+        return float(self.is_reachable[self.is_connected].mean())
 
     @cached_property
     def is_foreign(self) -> BoolArray:
         """[site], the owners to which a relay may be acknowledging for this router."""
-        return ~self.is_reachable & bool(self.is_reachable.mean() <= 0.5)
+        return ~(self.is_reachable if self.reachable_fraction <= 0.5 else self.is_connected)
+
+    def find_isolated_slices(self, site_slice: IntArray) -> BoolArray:
+        """Return for each slice whether all of its routers are isolated."""
+        is_isolated: BoolArray = np.bincount(site_slice, ~self.is_isolated) == 0
+        return is_isolated
 
 
 def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
@@ -87,7 +98,11 @@ def build_view(config: ShareConfig, link_state: LinkState) -> NetworkView:
     sites = sites[is_reachable[sites]]
     relays = dict(zip(network.site_slice[sites].tolist(), sites.tolist(), strict=True))
     is_isolated = np.zeros_like(is_reachable)
-    return NetworkView(capacity_gbps, link_state, is_drained, is_reachable, relays, is_isolated)
+    _, _, component = _evaluate_links(topology, LinkState())
+    is_connected = component == component[config.site]
+    return NetworkView(
+        capacity_gbps, link_state, is_drained, is_reachable, relays, is_isolated, is_connected
+    )
 
 
 @lru_cache(maxsize=1)

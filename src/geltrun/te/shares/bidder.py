@@ -97,7 +97,9 @@ class SliceBidder:
         if has_faulty_peer:
             margin, max_price = settings.reading_error, settings.contended_price
         load_gbps = (1 + margin) * claim_gbps.sum(axis=0)
-        np.maximum(load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price)
+        np.maximum(
+            load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price
+        )
         unclaimed_gbps = self._provisioned_gbps - self._requested_gbps - load_gbps
         retained_gbps = load_gbps + np.maximum(
             reserve_gbps, np.minimum(soft_reserve_gbps, unclaimed_gbps)

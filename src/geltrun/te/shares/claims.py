@@ -47,9 +47,13 @@ class ClaimModel:
         head_row = np.append(self._site_row[topology.arc_head], 0)
         self._neighbour_groups = [head_row[arcs] for arcs in self._arc_groups]
         self._is_source = (self._row_site[:, None] == np.asarray(sources)).astype(np.float64)
-        self._latency = compute_relative_latency(topology)
+        latency, limit = compute_relative_latency(topology), settings.max_linear_latency
+        self._latency = np.minimum(latency, limit) + limit * np.log(
+            np.maximum(latency / limit, 1.0)
+        )
         self._arc_cost = settings.latency_cost * self._latency + settings.hop_cost
-        detour_price = _sample_detour_cost(topology, self._arc_cost + 1) + settings.detour_margin
+        detour_cost = _sample_detour_cost(topology, self._arc_cost + 1)
+        detour_price = float(self._arc_cost.max(initial=detour_cost)) + settings.detour_margin
         self.drop_price = min(max(detour_price, settings.drop_price), settings.max_drop_price)
         self.set_capacity(topology.compute_arc_capacity())
 

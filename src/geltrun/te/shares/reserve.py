@@ -48,7 +48,9 @@ class LoadReserve:
             levels.popleft()
         self._level_gbps = level_gbps = self._level_gbps + change_gbps
         past_gbps = np.array([each for _, each in levels])
-        rise_gbps = np.maximum(level_gbps - np.quantile(past_gbps, 0.4, axis=0, method="lower"), 0.0)
+        rise_gbps = np.maximum(
+            level_gbps - np.quantile(past_gbps, 0.4, axis=0, method="lower"), 0.0
+        )
         self.sustained_fraction = np.maximum(1 - rise_gbps / (load_gbps + EPSILON_GBPS), 0.0)
         rebound_gbps = np.minimum(np.maximum.accumulate(past_gbps), level_gbps) - past_gbps
         past_gbps = past_gbps[[end > time - MAX_BURST_DURATION for end, _ in levels]]

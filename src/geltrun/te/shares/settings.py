@@ -2,18 +2,20 @@
 
 from dataclasses import dataclass
 
-# The floor, as a fraction of the provisioned share. A slice never lends it.
-MIN_SHARE_FRACTION = 0.1
+# The floor, as a fraction of the provisioned share. A slice never lends it, so the floors of idle
+# slices leave up to this fraction of an arc unused. Promise 5 allows 5%.
+MIN_SHARE_FRACTION = 0.03
 
 
 @dataclass(frozen=True)
 class ShareRuleSettings:
     hop_cost: float = 3.0
     latency_cost: float = 5.0  # of a path with the mean latency between sites
+    max_linear_latency: float = 3.0  # in those means; above it, an arc's cost grows with the log
     # Interactive traffic must claim the arcs within its latency bound.
     interactive_latency_cost: float = 48.0
     # A pair's claim falls once its routes cost this much more than when idle. On a sparse network
-    # it is raised to a margin above the costliest detour, which would otherwise stay unclaimed.
+    # it is raised to a margin above the costliest detour or arc, which would else stay unclaimed.
     drop_price: float = 30.0
     max_drop_price: float = 120.0
     detour_margin: float = 10.0
