@@ -23,7 +23,9 @@ FLOODED_SITES = 0, 1, 3, 7, 11
 
 class CommonPriceBidder(SliceBidder):
     def compute_bid(self, rate_gbps, price):
-        return np.vstack([self.compute_claims(rate_gbps, price), 0 * price])
+        return np.vstack(
+            [self._model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0], 0 * price]
+        )
 
 
 class CappedBidder(SliceBidder):

@@ -40,8 +40,11 @@ def build_solving_patches() -> dict[str, object]:
         def __init__(self, network, slice_index, _):
             self.topology, self.sources = network.topology, network.find_slice_sites(slice_index)
 
-        def compute_claims(self, _, price):
-            return 0 * price[None]
+        def compute_guaranteed_load(self, _, price):
+            return 0 * price
+
+        def compute_static_reserve(self):
+            return self.capacity_gbps
 
         def compute_offered_load(self, _, price):
             return 0 * price

@@ -116,10 +116,12 @@ def has_provisioned_shares(ring, site):
     return np.allclose(ring.get_granted_share(site), provision_ring().share[site % 2], atol=1e-4)
 
 
-def test_a_slice_lends_what_it_has_not_needed_for_three_readings():
+def test_a_slice_lends_what_it_no_longer_needs_after_one_reading():
     ring = Ring()
-    ring.run_until(STEP_AT_S + 25)
-    assert ring.get_granted_share(1)[4] > 0.2
+    ring.run_until(STEP_AT_S + 10)
+    assert ring.get_granted_share(1)[4] > 0.4
+    ring.run_until(STEP_AT_S + 15)
+    assert ring.get_granted_share(1)[4] < 0.2
     ring.run_until(STEP_AT_S + 40)
     assert [ring.get_admitted_gbps(site) for site in (1, 2)] == pytest.approx([10, 150])
 
@@ -139,20 +141,23 @@ def test_a_slice_borrows_nothing_for_bursts_that_end_before_a_loan_arrives():
         assert (ring.get_granted_share(2) <= provision_ring().share[0] + 1e-4).all(), time_s
 
 
-@pytest.mark.parametrize(("unmet_gbps", "is_lending"), [(0.1, True), (0.35, False)])
-def test_a_shortfall_at_one_bottleneck_ends_lending(unmet_gbps, is_lending):
+@pytest.mark.parametrize(("unmet_gbps", "is_recalled"), [(0.1, False), (0.35, True)])
+def test_a_shortfall_at_one_bottleneck_recalls_the_static_route(unmet_gbps, is_recalled):
     """Either shortfall is below 2% of the slice's load on all arcs."""
     config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
     view = build_view(config, LinkState())
     lending = SliceLending(config, view, ShareTiming.from_settings(ClusterSettings()))
     rate_gbps, price = np.zeros((1, 3, 6)), np.zeros(12)
     rate_gbps[0, 1, 5] = 10.0
-    share_gbps = lending.bidder.compute_claims(rate_gbps, price)[0]
+    static_gbps = lending.bidder.compute_offered_load(rate_gbps, price)
+    price[static_gbps.argmax()] = 20.0
+    share_gbps = lending.bidder.compute_offered_load(rate_gbps, price)
     share_gbps[share_gbps.argmax()] -= unmet_gbps
     for time_s in range(0, 40, 10):
         lending.set_rates(rate_gbps, price, share_gbps / 100, time_s)
     retained_gbps = lending.compute_bid(view, price, False)[-1]
-    assert (retained_gbps < 99 * provision_ring().share[0]).any() == is_lending
+    assert (retained_gbps >= static_gbps).all() == is_recalled
+    assert retained_gbps.max() < 11.0
 
 
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():

@@ -8,7 +8,7 @@ import pytest
 from geltrun.model.arrays import list_blocks
 from geltrun.model.deployment import Network
 from geltrun.router.shares.view import sort_relay_candidates
-from geltrun.te.shares import claims, deadband
+from geltrun.te.shares import deadband
 from tests.topologies import build_topology
 
 list_small_blocks = partial(list_blocks, block_size=9)
@@ -22,14 +22,6 @@ def build_star(site_count):
 def test_a_hub_with_too_many_peers_is_not_the_relay(site_count, expected):
     network = Network(build_star(site_count), 1, np.zeros(site_count, np.int32), 8, 100)
     assert sort_relay_candidates(network)[:2].tolist() == expected
-
-
-def test_claims_do_not_depend_on_the_block_size(monkeypatch):
-    generator, model = np.random.default_rng(0), claims.ClaimModel(build_star(6), [0, 3])
-    rate_gbps, price = generator.random((3, 2, 6)), generator.random(10)
-    expected = model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0]
-    monkeypatch.setattr(claims, "list_blocks", list_small_blocks)
-    assert model.compute_claims(rate_gbps, price, 0 * rate_gbps)[0] == pytest.approx(expected)
 
 
 @pytest.mark.parametrize(

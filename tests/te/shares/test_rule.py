@@ -118,14 +118,17 @@ def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
 @pytest.mark.parametrize(
     ("load_gbps", "expected_gbps"),
     [
-        ([40, 5], 35),
+        ([40, 5], 0),
+        ([5, 5, 40, 5], 35),
+        ([5, 5, 40, 5, 5], 0),
         ([40, 5, 5, 5], 0),
         ([40, 5, 5, 5, 40, 5, 5, 5], 35),  # it has returned quickly before
+        ([40, 5, 5, 5, 40, *[5] * 8], 0),  # but now it is overdue
         ([40, *[5] * 12, 40, 5, 5, 5], 35),  # a loan would have returned after this burst
         ([40, *[5] * 12, 40, 40, 40, 5, 5, 5], 0),
     ],
 )
-def test_a_fall_is_retained_at_first_and_after_a_short_dip_or_burst(load_gbps, expected_gbps):
+def test_a_fall_is_retained_while_short_dips_or_bursts_repeat(load_gbps, expected_gbps):
     reserve = LoadReserve(1)
     for time, change_gbps in enumerate(np.diff(load_gbps)):
         reserve.record_change(np.array([float(change_gbps)]), np.array(load_gbps[time + 1]), time)

@@ -187,7 +187,9 @@ class ShareAgent:
     def _update_advertisements(self, now_s: float) -> None:
         inputs, view, revocation = self._inputs, self._view, self._revocation
         if now_s >= self._revoke_at_s:
-            self._revoke_at_s = math.inf
+            # The floor's lease also binds later grants, and outlasts theirs if they soon stop.
+            recheck_at_s = self._held.floor_end_s - self._timing.renewal_interval_s
+            self._revoke_at_s = recheck_at_s if recheck_at_s > now_s else math.inf
             is_ungranted = self._held.find_ungranted_owners(now_s) & view.is_reachable
             if self._is_active and is_ungranted.any() and self._held.floor_end_s > now_s:
                 revocation.revoke_loans(self._held.floor_end_s)

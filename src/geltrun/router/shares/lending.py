@@ -28,7 +28,7 @@ MIN_RESERVE_CHANGE = 0.02  # likewise
 MIN_RECALLED_LOAD = 0.05
 MIN_RECALLED_SHARE = 0.002
 FLOOD_FACTOR = 3.0
-# In leases: how long a shortfall is tolerated, and how long the slice then keeps its static routing.
+# In leases: how long a shortfall is tolerated, and how long the static routing then lasts.
 SHORTFALL_DURATION = 0.6
 SUSPENSION_DURATION = 8.0
 

@@ -39,7 +39,7 @@ class Relay:
         self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._heard_at_s = np.full(config.network.slice_count, now_s)  # from each slice's relay
         self._started_at_s = now_s
-        self._suspended_until_s = -math.inf
+        self._suspended_until_s = self._rates_updated_at_s = -math.inf
         self._rates_at_s = self._rounds_at_s = math.inf
 
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
@@ -70,7 +70,9 @@ class Relay:
         tables.merge_member_report(message, max_time_s)
         self._batches.schedule_reports(message.is_urgent, now_s)
         if message.rate_gbps is not None:
-            if not np.array_equal(message.rate_gbps, self._rates.get(message.sender, ())):
+            # Equal rates also continue unconverged rounds, and end reserves and suspensions.
+            is_due = now_s > self._rates_updated_at_s + 1.5 * self._timing.renewal_interval_s
+            if is_due or not np.array_equal(message.rate_gbps, self._rates.get(message.sender, ())):
                 self._rates_at_s = min(self._rates_at_s, now_s + self._timing.reading_delay_s)
             self._rates[message.sender], self._read_at_s[message.sender] = message.rate_gbps, now_s
 
@@ -107,7 +109,7 @@ class Relay:
 
     def _advance_pricing(self, share: FloatArray, now_s: float) -> SliceClaims | None:
         if now_s >= self._rates_at_s:
-            self._rates_at_s = math.inf
+            self._rates_at_s, self._rates_updated_at_s = math.inf, now_s
             self._update_rates(share, now_s)
             self._rounds_at_s = self._batches.resume_at_s
         if is_due := now_s >= self._rounds_at_s:

@@ -1,7 +1,7 @@
 """The load that a slice retains beyond its claims, because its traffic may soon return.
 
 A loan takes a reading and a transfer to come back, so it loses traffic if the lender was idle only
-briefly. But a reserve is idle capacity, so one fall of the load is no reason for one. Where the load
+briefly. But a reserve is idle capacity, so a single fall does not cause one. Where the load
 falls repeatedly, in short dips or bursts, a slice retains falls of up to that size until the next
 one is overdue.
 """
@@ -48,9 +48,8 @@ class LoadReserve:
             levels.popleft()
         self._level_gbps = level_gbps = self._level_gbps + change_gbps
         past_gbps = np.array([each for _, each in levels])
-        rise_gbps = np.maximum(
-            level_gbps - np.quantile(past_gbps, 0.4, axis=0, method="lower"), 0.0
-        )
+        sustained_gbps = np.sort(past_gbps, axis=0)[(len(past_gbps) - 1) // 3]
+        rise_gbps = np.maximum(level_gbps - sustained_gbps, 0.0)
         self.sustained_fraction = np.maximum(1 - rise_gbps / (load_gbps + EPSILON_GBPS), 0.0)
         rebound_gbps = np.minimum(np.maximum.accumulate(past_gbps), level_gbps) - past_gbps
         past_gbps = past_gbps[[end > time - MAX_BURST_DURATION for end, _ in levels]]
@@ -58,6 +57,8 @@ class LoadReserve:
         self._dip_gbps = np.vstack([self._dip_gbps, rebound_gbps, burst_gbps]).max(axis=0)
         self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, self._dip_gbps)
         is_held = self._update_holds(-change_gbps > LARGE_CHANGE * load_gbps, time)
+        # The end of a burst is retained for one reading.
+        is_held |= np.minimum(-change_gbps, burst_gbps.max(axis=0)) > LARGE_CHANGE * load_gbps
         fall_gbps = self._fall_gbps * is_held
         self._peak_gbps = max(self._peak_gbps, float(load_gbps.sum()))
         self.is_volatile = bool(self._dip_gbps @ is_held > LARGE_CHANGE * self._peak_gbps)
@@ -73,4 +74,5 @@ class LoadReserve:
         end_time = np.where(is_repeated, time + HOLD_PERIOD_COUNT * period, -math.inf)
         self._hold_end_time = np.maximum(self._hold_end_time, end_time)
         self._fall_time = np.where(has_fallen, time, self._fall_time)
-        return self._hold_end_time > time
+        is_held: BoolArray = self._hold_end_time > time
+        return is_held

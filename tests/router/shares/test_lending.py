@@ -1,0 +1,200 @@
+"""On small networks, a lender keeps what static shares would carry, and idle capacity is lent."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.lab.simulation.environment import Environment
+from geltrun.model.classes import TrafficClass
+from geltrun.model.scenario import Scenario
+from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
+from geltrun.model.traffic import TrafficSeries
+from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.topologies import build_topology
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+ROW_S = 10.0
+# Sites 0 and 1 are in different slices, and both send to site 3 across the link of 100 Gbps.
+BOTTLENECK_LINKS = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 10)]
+FIRST_PAIR, SECOND_PAIR = (0, 3), (1, 3)
+
+
+def build_series(rates):
+    """``rates`` maps (source, target[, class]) to its Gbps by row. The last rate continues."""
+    keys, row_count = sorted(rates), max(map(len, rates.values()))
+    columns = [np.pad(rates[key], (0, row_count - len(rates[key])), "edge") for key in keys]
+    source, target, *classes = np.array(keys, np.int32).T.copy()
+    rate_gbps = np.column_stack(columns).astype(float)
+    return TrafficSeries(source, target, rate_gbps, 0.0, ROW_S, *map(np.int8, classes))
+
+
+def start_cluster(
+    rates,
+    links=BOTTLENECK_LINKS,
+    site_slice=(0, 1, 1, 1),
+    history=None,
+    cycle_s=300.0,
+    seed=1,
+    max_segment_depth=None,
+):
+    """A pair that ``history`` omits has a history of 40 Gbps."""
+    topology, slice_count = build_topology(links), max(site_slice) + 1
+    history = build_series({key: [(history or {}).get(key, 40)] * 4 for key in rates})
+    settings = ProvisionSettings(slice_count, site_slice=site_slice, training_sample_count=0)
+    settings = replace(settings, max_segment_depth=max_segment_depth, worker_count=1)
+    scenario = Scenario(topology, build_series(rates), history, slice_count, seed=seed)
+    cluster = SimulatedCluster(
+        replace(scenario, rows_per_cycle=round(cycle_s / ROW_S)),
+        provision_deployment(topology, history, settings),
+        ClusterSettings(cycle_s=cycle_s, interval_s=cycle_s, share_mode=ShareMode.DYNAMIC),
+        range(slice_count),
+        lambda writer: lambda event: None,
+        Environment(),
+        has_share_agents=True,
+    )
+    cluster.start_nodes()
+    return cluster
+
+
+def measure_admitted_gbps(cluster, pairs, start_s, end_s):
+    """Return the mean of what the (source, target) ``pairs`` admit together."""
+    times_s, total_gbps = range(start_s, end_s, 2), 0.0
+    for time_s in times_s:
+        cluster.scheduler.run_until(time_s)
+        for source, target in pairs:
+            offered_gbps = cluster.scenario.get_offered_rates(source, 0, time_s)
+            offered_gbps = offered_gbps * (np.arange(offered_gbps.shape[-1]) == target)
+            policies = cluster.routers[source].core.policies
+            total_gbps += policies.compute_path_flow(offered_gbps).sum()
+    return total_gbps / len(times_s)
+
+
+def measure_bottleneck_gbps(cluster, start_s=100, end_s=200):
+    return measure_admitted_gbps(cluster, [FIRST_PAIR, SECOND_PAIR], start_s, end_s)
+
+
+@pytest.fixture
+def exact_readings(monkeypatch):
+    monkeypatch.setattr("geltrun.lab.emulator.readings.LOG_ERROR_DEVIATION", 0.0)
+
+
+def test_a_slice_lends_nothing_for_a_detour_above_the_segment_depth():
+    links = [(0, 4, 400, 5), (4, 1, 400, 5), (1, 3, 100, 5), (1, 2, 200, 5), (2, 3, 200, 5)]
+    rates, history = {FIRST_PAIR: [60], SECOND_PAIR: [220]}, {FIRST_PAIR: 60, SECOND_PAIR: 30}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 0), history, max_segment_depth=3)
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 60, 120) > 59
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 120, 180) > 210
+
+
+@pytest.mark.usefixtures("exact_readings")
+@pytest.mark.parametrize(("earlier_gbps", "later_gbps"), [(32, 44), (6, 9)])
+def test_a_loan_returns_whatever_the_lender_sends_on_other_links(earlier_gbps, later_gbps):
+    rates = {FIRST_PAIR: [150], SECOND_PAIR: [earlier_gbps] * 10 + [later_gbps], (1, 4): [3000]}
+    links = [*BOTTLENECK_LINKS, (1, 4, 8000, 5)]
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 1), {(1, 4): 3000})
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 90, 100) > 95 - earlier_gbps
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 125, 150) > 0.99 * later_gbps
+
+
+def test_noisy_readings_of_a_lender_do_not_end_its_loans():
+    links = [(1, 0, 100, 59), (0, 3, 100, 17), (0, 4, 100, 36), (2, 1, 300, 25)]
+    links += [(1, 3, 300, 9), (2, 3, 100, 54), (4, 3, 100, 18)]
+    rates, history = {(2, 4): [180], (1, 0): [25]}, {(2, 4): 25, (1, 0): 290}
+    cluster = start_cluster(rates, links, (2, 0, 1, 2, 2), history, seed=5)
+    assert measure_admitted_gbps(cluster, rates, 30, 300) > 0.95 * 205
+
+
+@pytest.mark.parametrize(
+    ("first_gbps", "second_gbps"),
+    [
+        pytest.param([90], [2, 2, 9, 9, 2], id="a small burst of the lender"),
+        pytest.param([90], [2, 2, 45, 45, 2], id="a large burst of the lender"),
+        pytest.param([90], [2, 2, 9] * 10, id="repeated small bursts of the lender"),
+        pytest.param([90, 90, 5, 5, 90], [2], id="a dip of the borrower"),
+        pytest.param([90, 90, 90, 250] * 7, [2], id="repeated bursts of the borrower"),
+    ],
+)
+def test_short_changes_of_traffic_do_not_end_a_loan(first_gbps, second_gbps):
+    cluster = start_cluster({FIRST_PAIR: first_gbps, SECOND_PAIR: second_gbps})
+    assert measure_bottleneck_gbps(cluster) > 0.95 * 92
+
+
+@pytest.mark.parametrize("site_slice", [(0, 1, 1, 1), (0, 1, 0, 1)], ids=["member", "relay"])
+def test_a_lost_reading_after_a_restart_does_not_count_as_no_traffic(site_slice):
+    def read_site(site, index):
+        reading_gbps = read_intact(site, index)
+        is_lost = site == 1 and index in (4, 5)
+        return np.where(is_lost & (reading_gbps != 0), np.nan, reading_gbps)
+
+    cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [30]}, site_slice=site_slice)
+    readings = cluster.share_network.readings
+    read_intact, readings.read_site = readings.read_site, read_site
+    cluster.scheduler.run_until(42)
+    cluster.stop_router(1)
+    cluster.start_router(1)
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 46, 70) > 29
+    assert measure_bottleneck_gbps(cluster) > 95
+
+
+@pytest.mark.parametrize(
+    "rates",
+    [
+        {(*FIRST_PAIR, TrafficClass.INTERACTIVE): [110], (*SECOND_PAIR, TrafficClass.BULK): [2]},
+        {FIRST_PAIR: [350], SECOND_PAIR: [5]},
+        {FIRST_PAIR: [350], SECOND_PAIR: [30]},
+    ],
+    ids=["interactive", "flood", "flood beside a busy lender"],
+)
+def test_traffic_above_the_capacity_of_a_link_fills_it(rates):
+    cluster, (_, (lender_gbps,)) = start_cluster(rates), rates.values()
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 0, 150) > 0.99 * lender_gbps
+    assert measure_bottleneck_gbps(cluster, 150, 200) > 95
+
+
+def test_the_last_slice_borrows_the_shares_of_one_whose_routers_are_down():
+    cluster = start_cluster({FIRST_PAIR: [40], SECOND_PAIR: [40] * 6 + [90]})
+    cluster.scheduler.run_until(20)
+    cluster.stop_router(0)
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 100, 300) == pytest.approx(90)
+
+
+def test_each_part_of_a_disconnected_topology_lends():
+    links = [(0, 1, 400, 5), (1, 2, 100, 10), (3, 4, 400, 5), (4, 5, 100, 10)]
+    rates = {(0, 2): [90], (1, 2): [5], (3, 5): [90], (4, 5): [5]}
+    cluster = start_cluster(rates, links, (0, 1, 0, 1, 0, 1))
+    assert measure_admitted_gbps(cluster, rates, 60, 120) > 0.95 * 190
+
+
+def test_loans_last_between_the_readings_of_a_long_cycle():
+    cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [5]}, cycle_s=4 * 3600.0)
+    assert measure_bottleneck_gbps(cluster, 60, 220) > 0.95 * 95
+
+
+def test_one_shift_between_slices_costs_under_5_percent_of_a_cycle():
+    cluster = start_cluster({FIRST_PAIR: [90] * 12 + [5], SECOND_PAIR: [5] * 12 + [90]})
+    assert measure_bottleneck_gbps(cluster, 1, 300) > 0.95 * 95
+
+
+def test_the_floors_of_idle_slices_take_under_5_percent_of_a_link():
+    links = [*((site, 8, 400, 5) for site in range(8)), (8, 9, 100, 10)]
+    rates = {(site, 9): [120 * (site == 0)] for site in range(8)}
+    cluster = start_cluster(rates, links, (*range(8), 1, 1), dict.fromkeys(rates, 10))
+    assert measure_admitted_gbps(cluster, [(0, 9)], 40, 60) > 95
+
+
+def test_slices_lend_a_link_with_many_times_the_mean_latency():
+    links = [*((site, (site + 1) % 4, 100, 0.2) for site in range(4)), (0, 2, 100, 10)]
+    rates = {(0, 2): [280], (2, 0): [280]}
+    cluster = start_cluster(rates, links, (0, 0, 1, 1))
+    assert measure_admitted_gbps(cluster, rates, 200, 300) > 0.95 * 560
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_a_reserve_ends_although_the_readings_no_longer_change():
+    cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [2, 2, 45] * 3 + [2]})
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 82, 90) > 40
+    assert measure_bottleneck_gbps(cluster, 200, 250) > 0.95 * 92
