@@ -7,6 +7,8 @@ claims at least that. All slices' static routings fit together, so the common pr
 A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray
@@ -19,6 +21,9 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 _MIN_SHARE = 1e-9  # an arc without capacity would have no price
 _MAX_STATIC_RESIDUAL = 0.004
 _STATIC_STEPS_PER_ROUND = 3  # until they converge, the common prices rise in vain
+# Where steps are cheap, new rates get more of them: up to this many, and times arcs times sources.
+_MAX_FIRST_STEP_COUNT = 60
+_MAX_FIRST_STEP_WORK = 200_000
 
 
 class SliceBidder:
@@ -35,8 +40,15 @@ class SliceBidder:
         self._settings = settings
         sites = network.find_slice_sites(slice_index)
         self._model = ClaimModel(network.topology, sites, settings, network.max_segment_depth)
+        step_count = _MAX_FIRST_STEP_WORK // max(network.topology.arc_count * len(sites), 1)
+        self._first_step_count = min(step_count, _MAX_FIRST_STEP_COUNT)
+        self._bid_rate_gbps: FloatArray | None = None
         self.drop_price = self._model.drop_price
-        self._static_prices = Prices(network.topology.arc_count, settings)
+        # These prices must also drop the least sensitive class.
+        max_price = settings.max_price / min(settings.price_sensitivity)
+        self._static_prices = Prices(
+            network.topology.arc_count, replace(settings, max_price=max_price)
+        )
         self._static_fraction: FloatArray = np.zeros(0)  # [class, source, site]
         self._static_load_gbps: FloatArray = np.zeros((1, network.topology.arc_count))  # by class
         self._settled_gbps: FloatArray | None = None  # the rates for which that has converged
@@ -45,7 +57,7 @@ class SliceBidder:
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
-        self._settled_gbps = None
+        self._settled_gbps = self._bid_rate_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
 
     def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
@@ -54,9 +66,13 @@ class SliceBidder:
         return self.compute_offered_load(fraction * rate_gbps, price)
 
     def compute_static_reserve(self) -> FloatArray:
-        """Return the load by arc of the static routing, with a margin for the readings' error."""
+        """Return the load by arc of the static routing, with a margin for the readings' error.
+
+        Until that routing has converged, its largest excess may need any other arc.
+        """
         load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
-        return (1 + self._settings.reading_error) * load_gbps
+        excess_gbps = float((load_gbps - self._provisioned_gbps).max(initial=0.0))
+        return (1 + self._settings.reading_error) * load_gbps + excess_gbps
 
     def compute_offered_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc if no traffic were dropped."""
@@ -79,7 +95,9 @@ class SliceBidder:
         ``keeps_static_routes``, the prices route only what the provisioned shares cannot carry.
         """
         settings = self._settings
-        for _ in range(_STATIC_STEPS_PER_ROUND):
+        step_count = self._first_step_count * (rate_gbps is not self._bid_rate_gbps)
+        self._bid_rate_gbps = rate_gbps
+        for _ in range(max(step_count, _STATIC_STEPS_PER_ROUND)):
             if rate_gbps is not self._settled_gbps:
                 self._update_static_fraction(rate_gbps)
         static_gbps = self._static_fraction * rate_gbps

@@ -1,8 +1,9 @@
 """The arcs' prices: dual ascent with momentum on the capacity constraints of the claims.
 
 An arc's claims fall by at most a factor of e per unit of its price, so the log of its excess is a
-step that cannot overshoot by itself. The marginal cost of the squared-utilization penalty is a
-lower bound of the price. It applies only to arcs that are shared and may approach capacity.
+step that cannot overshoot by itself. Arcs in series overshoot together, so an arc's steps shrink
+while its excess oscillates. The marginal cost of the squared-utilization penalty is a lower bound
+of the price. It applies only to arcs that are shared and may approach capacity.
 
 A slice's *bid* has one row of claims per class, and then a row of the load that it retains.
 """
@@ -19,6 +20,8 @@ class Prices:
         self.price: FloatArray = np.zeros(arc_count)
         self._penalty: FloatArray = np.zeros(arc_count)
         self._step: FloatArray = np.zeros(arc_count)
+        self._gain: FloatArray = np.ones(arc_count)
+        self._log_excess: FloatArray = np.zeros(arc_count)
 
     def adopt_median(self, prices: list[FloatArray]) -> None:
         """Of two, adopt the lower, which cannot make a slice give anything up."""
@@ -41,7 +44,10 @@ class Prices:
         )
         self._penalty = penalty = self._penalty + settings.penalty_gain * (penalty - self._penalty)
         residual = np.abs(np.maximum(log_excess, penalty - self.price)) @ total_gbps
-        price = self.price + log_excess + settings.momentum * self._step
+        has_overshot = log_excess * self._log_excess < -(settings.min_overshoot**2)
+        self._gain *= np.where(has_overshot, settings.gain_decrease, settings.gain_increase)
+        self._gain, self._log_excess = self._gain.clip(settings.min_gain, 1.0), log_excess
+        price = self.price + self._gain * (log_excess + settings.momentum * self._step)
         price = price.clip(penalty, settings.max_price)
         step = np.clip(price - self.price, -settings.max_momentum_step, settings.max_momentum_step)
         self._step = step * (price > penalty) * is_live

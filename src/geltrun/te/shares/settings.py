@@ -24,6 +24,11 @@ class ShareRuleSettings:
     momentum: float = 0.8
     max_momentum_step: float = 1.0
     max_log_excess: float = 3.0
+    # An arc's gain falls when its log excess changes sign at this size, and otherwise recovers.
+    min_overshoot: float = 0.03
+    gain_decrease: float = 0.5
+    gain_increase: float = 1.1
+    min_gain: float = 0.05
     # The marginal cost of the squared-utilization penalty on a full arc that slices share.
     link_penalty: float = 0.7
     penalty_gain: float = 0.2  # per round; at 1, arcs in series oscillate
