@@ -50,7 +50,8 @@ class SliceLending:
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
         self._load_gbps: FloatArray = np.zeros(len(view.capacity_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
-        self.is_recalling = False  # the last reading has raised the recalled share
+        self.awaits_prices = False  # it is far short, and no rounds have converged since
+        self.is_recalling = False  # the last reading has raised the retained share
         self._recalled_share = self._load_gbps  # retained without waiting for a publication
         self._published_price: FloatArray | None = None  # for which the shares were divided
         self.published_bid: FloatArray | None = None  # [row, slice, arc], of usable capacity
@@ -86,7 +87,10 @@ class SliceLending:
         )
         recalled_gbps = (1 + DEFAULT_SHARE_RULE.reading_error) * load_gbps * is_recalled
         recalled_share = compute_utilization(recalled_gbps, capacity_gbps)
-        self.is_recalling = bool((recalled_share > self._recalled_share).any())
+        self.awaits_prices = bool(unmet_gbps.sum() > MAX_EXPECTED_SHORTFALL * total_gbps)
+        self.is_recalling = self.awaits_prices or bool(
+            (recalled_share > self._recalled_share).any()
+        )
         self._recalled_share = np.maximum(self._recalled_share, recalled_share)
 
     @property
@@ -143,7 +147,7 @@ class SliceLending:
         share: FloatArray = np.maximum(
             self.published_bid[-1, self._config.slice_index], self._recalled_share
         )
-        if self._is_suspended or self._expects_shortfall:
+        if self._is_suspended or self._expects_shortfall or self.awaits_prices:
             static_gbps = self.bidder.compute_static_reserve() + self._reserve.reserve_gbps
             share = np.maximum(share, compute_utilization(static_gbps, self.view.capacity_gbps))
         return share

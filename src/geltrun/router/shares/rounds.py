@@ -207,6 +207,7 @@ class PricingRounds:
         self._publication_rounds -= self._publication_rounds if is_converged else {index}
         # A late relay may have decided otherwise, and so published other bids.
         self._is_settled = is_converged and len(current) == len(round_claims)
+        self.lending.awaits_prices &= not self._is_settled
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s
 
     def _collect_bids(
