@@ -473,7 +473,8 @@ class Router:
             self._recovery.start_quarantine(now_s)
         self._recovery.follow_generation(self._generation)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
-        self._reconnection.advance(is_revoking and not was_starting and self.admits_traffic, now_s)
+        is_member = self._record.is_member(self._generation) and not was_starting
+        self._reconnection.advance(is_revoking and is_member and self.admits_traffic, now_s)
         self._witnesses.sequence = self._record.sequence
         self._update_forwarding()
 
