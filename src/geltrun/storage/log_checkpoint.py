@@ -32,6 +32,7 @@ StateEvent = (
 class Checkpoint(msgspec.Struct, frozen=True):
     time_s: float
     events: tuple[StateEvent, ...]
+    previous_s: float | None = None  # the time of the checkpoint before, if this process wrote one
 
     def list_events(self) -> list[StateEvent]:
         return [msgspec.structs.replace(event, time_s=self.time_s) for event in self.events]
@@ -40,6 +41,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
 class LoggedState:
     def __init__(self) -> None:
         self._events: dict[type | int, StateEvent] = {}  # a link's status is keyed by the link
+        self._checkpoint_s: float | None = None
 
     def record_event(self, event: Event) -> None:
         if isinstance(event, LinkStatusChanged):
@@ -57,4 +59,5 @@ class LoggedState:
             self.record_event(LinkStatusChanged(0.0, link, is_up=True))
 
     def build_checkpoint(self, time_s: float) -> Checkpoint:
-        return Checkpoint(time_s, tuple(self._events.values()))
+        previous_s, self._checkpoint_s = self._checkpoint_s, time_s
+        return Checkpoint(time_s, tuple(self._events.values()), previous_s)

@@ -3,6 +3,7 @@
 import json
 import math
 from dataclasses import replace
+from itertools import chain
 
 import numpy as np
 import pytest
@@ -18,6 +19,7 @@ from geltrun.model.settings import Mode
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.storage.deployment import write_deployment
+from geltrun.storage.event_log import EventLogWriter
 from tests.recorded_runs import LINKS, SAFE_TABLES, RecordedRun, build_table
 from tests.topologies import build_topology
 
@@ -325,6 +327,9 @@ LATER_ID = "f" * 16
 def write_later_deployment(run, deployment_id=LATER_ID, **changes):
     deployment = replace(run.deployment, deployment_id=deployment_id, **changes)
     write_deployment(deployment, run.directory.migration_directory / deployment.deployment_id)
+    if not any(isinstance(e, events.MigrationStepApplied) for e in chain(*run.events.values())):
+        prepared = events.MigrationStepApplied(1000, "test", deployment_id)
+        EventLogWriter(run.directory.get_event_log_path("router-3")).append(prepared)
 
 
 def test_fallback_may_use_the_safe_plan_of_a_later_deployment(tmp_path, capsys):

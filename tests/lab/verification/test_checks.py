@@ -384,6 +384,29 @@ def test_a_restored_router_may_hold_other_paths_while_it_admits_nothing(
     assert check_durability(build_history(run)).status == expected_status
 
 
+@pytest.mark.parametrize(("has_migrated", "expected_status"), [(True, "held"), (False, "violated")])
+def test_a_plan_of_an_unloaded_deployment_gives_no_policies(run, has_migrated, expected_status):
+    run.install_plan(0, 10, 40, paths_digest=compute_digest(SAFE_TABLES[0].paths))
+    run.log_router(0, events.RouterStarted(60, True, 2, "d2"))
+    if has_migrated:
+        run.log_router(0, events.MigrationStepApplied(61, "test"))
+    run.change_table(0, 61, NO_POLICIES, ForwardingKind.PLAN)
+    assert check_durability(build_history(run)).status == expected_status
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="after a reboot, restored files look like a write that was acknowledged before fsync",
+)
+def test_a_detected_restore_after_a_reboot_is_no_violation(run):
+    run.log_router(0, events.StoreOpened(2, "boot", True, ""))
+    run.install_plan(0, 50, 40)
+    run.log_router(0, events.RouterStarted(60, True, 1, "d1"))
+    run.log_router(0, events.StoreOpened(60, "next boot", False, ""))
+    assert check_durability(build_history(run)).status == "held"
+
+
 @pytest.mark.parametrize(
     ("peaks", "expected_status"),
     [([1.0], "held"), ([1.04], "held"), ([1.06], "violated"), ([1.001, 1.001], "violated")],

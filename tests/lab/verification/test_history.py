@@ -21,7 +21,16 @@ from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.log_segments import Retention, get_segment_path, list_segment_indexes
 from geltrun.storage.run_directory import write_json
-from tests.recorded_runs import SAFE_TABLES, TOPOLOGY, RecordedRun, build_history, build_table
+from tests.commands import run_command
+from tests.recorded_runs import (
+    LINKS,
+    SAFE_TABLES,
+    TOPOLOGY,
+    RecordedRun,
+    build_history,
+    build_table,
+)
+from tests.topologies import build_topology
 
 
 def build_run(directory, cycle_count=4, rate_gbps=20, **options):
@@ -101,6 +110,17 @@ def test_segments_that_retention_deletes_during_verify_are_still_read(tmp_path, 
     paths = write_rotated_log(run, "router-0")
     expected = check_run(run.directory, EvaluationOptions())
     monkeypatch.setattr(report_module, "find_positions", delete_segments)
+    assert check_run(run.directory, EvaluationOptions()) == expected
+
+
+def test_a_deletion_between_concatenated_segments_is_a_gap(tmp_path):
+    run = build_long_run(tmp_path)
+    paths = write_rotated_log(run, "router-0")
+    expected = check_run(run.directory, EvaluationOptions())
+    paths[0].write_bytes(b"".join(path.read_bytes() for path in paths))
+    for path in paths[1:]:
+        path.unlink()
+    assert expected.log_gap_counts == {"router-0": 1}
     assert check_run(run.directory, EvaluationOptions()) == expected
 
 
@@ -312,6 +332,33 @@ def test_a_past_state_has_the_higher_capacity_of_an_open_migration(run):
     write_deployment(deployment, run.write_directory().migration_directory / "larger")
     recording = Recording(Cluster.from_directory(run.directory))
     assert [recording.read_snapshot(t).capacity_gbps.max() for t in (50, 150)] == [400, 1600]
+
+
+def test_a_deployment_that_no_router_loaded_is_ignored(run):
+    run.log_router(0, events.MigrationStepApplied(100, "test", "accepted"))
+    directory = run.write_directory()
+    for name, link in ("refused", (1, 3, 10, 1)), ("accepted", (0, 1, 10, 1)):
+        topology = build_topology([*LINKS, link])
+        network = replace(run.deployment.network, topology=topology)
+        share = np.full((2, topology.arc_count), 0.5)
+        deployment = replace(run.deployment, deployment_id=name, network=network, share=share)
+        write_deployment(deployment, directory.migration_directory / name)
+    assert run_command("verify", directory.root) == 0
+    assert Recording(Cluster.from_directory(directory)).read_snapshot(150).routers
+
+
+def test_a_measured_overload_is_exempt_for_one_second_on_several_machines(tmp_path):
+    run = build_run(tmp_path, faults=(Fault(FaultKind.LINK_DOWN, 3, 1),))
+    for time_s, bundle_gbps, gbps in (0, 100, 60), (100, 50, 60), (101.5, 50, 40):
+        load_gbps, capacity_gbps = (
+            np.array([[0, 0, gbps], [0.0] * 3]),
+            np.array([400, 400, bundle_gbps]),
+        )
+        run.log_router(
+            2, events.LinkLoadChanged(time_s, capacity_gbps, load_gbps, 0 * load_gbps, 0)
+        )
+    assert build_history(run).skew_s > 1
+    assert run.compute_report().max_utilization == pytest.approx(1.2)
 
 
 def test_a_driver_is_judged_on_its_own_readings(run):

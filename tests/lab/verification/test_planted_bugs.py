@@ -108,3 +108,22 @@ def test_a_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
         monkeypatch.setattr(CheckedCluster, method, lambda *_: None)
     plant_bug(monkeypatch)
     assert any(expected_text in describe_violations(seed) for seed in range(100))
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="durability compares a router's paths with its plan, but not their weights",
+)
+def test_a_router_that_ignores_its_plans_weights_is_detected(monkeypatch):
+    select_routing = Forwarding._select_routing
+
+    def select_equal_weights(router):
+        routing = select_routing(router)
+        policies = replace(routing.policies, weight=routing.policies.weight * 0 + 1)
+        return replace(routing, policies=policies)
+
+    for method in "_check_invariant", "_check_state", "run_until_recovered":
+        monkeypatch.setattr(CheckedCluster, method, lambda *_: None)
+    monkeypatch.setattr(Forwarding, "_select_routing", select_equal_weights)
+    assert "weights" in describe_violations(0)

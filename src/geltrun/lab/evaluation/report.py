@@ -49,12 +49,16 @@ from geltrun.ops.history.node_logs import (
     summarize_router_log,
 )
 from geltrun.ops.history.pinned_logs import pin_log_segments
-from geltrun.ops.history.reading import get_read_time, list_log_paths, read_history_events
+from geltrun.ops.history.reading import (
+    get_read_time,
+    list_log_paths,
+    list_used_deployments,
+    read_history_events,
+)
 from geltrun.ops.history.spilled_log import SpilledLog
 from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
-from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.parallel import create_parallel
 
 # The baselines start cold this often, so their warm starts do not depend on the number of workers.
@@ -180,7 +184,7 @@ def _open_evaluation(
             "0.2 can evaluate; set it to false to evaluate the other traffic alone"
         )
     scenario = read_scenario(directory.scenario_directory)
-    deployments = _Deployments.from_directory(directory.deployment_directory)
+    deployments = _Deployments.from_directory(directory)
     check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
     if not scenario.topology.is_same_network(deployments.first_network.topology):
         raise InputError(f"the scenario and deployment in {directory.root} differ in topology")
@@ -213,9 +217,9 @@ class _Deployments(NamedTuple):
     safe_digests: dict[int, set[str]]  # by site, of its safe plans' paths
 
     @classmethod
-    def from_directory(cls, directory: Path) -> "_Deployments":
+    def from_directory(cls, directory: RunDirectory) -> "_Deployments":
         networks, shares, safe_digests = {}, [], defaultdict(set)
-        for each in map(read_deployment, DeploymentCatalog(directory).list_directories()):
+        for each in map(read_deployment, list_used_deployments(directory)):
             networks[each.deployment_id] = each.network
             shares.append(each.share)
             for site, routing in enumerate(each.safe_routings):

@@ -14,6 +14,7 @@ from geltrun.model.events import (
     Event,
     FenceAccepted,
     LogGap,
+    MigrationStepApplied,
     PlanAccepted,
     PlanAcknowledged,
     PlanSent,
@@ -112,17 +113,19 @@ def _check_writes(log: NodeLog) -> Iterator[tuple[float, str]]:
 def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
     """Under a lease the segment lists are all those of the plan. Repairs change only rates."""
     expected_digests: dict[int, str] = {}
-    is_restored = False  # An outdated plan can be for a deployment that the router has left.
+    is_outdated = False  # The plan may be for a deployment that the router has left.
     for event in log.events:
         if isinstance(event, PlanAccepted):
-            expected_digests[event.version], is_restored = event.paths_digest, False
+            expected_digests[event.version], is_outdated = event.paths_digest, False
         elif isinstance(event, RouterStarted):
-            is_restored = event.version < max(expected_digests, default=0)
+            is_outdated |= event.version < max(expected_digests, default=0)
+        elif isinstance(event, MigrationStepApplied):
+            is_outdated = True
         elif isinstance(event, ForwardingState):
             if not event.has_valid_paths:
                 yield event.time_s, "forwarded on a path that does not lead to its endpoint"
             expected_digest = expected_digests.get(event.version)
-            is_in_use = event.is_leased and (event.admits_traffic or not is_restored)
+            is_in_use = event.is_leased and (event.admits_traffic or not is_outdated)
             if is_in_use and expected_digest and event.paths_digest != expected_digest:
                 yield event.time_s, f"forwarded on paths other than version {event.version}'s"
 

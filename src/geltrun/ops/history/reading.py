@@ -5,6 +5,7 @@ import math
 import time
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
+from typing import Any
 
 from geltrun.model import events
 from geltrun.model.deployment import Network
@@ -13,8 +14,11 @@ from geltrun.model.node import NodeId, Role
 from geltrun.node.inventory import read_inventory
 from geltrun.ops.history.clock_steps import CORRECTED_TYPES, ClockCorrections, correct_times
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
-from geltrun.storage.event_log import read_events
+from geltrun.storage.deployment import read_manifest
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
+from geltrun.storage.log_checkpoint import Checkpoint
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
+from geltrun.storage.selection import DeploymentCatalog
 
 # These hold large arrays, so they are read for a few cycles at a time.
 ARRAY_EVENTS = (
@@ -68,11 +72,41 @@ def read_history_events(
 ) -> Iterator[events.Event]:
     """Yield only the last of a router's consecutive heartbeats."""
     event_types = set(events.Event.__subclasses__()) - {*ARRAY_EVENTS, *omitted_types}
-    records = _date_exits(read_events(path, event_types, has_refit_arrays=has_refit_arrays))
+    records = _read_with_checkpoints(path, event_types, -math.inf, has_refit_arrays)
+    history = _date_exits(_find_deletions(records, event_types))
     is_router = path.name.startswith(Role.ROUTER)
-    for event, following in itertools.pairwise(itertools.chain(records, [events.Event(0.0)])):
+    for event, following in itertools.pairwise(itertools.chain(history, [events.Event(0.0)])):
         if not (is_router and type(event) is type(following) is events.Heartbeat):
             yield event
+
+
+def _read_with_checkpoints(
+    path: Path,
+    event_types: Collection[type[events.Event]],
+    since_s: float,
+    has_refit_arrays: bool = True,
+) -> Iterator[events.Event | Checkpoint]:
+    record_types: list[Any] = [*event_types, Checkpoint]
+    return read_events(path, record_types, since_s, has_refit_arrays)
+
+
+def _find_deletions(
+    records: Iterable[events.Event | Checkpoint], event_types: Collection[type[events.Event]]
+) -> Iterator[events.Event]:
+    """Yield a gap where segments were concatenated that are not consecutive."""
+    previous_s, checkpoint_s = -math.inf, None
+    for record in records:
+        if isinstance(record, Checkpoint):
+            is_consecutive = record.previous_s == checkpoint_s
+            if record.previous_s is None:
+                is_consecutive = record.time_s <= previous_s + 2 * HEARTBEAT_INTERVAL_S
+            if not is_consecutive and previous_s < record.time_s:
+                yield events.LogGap(record.time_s, previous_s)
+                yield from (event for event in record.list_events() if type(event) in event_types)
+            checkpoint_s = record.time_s
+        else:
+            yield record
+        previous_s = record.time_s
 
 
 def _date_exits(records: Iterable[events.Event]) -> Iterator[events.Event]:
@@ -96,12 +130,29 @@ def read_corrected_events(
     since_s: float,
     corrections: ClockCorrections,
 ) -> Iterator[events.Event]:
-    """Like ``read_events``, with the times of a log that has these ``clock_corrections``."""
-    if not corrections:
-        return read_events(path, event_types, since_s)
-    # The records of a wrong clock are out of order, so none can be skipped by its time.
-    records = read_events(path, {*event_types, *CORRECTED_TYPES})
-    return correct_times(records, corrections)
+    """Like ``read_events`` without gaps, and with the times that ``corrections`` give."""
+    if corrections:  # Records of a wrong clock are out of order, so none is skipped by its time.
+        event_types, since_s = {*event_types, *CORRECTED_TYPES}, -math.inf
+    selected = (
+        event
+        for record in _read_with_checkpoints(path, event_types, since_s)
+        for event in (record.list_events() if isinstance(record, Checkpoint) else [record])
+        if type(event) in event_types
+    )
+    return correct_times(selected, corrections) if corrections else selected
+
+
+def list_used_deployments(directory: RunDirectory) -> list[Path]:
+    """Return the directories of the first deployment, and of each that some router has loaded."""
+    first, *later = DeploymentCatalog(directory.deployment_directory).list_directories()
+    unused = {read_manifest(path).deployment_id: path for path in later}
+    for path in directory.log_directory.glob(f"{Role.ROUTER}-*.events"):
+        steps = read_corrected_events(path, [events.MigrationStepApplied], -math.inf, {})
+        for step in steps if unused else ():
+            if isinstance(step, events.MigrationStepApplied):
+                unused.pop(step.deployment_id, None)
+                unused.pop(step.other_id, None)
+    return [first, *(path for path in later if path not in unused.values())]
 
 
 def read_control_logs(

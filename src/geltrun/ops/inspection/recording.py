@@ -29,11 +29,15 @@ from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import find_intent
 from geltrun.ops.history.migrations import apply_capacity_changes
 from geltrun.ops.history.node_logs import get_lease_state
-from geltrun.ops.history.reading import get_read_time, read_control_logs, read_corrected_events
+from geltrun.ops.history.reading import (
+    get_read_time,
+    list_used_deployments,
+    read_control_logs,
+    read_corrected_events,
+)
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
-from geltrun.storage.selection import DeploymentCatalog
 
 NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
 CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
@@ -64,7 +68,7 @@ class Recording:
         self.scenario = None if directory.is_shadow else read_scenario(directory.scenario_directory)
         start_time_s = self.scenario.traffic.start_time_s if self.scenario else 0.0
         self.calendar = Calendar(start_time_s * cluster.manifest.is_simulated)
-        later_directories = DeploymentCatalog(directory.deployment_directory).list_directories()[1:]
+        later_directories = list_used_deployments(directory)[1:]
         clusters = [cluster, *map(partial(Cluster.from_directory, directory), later_directories)]
         self._clusters = {each.deployment_id: each for each in clusters}
         history = History.from_logs(
