@@ -1,0 +1,33 @@
+"""A drained router must learn the migration steps that it missed (O32, O33, C63)."""
+
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).absolute().parent.parent))
+from harness import format_link_failures, run_reproduction
+
+
+def run_test(cluster, is_control):
+    retired_ids = ["OSL-AMS"] if is_control else ["OSL-AMS", "OSL-LON"]
+    cluster.start_cluster(cycle_s=25, settings=format_link_failures(retired_ids, 1))
+    cluster.require_success("drain", "cluster", "--site", "osl")
+    cluster.kill_node("router-5")
+    for circuit_id in retired_ids:
+        cluster.require_success("circuit", "retire", "cluster", circuit_id)
+    cluster.wait_for_cycle(1.1)  # The retired circuits have been disconnected.
+    cluster.add_circuit("OSL-MIL", "osl", "mil")
+    cluster.start_node("router-5")
+    time.sleep(5)
+    cluster.require_success("undrain", "cluster", "--site", "osl")
+    fraction = cluster.measure_settled_fraction(40, 5)
+    ids = {state.status.deployment_id for state in cluster.read_router_states().values()}
+    cluster.run_command("migrate", "status", "cluster")
+    return (
+        len(ids) > 1 or fraction < 0.99,
+        "the routers run 1 deployment, and all traffic is delivered",
+        f"they run {len(ids)}, and {fraction:.1%} is delivered",
+    )
+
+
+run_reproduction(run_test)
