@@ -56,6 +56,8 @@ def test_circuits_keep_their_rows_and_directions():
         ([("ab", 1, "X"), ("bc", 1)], [("ab", 1)], [0], {0: "X"}),
         ([("ab", 1, "X")], [("ab", 1, "Y")], [1], {0: "X", 1: "Y"}),
         ([("ab", 0, "X")], [("bc", 1, "X")], [1], {1: "X"}),
+        ([("ab", 1, "X"), ("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [2, 1], {0: "X", 2: "Y"}),
+        ([("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [1, 0], {1: "Y"}),
     ],
 )
 def test_links_match_by_their_ends_only_without_an_id(
@@ -81,6 +83,19 @@ def test_links_match_by_their_ends_only_without_an_id(
 def test_a_mismatch_names_the_site_or_circuit(export, expected_text):
     with pytest.raises(InputError, match=expected_text):
         Alignment.from_topologies(DEPLOYED, export)
+
+
+def test_provisioning_again_keeps_the_segment_depth_and_names_restored_circuits(
+    tmp_path, monkeypatch, capsys
+):
+    monkeypatch.chdir(tmp_path)
+    retired = build_export("abc", ("ab", 0, "X"), ("ab", 20, "Y"), ("bc", 30, "Z"))
+    write_scenario(build_scenario(retired), Path("first"))
+    write_scenario(build_scenario(DEPLOYED), Path("export"))
+    assert run_command("provision", "first", "old", "--max-segment-depth", 4) == 0
+    assert run_command("provision", "export", "new", "--from", "old") == 0
+    assert "Restored circuit X between 'a' and 'b'" in capsys.readouterr().out
+    assert read_network(Path("new")).max_segment_depth == 4
 
 
 def test_a_deployment_from_a_fresh_export_can_be_tried_and_migrated_to(

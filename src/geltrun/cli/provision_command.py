@@ -27,7 +27,8 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     add(
         "--max-segment-depth N",
         parse_count,
-        "hops in the longest segment list; default: twice the diameter, and at least 12",
+        "hops in the longest segment list; default: that of --from, or else twice the diameter, "
+        "and at least 12",
     )
     add(
         "--training-samples N",
@@ -70,7 +71,12 @@ def run_command(arguments: argparse.Namespace) -> None:
         scenario = align_scenario(previous.topology, scenario)
         _print_changes(previous.topology, scenario.topology)
         site_slice = extend_slices(previous, scenario.topology)
-        settings = replace(settings, slice_count=previous.slice_count, site_slice=site_slice)
+        settings = replace(
+            settings,
+            slice_count=previous.slice_count,
+            site_slice=site_slice,
+            max_segment_depth=arguments.max_segment_depth or previous.max_segment_depth,
+        )
     deployment = provision_deployment(scenario.topology, scenario.history, settings)
     write_deployment(deployment, arguments.deployment_directory)
     print(_format_slices(deployment))
@@ -87,6 +93,8 @@ def _read_previous_network(directory: Path) -> Network:
 def _print_changes(previous: Topology, topology: Topology) -> None:
     for link in sorted(topology.retired_links - previous.retired_links):
         print(f"Retired {topology.describe_link(link)}")
+    for link in sorted(previous.retired_links - topology.retired_links):
+        print(f"Restored {topology.describe_link(link)}")
     for link in range(previous.link_count, topology.link_count):
         print(f"Added {topology.describe_link(link)}")
 

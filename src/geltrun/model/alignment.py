@@ -79,17 +79,22 @@ def _match_links(deployed: Topology, export: Topology) -> IntArray:
                 f"{deployed.describe_link(row)}; first retire it with `geltrun circuit retire`"
             )
 
-    # A link without an ID on either side matches by its ends, in the order of the rows.
+    # A link without an ID on either side matches by its ends, in the order of the rows. It gains
+    # or loses an ID only if the links without one do not pair up.
     free_rows = defaultdict(list)
     for row in np.setdiff1d(np.arange(deployed.link_count), link_index).tolist():
         free_rows[_get_ends(deployed, row)].append(row)
     ordered_ends = set()
-    for link in np.flatnonzero(link_index < 0).tolist():
-        rows = free_rows[ends := _get_ends(export, link)]
-        if matches := [row for row in rows if link not in export_ids or row not in deployed_ids]:
-            link_index[link] = matches[0]
-            rows.remove(matches[0])
-            ordered_ends.add(ends)
+    for id_count in 0, 1:
+        for link in np.flatnonzero(link_index < 0).tolist():
+            rows = free_rows[ends := _get_ends(export, link)]
+            matches = [
+                row for row in rows if (link in export_ids) + (row in deployed_ids) == id_count
+            ]
+            if matches:
+                link_index[link] = matches[0]
+                rows.remove(matches[0])
+                ordered_ends.add(ends)
     unmatched_rows = {row for ends in ordered_ends for row in free_rows[ends]}
     for row in sorted(unmatched_rows - deployed.retired_links):
         if row not in deployed_ids or not export_ids:
