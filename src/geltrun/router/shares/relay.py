@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.migration import get_topology_size
 from geltrun.model.shares import (
     Envelope,
     MemberReport,
@@ -34,6 +35,7 @@ class Relay:
         self._tables = RelayTables(config)
         self._batches = BatchTimer(timing, now_s)
         self._rounds: PricingRounds | None = None  # None until it has rates, and after a failure
+        self._previous_rounds: PricingRounds | None = None  # of another topology, for its prices
         self._rates: dict[int, FloatArray] = {}  # by member; kept for one that returns
         # [site], since when each member has been reachable without sending rates.
         self._read_at_s = np.full(config.network.topology.site_count, now_s)
@@ -45,7 +47,11 @@ class Relay:
     def set_view(self, config: ShareConfig, view: NetworkView, now_s: float) -> None:
         self._read_at_s[~self._view.is_reachable] = now_s
         self._view = view
-        if not np.array_equal(config.min_share, self._tables.config.min_share):
+        previous = self._tables.config
+        size, previous_size = (get_topology_size(c.network.topology) for c in (config, previous))
+        if size != previous_size:
+            self._previous_rounds, self._rounds = self._rounds, None
+        if size != previous_size or not np.array_equal(config.min_share, previous.min_share):
             self._tables, self._started_at_s = RelayTables(config), now_s
             self._read_at_s = np.full(config.network.topology.site_count, now_s)
         self._batches.record_link_state_change(now_s)
@@ -55,6 +61,8 @@ class Relay:
         self, message: MemberReport | RelayReport | SliceClaims, now_s: float
     ) -> None:
         tables, max_time_s = self._tables, now_s + self._timing.clock_margin_s
+        if message.sender >= tables.config.network.topology.site_count:
+            return  # A migration has removed its site since it was queued.
         slice_index = int(tables.config.network.site_slice[message.sender])
         if message.sender != tables.config.site:
             self._batches.record_delay(message.sender, now_s - message.sent_at_s, now_s)
@@ -150,7 +158,8 @@ class Relay:
             if (member_gbps := self._rates.get(site)) is not None:
                 rate_gbps[-len(member_gbps) :, row] = resize_with_zeros(member_gbps, site_count)
         if not self._rounds or self._rounds.config is not config:
-            self._rounds = PricingRounds(config, self._view, self._timing, self._rounds)
+            previous, self._previous_rounds = self._rounds or self._previous_rounds, None
+            self._rounds = PricingRounds(config, self._view, self._timing, previous)
         self._rounds.set_rates(rate_gbps, share, now_s)
         if self._rounds.lending.is_recalling:
             self._batches.schedule_reports(True, now_s)
