@@ -29,7 +29,7 @@ from geltrun.node.context import NodeContext
 from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
-from geltrun.protocols.rpc.deployment_files import fetch_deployment
+from geltrun.protocols.rpc.deployment_files import FETCH_INTERVAL_S, fetch_deployment
 from geltrun.storage.controller_store import read_stored_freeze
 from geltrun.storage.deployment import read_controller_config
 from geltrun.storage.identifiers import read_identifiers
@@ -40,7 +40,6 @@ from geltrun.te.planner import Planner, PlanningError
 REQUEST_TIMEOUT_S = 10.0
 TELEMETRY_TIMEOUT_S = 60.0
 RETRY_DELAY_S = 0.1
-FETCH_INTERVAL_S = 1.0  # while no mirror has the routers' deployment
 # Deadlines are on the node clock, which unlike the event loop's counts a suspend.
 MAX_SLEEP_S = 0.5
 # The feed holds an early request until the cycle starts, which saves half a round trip.
@@ -59,8 +58,9 @@ async def serve_controller(
 ) -> None:
     """Run the controller of ``context.node`` until the task is cancelled."""
     catalog, node = DeploymentCatalog(context.deployment_directory), context.node
-    deployment_id = catalog.read_selection(node).active_id
-    config = read_controller_config(catalog.get_directory(deployment_id), node.index)
+    config = catalog.read_start_config(
+        node, lambda each: _read_usable_config(context, each.active_id)
+    )
     operations = OperationsService(context)
     async with context.serve(operations.add_to_server):
         while True:
@@ -68,12 +68,28 @@ async def serve_controller(
                 context.reload_inventory(), config, build_controller, operations
             )
             try:
-                config = read_controller_config(catalog.get_directory(deployment_id), node.index)
-                catalog.write_selection(node, LoadedDeployments(deployment_id))
-            except (InputError, OSError) as error:
+                config = _read_usable_config(context, deployment_id)
+            except InputError as error:
                 logger.error("cannot follow the routers to deployment %s: %s", deployment_id, error)
                 await fetch_deployment(context, deployment_id)
                 await asyncio.sleep(FETCH_INTERVAL_S)
+
+
+def _read_usable_config(context: NodeContext, deployment_id: str) -> ControllerConfig:
+    """Raise ``InputError`` if this machine lacks a file, or the address of a router to call."""
+    directory = DeploymentCatalog(context.deployment_directory).get_directory(deployment_id)
+    config = read_controller_config(directory, context.node.index)
+    sites = config.network.find_slice_sites(config.slice_index)
+    if context.settings.has_gnmi_reads:
+        sites = list(range(config.network.topology.site_count))
+    context.reload_inventory().connector.inventory.check_routers(sites)
+    return config
+
+
+def _cache_selection(context: NodeContext, deployment_id: str) -> None:
+    with suppress(OSError):  # At the next start, the routers name the deployment again.
+        catalog = DeploymentCatalog(context.deployment_directory)
+        catalog.write_selection(context.node, LoadedDeployments(deployment_id))
 
 
 async def _serve_deployment(
@@ -114,6 +130,8 @@ async def _serve_deployment(
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
         stack.callback(heartbeat_task.cancel)
+        cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
+        stack.callback(asyncio.create_task(cache_write).cancel)
         await runtime.run()
     return core.find_next_deployment() or config.deployment_id
 

@@ -79,6 +79,7 @@ class RouterConfig:
     # During a migration: the second loaded deployment, and whether the router is prepared for it.
     other: "RouterConfig | None" = None
     is_prepared: bool = False
+    first_deployment_id: str = ""  # of the cluster; empty if it is deployment_id
 
     @property
     def slice_index(self) -> int:

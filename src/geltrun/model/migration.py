@@ -33,6 +33,10 @@ class LoadedDeployments:
     other_id: str = ""  # empty outside a migration
     is_prepared: bool = False  # for other_id
 
+    @property
+    def deployment_ids(self) -> list[str]:
+        return [name for name in (self.active_id, self.other_id) if name]
+
     def is_ready_for(self, target_id: str) -> bool:
         return self.active_id == target_id or (self.is_prepared and self.other_id == target_id)
 

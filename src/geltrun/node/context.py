@@ -16,7 +16,8 @@ from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.node.metrics import SampleSource
 from geltrun.node.transport import SERVER_OPTIONS, Connector
 from geltrun.storage.event_log import EventLogWriter
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.selection import DeploymentCatalog
 
 STORE_FILE_NAME = "store.sqlite"
 MAX_CONCURRENT_RPCS = 4096
@@ -45,12 +46,36 @@ class NodeContext:
         return RunDirectory(self.deployment_directory.parent)
 
     def reload_inventory(self) -> "NodeContext":
-        """Return this context with the nodes that a migration has added to the inventory."""
+        """Return this context with the inventory file's entries for the routers of added sites."""
         path = self.cluster_directory.inventory_path
         if not path.exists():
             return self
-        inventory = Inventory(read_inventory(path).entries | self.connector.inventory.entries)
-        return replace(self, connector=replace(self.connector, inventory=inventory))
+        catalog, entries = (
+            DeploymentCatalog(self.deployment_directory),
+            self.connector.inventory.entries,
+        )
+        entries = entries | {
+            name: entry
+            for name, entry in read_inventory(path).entries.items()
+            if name not in entries or catalog.is_added_router(NodeId.from_name(name))
+        }
+        return replace(self, connector=replace(self.connector, inventory=Inventory(entries)))
+
+    def store_addresses(self, inventory: Inventory, replaces_entries: bool) -> None:
+        """Copy the entries for the routers of added sites to the inventory file."""
+        catalog, path = (
+            DeploymentCatalog(self.deployment_directory),
+            self.cluster_directory.inventory_path,
+        )
+        added = {
+            name: entry
+            for name, entry in inventory.entries.items()
+            if catalog.is_added_router(NodeId.from_name(name))
+        }
+        known = read_inventory(path).entries if added else {}
+        entries = known | added if replaces_entries else added | known
+        if entries != known:
+            write_json(Inventory(entries), path)
 
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         return self.connector.open_channel(node)

@@ -1,6 +1,7 @@
 """Where each node of a cluster listens and keeps its data."""
 
 import ipaddress
+from collections.abc import Iterable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -38,6 +39,11 @@ class Inventory:
         if str(node) not in self.entries:
             raise InputError(f"node {node} is not in the inventory")
         return self.entries[str(node)]
+
+    def check_routers(self, sites: Iterable[int]) -> None:
+        """Raise ``InputError`` unless the router of each site has an entry."""
+        for site in sites:
+            self.get_entry(NodeId(Role.ROUTER, site))
 
     def find_host_nodes(self, host: str) -> list[NodeId]:
         names = [name for name, entry in self.entries.items() if entry.host == host.lower()]

@@ -108,7 +108,7 @@ class Router:
             self.synchronizer.written_at_s = stored.sequence / 1000 - 4 * settings.clock_error_s
         self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
-        self._intent = IntentReplica(config, self._database, self._record.intent, load_config, log)
+        self._intent = IntentReplica(config, self._database, self._record, load_config, log)
         self._reconnection = ReconnectionDelay(config.site, self._database)
         self.forwarding = Forwarding(settings, log)
         self.receive_advertisements(
@@ -479,7 +479,8 @@ class Router:
         self._update_forwarding()
 
     def _follow_intent(self) -> None:
-        previous, self.config = self.config, self._intent.follow_selection(self.config, self._now_s)
+        previous, is_starting = self.config, self.synchronizer.is_starting
+        self.config = self._intent.follow_selection(previous, self._now_s, is_starting)
         if self.config is not previous:
             self.forwarding_config = migration.build_forwarding_config(self.config)
             if not self.shares.granted_units:

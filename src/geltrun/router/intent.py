@@ -2,20 +2,31 @@
 
 A record takes effect when the router hears of it, and is then saved. Commands count only the saved
 ones, so a restart can undo no step that a barrier has passed.
+
+Only the records select deployments. Without one, every router runs the cluster's first deployment,
+whichever it started on.
 """
 
 import logging
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from itertools import product
 
 from geltrun.model import events
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
-from geltrun.model.intent import BALLOT_KEY, DEPLOYMENT_KEY, IntentRecord, IntentWrite
+from geltrun.model.intent import (
+    BALLOT_KEY,
+    DEPLOYMENT_KEY,
+    Intent,
+    IntentRecord,
+    IntentWrite,
+    Version,
+)
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.migration import LoadedDeployments, Step
+from geltrun.router.lease import RouterRecord
 
 RETRY_DELAY_S = 1.0  # after a failed write or a failed load
 # For a record to reach every router (1 s), for the neighbours of one that is paused to take its
@@ -37,18 +48,32 @@ class IntentReplica:
         self,
         config: RouterConfig,
         database: LinkStateDatabase,
-        saved_records: tuple[IntentRecord, ...],
+        record: RouterRecord,
         load_config: LoadConfig,
         log: events.EventSink,
     ) -> None:
         self._database = database
         self._load_config = load_config
         self._log = log
-        self.saved_records = saved_records
+        self.saved_records = record.intent
         other_id = config.other.deployment_id if config.other else ""
         self.loaded = LoadedDeployments(config.deployment_id, other_id, config.is_prepared)
         self._selected = self.loaded  # by the records
         self._load_at_s = self._save_at_s = self._settle_at_s = -math.inf  # at the earliest
+        first_id, slice_count = (
+            config.first_deployment_id or config.deployment_id,
+            config.network.slice_count,
+        )
+        self._first_selections = (LoadedDeployments(first_id),) * slice_count
+        saved_selections = Intent.from_records(record.intent).selections
+        self._selections = saved_selections or self._first_selections  # by slice
+        plan_id = record.plan.deployment_id if record.plan else first_id
+        if not saved_selections and first_id != plan_id == config.deployment_id:
+            # An earlier release ran this deployment without a record. Any command supersedes this.
+            selections = (LoadedDeployments(plan_id),) * slice_count
+            database.merge_advertisements(
+                [IntentRecord(DEPLOYMENT_KEY, Version(), False, selections)]
+            )
 
     def is_current(self, now_s: float) -> bool:
         """Return whether the selected deployments are loaded, and no step was just skipped.
@@ -72,14 +97,22 @@ class IntentReplica:
 
         return [each for each in write.records if each.key != DEPLOYMENT_KEY or has_ballot(each)]
 
-    def follow_selection(self, config: RouterConfig, now_s: float) -> RouterConfig:
+    def follow_selection(
+        self, config: RouterConfig, now_s: float, is_starting: bool
+    ) -> RouterConfig:
         """Return the configuration that the records select, or ``config`` if that fails to load."""
-        selections = dict(enumerate(self._database.intent.selections))
-        selection = selections.get(config.slice_index, self.loaded)
+        if is_starting and not self._database.intent.selections:
+            # The record may arrive over links that the first deployment lacks.
+            if self.loaded != self._first_selections[0]:
+                self._settle_at_s = now_s + FLOODING_TIME_S
+            return config
+        selections = self._database.intent.selections or self._first_selections
+        selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
+        if not _is_within_one_step([self._selected, *self._selections], [selection, *selections]):
+            self._settle_at_s = now_s + FLOODING_TIME_S
+        self._selections = selections
         if selection != self._selected:
             self._selected, self._load_at_s = selection, -math.inf
-            if not _is_within_one_step(self.loaded, selection):
-                self._settle_at_s = now_s + FLOODING_TIME_S
         if self.loaded is self._selected or now_s < self._load_at_s:
             return config
         try:
@@ -108,9 +141,14 @@ class IntentReplica:
         return min((each for each in times_s if each > now_s), default=math.inf)
 
 
-def _is_within_one_step(previous: LoadedDeployments, selection: LoadedDeployments) -> bool:
-    for step, target_id in product(Step, (selection.active_id, selection.other_id)):
+def _is_within_one_step(
+    previous: Sequence[LoadedDeployments], selections: Sequence[LoadedDeployments]
+) -> bool:
+    """Return whether one step explains every difference. A step of another slice counts too."""
+    changes = {(old, new) for old, new in zip(previous, selections, strict=False) if old != new}
+    target_ids = {name for _, new in changes for name in (new.active_id, new.other_id)}
+    for step, target_id in product(Step, target_ids):
         with suppress(InputError):
-            if previous.apply_step(step, target_id) == selection:
+            if all(old.apply_step(step, target_id) == new for old, new in changes):
                 return True
-    return False
+    return not changes

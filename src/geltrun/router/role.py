@@ -2,19 +2,55 @@
 
 import time
 from collections.abc import Callable
+from contextlib import suppress
+from functools import partial
 
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.migration import LoadedDeployments
 from geltrun.node.context import NodeContext
-from geltrun.node.entry import NodeOptions, Serve, find_deployment, initialize_store
+from geltrun.node.entry import NodeOptions, Serve, initialize_store
+from geltrun.node.inventory import get_node_slice
+from geltrun.protocols.rpc.deployment_files import fetch_active_id, fetch_deployment
 from geltrun.router.core import build_initial_record
-from geltrun.router.service import RouterService
-from geltrun.storage.deployment import read_router_config
+from geltrun.router.service import RouterService, read_usable_config
+from geltrun.storage.deployment import read_network
+from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 
 def load_router(
     options: NodeOptions, build_service: Callable[[NodeContext, float], RouterService]
 ) -> Serve:
     """The caller holds the node's lock."""
-    config = read_router_config(find_deployment(options), options.node.index)
-    initialize_store(options, build_initial_record(config))
+
+    async def serve_router(context: NodeContext) -> None:
+        if catalog.is_added_router(node):  # It cannot catch up from the first deployment.
+            await _fetch_selection(context, catalog)
+        await build_service(context.reload_inventory(), locked_at_monotonic_s).run_forever()
+
+    catalog, node = DeploymentCatalog(options.directory.deployment_directory), options.node
+    if not catalog.is_added_router(node):
+        config = catalog.read_start_config(node, partial(catalog.read_router_config, node.index))
+        initialize_store(options, build_initial_record(config))
     locked_at_monotonic_s = time.monotonic()
-    return lambda context: build_service(context, locked_at_monotonic_s).run_forever()
+    return serve_router
+
+
+async def _fetch_selection(context: NodeContext, catalog: DeploymentCatalog) -> None:
+    """Cache a selection that the router can load. Raise ``RunError`` if its slice has none yet."""
+    with suppress(InputError):
+        read_usable_config(context, catalog.read_selection(context.node))
+        return
+    network = read_network(context.deployment_directory)
+    for mirror in list_mirrors(network):
+        with suppress(InputError):
+            selection = LoadedDeployments(await fetch_active_id(context, mirror))
+            await fetch_deployment(context, selection.active_id)
+            if read_usable_config(context, selection).slice_index == get_node_slice(
+                network, mirror
+            ):
+                catalog.write_selection(context.node, selection)
+                return
+    raise RunError(
+        f"no responding mirror of its slice runs a deployment with {context.node}; "
+        "start it after that slice's `geltrun migrate commit`"
+    )

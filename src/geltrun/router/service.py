@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack, contextmanager, suppress
+from functools import partial
 from typing import Any
 
 import grpc
@@ -24,7 +25,11 @@ from geltrun.protocols.rpc.control_messages import (
     encode_state,
     encode_status,
 )
-from geltrun.protocols.rpc.deployment_files import DeploymentFileService, fetch_deployment
+from geltrun.protocols.rpc.deployment_files import (
+    FETCH_INTERVAL_S,
+    DeploymentFileService,
+    fetch_deployment,
+)
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.protocols.rpc.generated import (
     control_pb2,
@@ -62,11 +67,10 @@ class RouterService:
     ) -> None:
         self._context = context
         self._catalog = catalog = DeploymentCatalog(context.deployment_directory)
-        config = catalog.read_router_config(
-            context.node.index, catalog.read_selection(context.node)
-        )
+        config = catalog.read_start_config(context.node, partial(read_usable_config, context))
         self._controller = NodeId(Role.CONTROLLER, config.slice_index)
         self._incomplete_selections: asyncio.Queue[LoadedDeployments] = asyncio.Queue(1)
+        self._selection_changed = asyncio.Event()
         context.event_log.state.record_config(build_forwarding_config(config))
         self._data_plane = build_data_plane(context, build_forwarding_config(config))
         self._shares = self._build_share_transport()
@@ -103,17 +107,24 @@ class RouterService:
                 await stack.enter_async_context(serve_unix_streams(address, self, self._shares))
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
+            tasks.create_task(self._fetch_addresses())
+            tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
             if not self._data_plane.is_emulated:
                 tasks.create_task(log_driver_readings(runtime.get_state, context.event_log.append))
-            running: dict[Adjacency, asyncio.Task[None]] = {}
+            running: dict[tuple[Adjacency, str], asyncio.Task[None]] = {}  # with the address
             while await runtime.adjacencies_changed.wait():
                 runtime.adjacencies_changed.clear()
-                for adjacency in running.keys() - runtime.adjacencies.values():
-                    running.pop(adjacency).cancel()
                 self._context = self._context.reload_inventory()
-                for adjacency in runtime.adjacencies.values() - running.keys():
-                    running[adjacency] = tasks.create_task(self._connect_neighbour(adjacency))
+                get_entry = self._context.connector.inventory.get_entry
+                expected = {
+                    (adjacency, get_entry(NodeId(Role.ROUTER, site)).address)
+                    for site, adjacency in runtime.adjacencies.items()
+                }
+                for key in running.keys() - expected:
+                    running.pop(key).cancel()
+                for key in expected - running.keys():
+                    running[key] = tasks.create_task(self._connect_neighbour(key[0]))
 
     async def SendRequest(
         self, message: control_pb2.RouterRequest, call: Call
@@ -148,7 +159,8 @@ class RouterService:
         write = decode_intent_write(message)
         if write.required_deployment_id:
             active_id = self._runtime.get_operational_state().selection.active_id
-            self._read_usable_config(LoadedDeployments(active_id, write.required_deployment_id))
+            selection = LoadedDeployments(active_id, write.required_deployment_id)
+            read_usable_config(self._context, selection)
         self._runtime.receive_intent(write)
         return encode_operational_state(self._runtime.get_operational_state())
 
@@ -171,7 +183,8 @@ class RouterService:
         forwarding_pb2_grpc.add_ForwardingServicer_to_server(self, server)
         operations_pb2_grpc.add_RouterOperationsServicer_to_server(self, server)
         gnmi = GnmiService(self._context, lambda: self._data_plane.config, self._runtime.get_state)
-        for service in gnmi, DeploymentFileService(self._context), self._shares:
+        files = DeploymentFileService(self._context, self._runtime.adjacencies_changed.set)
+        for service in gnmi, files, self._shares:
             service.add_to_server(server)
 
     def _build_share_transport(self) -> ShareTransport:
@@ -207,31 +220,46 @@ class RouterService:
     async def _run_streams(self, adjacency: Adjacency, client: ForwardingClient) -> None:
         await adjacency.run_streams(client)
 
-    def _read_usable_config(self, selection: LoadedDeployments) -> RouterConfig:
-        """Raise ``InputError`` if this machine lacks a file, or the address of a neighbour."""
-        config = self._catalog.read_router_config(self._context.node.index, selection)
-        inventory = self._context.reload_inventory().connector.inventory
-        topology = build_forwarding_config(config).network.topology
-        for neighbour in topology.arc_head[topology.find_outgoing_arcs(config.site)]:
-            inventory.get_entry(NodeId(Role.ROUTER, int(neighbour)))
-        return config
-
     def _load_config(self, selection: LoadedDeployments) -> RouterConfig:
         try:
-            config = self._read_usable_config(selection)
+            config = read_usable_config(self._context, selection)
         except InputError:
             with suppress(asyncio.QueueFull):  # The core retries, and so repeats the request.
                 self._incomplete_selections.put_nowait(selection)
             raise
-        with suppress(OSError):  # The store has the selection too, and reports a full disk.
-            self._catalog.write_selection(self._context.node, selection)
+        self._selection_changed.set()
         return config
+
+    async def _cache_selections(self) -> None:
+        while await self._selection_changed.wait():
+            self._selection_changed.clear()
+            arguments = self._context.node, self._runtime.get_operational_state().selection
+            with suppress(OSError):  # The store has the selection too, and reports a full disk.
+                await asyncio.to_thread(self._catalog.write_selection, *arguments)
 
     async def _fetch_deployments(self) -> None:
         while True:
-            selection = await self._incomplete_selections.get()
-            for deployment_id in filter(None, [selection.active_id, selection.other_id]):
+            for deployment_id in (await self._incomplete_selections.get()).deployment_ids:
                 await fetch_deployment(self._context, deployment_id)
+
+    async def _fetch_addresses(self) -> None:
+        """Only share messages need the address of a router that is no neighbour."""
+        while True:
+            await asyncio.sleep(FETCH_INTERVAL_S)
+            last_router = NodeId(Role.ROUTER, self._runtime.topology.site_count - 1)
+            if str(last_router) not in self._context.connector.inventory.entries:
+                await fetch_deployment(self._context, self._data_plane.config.deployment_id)
+                self._context = self._context.reload_inventory()
+
+
+def read_usable_config(context: NodeContext, selection: LoadedDeployments) -> RouterConfig:
+    """Raise ``InputError`` if this machine lacks a file, or the address of a neighbour."""
+    catalog = DeploymentCatalog(context.deployment_directory)
+    config = catalog.read_router_config(context.node.index, selection)
+    inventory = context.reload_inventory().connector.inventory
+    topology = build_forwarding_config(config).network.topology
+    inventory.check_routers(topology.arc_head[topology.find_outgoing_arcs(config.site)].tolist())
+    return config
 
 
 def _describe_store(store: SqliteStore) -> StoreOpened:

@@ -1,18 +1,20 @@
 """Which of a cluster directory's deployments each node runs.
 
 The routers' intent records decide the selection. Each node's file only caches it for its next
-start. A node without a file starts on the cluster's first deployment.
+start. A node without a usable file starts on the cluster's first deployment, and catches up.
 
 A node holds only its own parts of a deployment. The first routers of each slice are *mirrors*: they
 hold every part, for the nodes that were down during a migration or restored from before it.
 """
 
 import hashlib
+import logging
 import re
+from collections.abc import Callable
 from dataclasses import dataclass, replace
 from functools import cached_property
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 from geltrun.model.deployment import Network, RouterConfig
 from geltrun.model.errors import InputError
@@ -21,6 +23,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.storage.deployment import (
     MANIFEST_NAME,
     PART_SUFFIX,
+    Manifest,
     list_node_files,
     read_manifest,
     read_network,
@@ -31,11 +34,16 @@ from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 MIRRORS_PER_SLICE = 2
 
+Config = TypeVar("Config")
+
+logger = logging.getLogger(__name__)
+
 
 @dataclass(frozen=True)
 class _SelectionFile:
     selection: LoadedDeployments
     format_version: Literal[1] = 1
+    first_deployment_id: str = ""  # of the cluster that wrote it; empty up to release 0.4.0
 
 
 class DeploymentCatalog:
@@ -44,8 +52,12 @@ class DeploymentCatalog:
         self._directory = RunDirectory(first_deployment_directory.parent).migration_directory
 
     @cached_property
+    def _first_manifest(self) -> Manifest:
+        return read_manifest(self._first_directory)
+
+    @property
     def _first_id(self) -> str:
-        return read_manifest(self._first_directory).deployment_id
+        return self._first_manifest.deployment_id
 
     def get_directory(self, deployment_id: str) -> Path:
         if deployment_id == self._first_id:
@@ -54,11 +66,32 @@ class DeploymentCatalog:
             raise InputError(f"deployment ID {deployment_id[:40]!r} is not 16 hexadecimal digits")
         return self._directory / deployment_id
 
+    def is_added_router(self, node: NodeId) -> bool:
+        """Return whether the cluster's first deployment lacks ``node``."""
+        return node.role is Role.ROUTER and node.index >= self._first_manifest.site_count
+
     def read_selection(self, node: NodeId) -> LoadedDeployments:
         path = self._directory / f"{node}.json"
-        if not path.exists():
-            return LoadedDeployments(self._first_id)
-        return read_json(path, _SelectionFile).selection
+        try:
+            cached = read_json(path, _SelectionFile) if path.exists() else None
+            if cached and cached.first_deployment_id in ("", self._first_id):
+                return cached.selection
+        except InputError as error:
+            logger.warning("ignoring a cached selection: %s", error)
+        return LoadedDeployments(self._first_id)
+
+    def read_start_config(
+        self, node: NodeId, read_config: Callable[[LoadedDeployments], Config]
+    ) -> Config:
+        """Read the cached selection, or the first deployment if that raises ``InputError``."""
+        selection, first = self.read_selection(node), LoadedDeployments(self._first_id)
+        try:
+            return read_config(selection)
+        except InputError as error:
+            if selection == first or self.is_added_router(node):
+                raise
+            logger.warning("starting on the first deployment: %s", error)
+            return read_config(first)
 
     def read_active_network(self) -> Network:
         """Return the network that was in force at the last command in this directory."""
@@ -69,12 +102,13 @@ class DeploymentCatalog:
         """The selection is durable on return."""
         if selection != self.read_selection(node):
             with stage_files(self._directory) as staging_directory:
-                write_json(_SelectionFile(selection), staging_directory / f"{node}.json")
+                content = _SelectionFile(selection, first_deployment_id=self._first_id)
+                write_json(content, staging_directory / f"{node}.json")
 
     def store_file(self, node: NodeId, deployment_id: str, name: str, content: bytes) -> str:
-        """Store the file if it is the first that ``node`` lacks. Return the next name, or ""."""
+        """Store the file if it is absent or damaged. Return the next one for ``node``, or ""."""
         directory = self.get_directory(deployment_id)
-        if name and name == _find_missing_file(directory, node):
+        if name and _is_missing(directory, name):
             if (
                 name != MANIFEST_NAME
                 and read_manifest(directory).file_sha256.get(name)
@@ -87,7 +121,7 @@ class DeploymentCatalog:
                 (staging_directory / name).write_bytes(content)
                 if name == MANIFEST_NAME:
                     _check_manifest(staging_directory, deployment_id)
-        return _find_missing_file(directory, node)
+        return _find_missing_file(directory, node, name)
 
     def read_file(self, deployment_id: str, name: str) -> bytes:
         directory = self.get_directory(deployment_id)
@@ -102,6 +136,7 @@ class DeploymentCatalog:
 
     def read_router_config(self, site: int, selection: LoadedDeployments) -> RouterConfig:
         config = read_router_config(self.get_directory(selection.active_id), site)
+        config = replace(config, first_deployment_id=self._first_id)
         if not selection.other_id:
             return config
         other_directory = self.get_directory(selection.other_id)
@@ -125,10 +160,30 @@ def _check_manifest(directory: Path, deployment_id: str) -> None:
         raise InputError(f"{MANIFEST_NAME} is not that of deployment {deployment_id}")
 
 
-def _find_missing_file(directory: Path, node: NodeId) -> str:
-    names = [MANIFEST_NAME, f"network{PART_SUFFIX}"]
-    if all((directory / name).exists() for name in names):
-        names = list_node_files(network := read_network(directory), node)
-        if node in list_mirrors(network):
-            names += read_manifest(directory).file_sha256
-    return next((name for name in names if not (directory / name).exists()), "")
+def _is_missing(directory: Path, name: str) -> bool:
+    """Return whether ``name`` is a file of the deployment that is absent or damaged."""
+    try:
+        expected = read_manifest(directory).file_sha256.get(name)
+    except InputError:
+        return name == MANIFEST_NAME
+    return expected is not None and not _has_checksum(directory / name, expected)
+
+
+def _has_checksum(path: Path, sha256: str) -> bool:
+    return path.exists() and hashlib.sha256(read_file(path)).hexdigest() == sha256
+
+
+def _find_missing_file(directory: Path, node: NodeId, previous_name: str) -> str:
+    """Continue after ``previous_name``, so that a transfer reads each file only once."""
+    for name in MANIFEST_NAME, f"network{PART_SUFFIX}":
+        if _is_missing(directory, name):
+            return name
+    network, checksums = read_network(directory), read_manifest(directory).file_sha256
+    names = [name for name in list_node_files(network, node) if name in checksums]
+    if node in list_mirrors(network):
+        names = list(dict.fromkeys([*names, *checksums]))
+    if previous_name in names:
+        names = names[names.index(previous_name) :]
+    return next(
+        (name for name in names if not _has_checksum(directory / name, checksums[name])), ""
+    )

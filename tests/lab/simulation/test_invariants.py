@@ -139,7 +139,7 @@ def test_a_migration_skips_a_drained_and_paused_router_that_later_resumes():
 
 def test_a_skipped_router_that_resumes_on_its_old_deployment_violates_capacity(monkeypatch):
     cluster = migrate_without_paused_router()
-    monkeypatch.setattr(IntentReplica, "follow_selection", lambda _, config, now_s: config)
+    monkeypatch.setattr(IntentReplica, "follow_selection", lambda _, config, *rest: config)
     with pytest.raises(InvariantError, match=r"capacity|division"):
         cluster.run_until(50)
 

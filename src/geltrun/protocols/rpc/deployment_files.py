@@ -2,32 +2,39 @@
 
 import asyncio
 import logging
+from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import grpc
 import msgspec
 
 from geltrun.model.errors import InputError
+from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.inventory import Inventory, get_node_slice
 from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
-from geltrun.storage.deployment import read_network
+from geltrun.storage.deployment import read_manifest, read_network
 from geltrun.storage.files import read_file
-from geltrun.storage.run_directory import write_json
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 # ruff: noqa: N802 (gRPC dictates the method names)
 
 INVENTORY_NAME = "inventory.json"
+ACTIVE_ID_NAME = "active-id"  # no file: the reply names the deployment that the node runs
 MIRROR_TIMEOUT_S = 1.0  # for its first reply
 FILE_TIMEOUT_S = 30.0
+FETCH_INTERVAL_S = 1.0  # while no mirror has what a node lacks
 
 logger = logging.getLogger(__name__)
 
 
 class DeploymentFileService:
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self, context: NodeContext, on_addresses_stored: Callable[[], None] = lambda: None
+    ) -> None:
+        self._on_addresses_stored = on_addresses_stored
         self._context = context
         self._catalog = DeploymentCatalog(context.deployment_directory)
 
@@ -40,6 +47,9 @@ class DeploymentFileService:
         await self._context.authorize(call, [OPERATOR])
         arguments = self._context.node, message.deployment_id, message.name, message.content
         try:
+            if message.name == INVENTORY_NAME:
+                await _store_addresses(self._context, message.content, replaces_entries=True)
+                self._on_addresses_stored()
             name = await asyncio.to_thread(self._catalog.store_file, *arguments)
         except OSError as error:
             await call.abort(grpc.StatusCode.INTERNAL, f"cannot store {message.name}: {error}")
@@ -52,6 +62,9 @@ class DeploymentFileService:
         await self._context.authorize(call, inventory.entries)
         if message.name == INVENTORY_NAME:
             return operations_pb2.DeploymentFile(content=msgspec.json.encode(inventory))
+        if message.name == ACTIVE_ID_NAME:
+            selection = await asyncio.to_thread(self._catalog.read_selection, self._context.node)
+            return operations_pb2.DeploymentFile(deployment_id=selection.active_id)
         try:
             arguments = message.deployment_id, message.name
             content = await asyncio.to_thread(self._catalog.read_file, *arguments)
@@ -60,17 +73,32 @@ class DeploymentFileService:
         return operations_pb2.DeploymentFile(content=content)
 
 
+async def fetch_active_id(context: NodeContext, mirror: NodeId) -> str:
+    """Return the ID of the deployment that ``mirror`` runs, or raise ``InputError``."""
+    request = operations_pb2.DeploymentFile(name=ACTIVE_ID_NAME)
+    try:
+        async with context.open_channel(mirror) as channel:
+            stub = operations_pb2_grpc.DeploymentFilesStub(channel)
+            return str((await stub.ReadFile(request, timeout=MIRROR_TIMEOUT_S)).deployment_id)
+    except grpc.aio.AioRpcError as error:
+        raise InputError(f"{mirror} names no deployment: {error.details()}") from error
+
+
 async def fetch_deployment(context: NodeContext, deployment_id: str) -> None:
     """Copy what this node lacks of a migration's deployment from the first mirror that has it."""
     catalog, node = DeploymentCatalog(context.deployment_directory), context.node
-    network = read_network(catalog.get_directory(catalog.read_selection(node).active_id))
-    for mirror in list_mirrors(network, get_node_slice(network, node)):
+    network = read_network(context.deployment_directory)
+    with suppress(InputError):  # An added router can be a mirror too.
+        network = read_network(catalog.get_directory(catalog.read_selection(node).active_id))
+    first_slice = 0 if catalog.is_added_router(node) else get_node_slice(network, node)
+    context = context.reload_inventory()
+    for mirror in list_mirrors(network, first_slice):
         try:
             if mirror != node:
                 async with context.open_channel(mirror) as channel:
                     await _fetch_files(context, channel, deployment_id)
                 return
-        except (grpc.aio.AioRpcError, msgspec.DecodeError, InputError, OSError) as error:
+        except (grpc.aio.AioRpcError, InputError, OSError) as error:
             logger.debug("cannot fetch deployment %s from %s: %s", deployment_id, mirror, error)
 
 
@@ -81,20 +109,35 @@ async def _fetch_files(context: NodeContext, channel: grpc.aio.Channel, deployme
         return bytes((await stub.ReadFile(request, timeout=timeout_s)).content)
 
     content = await fetch_file(INVENTORY_NAME, MIRROR_TIMEOUT_S)
-    known_entries = context.reload_inventory().connector.inventory.entries
-    entries = msgspec.json.decode(content, type=Inventory).entries | known_entries
-    if entries != known_entries:
-        write_json(Inventory(entries), context.cluster_directory.inventory_path)
-    store_file, name = DeploymentCatalog(context.deployment_directory).store_file, ""
+    await _store_addresses(context, content, replaces_entries=False)
+    catalog = DeploymentCatalog(context.deployment_directory)
+    store_file, name = catalog.store_file, ""
     while name := await asyncio.to_thread(store_file, context.node, deployment_id, name, content):
         content = await fetch_file(name, FILE_TIMEOUT_S)
+    # The mirror may have been restored too, so the next one is asked if an address is missing.
+    site_count = read_manifest(catalog.get_directory(deployment_id)).site_count
+    context.reload_inventory().connector.inventory.check_routers(range(site_count))
+
+
+async def _store_addresses(context: NodeContext, content: bytes, replaces_entries: bool) -> None:
+    try:
+        inventory = msgspec.json.decode(content, type=Inventory)
+    except msgspec.DecodeError as error:
+        raise InputError(f"{INVENTORY_NAME} is malformed: {error}") from error
+    await asyncio.to_thread(context.store_addresses, inventory, replaces_entries)
 
 
 async def send_deployment(
-    channel: grpc.aio.Channel, deployment_id: str, directory: Path, timeout_s: float
+    channel: grpc.aio.Channel,
+    deployment_id: str,
+    directory: Path,
+    timeout_s: float,
+    added_routers: Inventory | None = None,
 ) -> None:
-    """Send the files of ``directory`` that the node on ``channel`` needs and lacks."""
+    """Send ``added_routers``, and the files of ``directory`` that the node needs and lacks."""
     stub = operations_pb2_grpc.DeploymentFilesStub(channel)
     request = operations_pb2.DeploymentFile(deployment_id=deployment_id)
+    if added_routers:  # A node of release 0.4.0 ignores a file that it did not request.
+        request.name, request.content = INVENTORY_NAME, msgspec.json.encode(added_routers)
     while name := (await stub.StoreFile(request, timeout=timeout_s)).name:
         request.name, request.content = name, read_file(directory / Path(name).name)

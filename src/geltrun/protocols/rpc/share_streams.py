@@ -20,6 +20,7 @@ from geltrun.protocols.rpc.generated import shares_pb2
 from geltrun.protocols.rpc.share_messages import decode_share_message
 from geltrun.protocols.rpc.streams import REOPEN_DELAY_S, SENDER_METADATA_KEY, StreamReceiver
 from geltrun.protocols.rpc.unix_streams import run_unix_stream
+from geltrun.storage.selection import DeploymentCatalog
 
 # A connection is closed after this long without a message, or without progress.
 IDLE_TIMEOUT_S = 60.0
@@ -38,6 +39,7 @@ class ShareTransport:
     def __init__(self, context: NodeContext, get_network: Callable[[], Network]) -> None:
         self._context = context
         self._get_network = get_network
+        self._catalog = DeploymentCatalog(context.deployment_directory)
         self.tasks = asyncio.TaskGroup()  # the caller enters it
         self._mailboxes: dict[int, _Mailbox] = {}
         self._last_message: ShareMessage | None = None
@@ -79,8 +81,11 @@ class ShareTransport:
 
     async def _serve_mailbox(self, receiver: int) -> None:
         node = NodeId(Role.ROUTER, receiver)
+        if self._catalog.is_added_router(node):
+            self._context = await asyncio.to_thread(self._context.reload_inventory)
         if str(node) not in self._context.connector.inventory.entries:
-            self._context = self._context.reload_inventory()
+            del self._mailboxes[receiver]  # The router is fetching the address from a mirror.
+            return
         mailbox = self._mailboxes[receiver]
         while node in self._context.unix_peers:  # An idle Unix socket costs no keepalives.
             await run_unix_stream(self._context, node, "StreamLoans", mailbox.generate_envelopes)

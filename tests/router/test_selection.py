@@ -1,0 +1,97 @@
+"""Which deployment a router runs, given its cached selection and its records."""
+
+from dataclasses import replace
+from types import SimpleNamespace
+
+import pytest
+
+from checking.contended_network import build_contended_network
+from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.migration import LoadedDeployments
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import ClusterSettings
+from geltrun.router.core import Router, build_initial_record
+from geltrun.router.intent import FLOODING_TIME_S, IntentReplica
+from geltrun.router.lease import RouterRecord
+from geltrun.storage.deployment import write_deployment
+from geltrun.storage.selection import DeploymentCatalog
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+OLD_ID, NEW_ID = "0" * 16, "1" * 16
+OLD, NEW = LoadedDeployments(OLD_ID), LoadedDeployments(NEW_ID)
+PREPARED = LoadedDeployments(OLD_ID, NEW_ID, is_prepared=True)
+COMMITTED = LoadedDeployments(NEW_ID, OLD_ID)
+DEPLOYMENT = build_contended_network(2, is_saturated=True)[1]
+NODE = NodeId(Role.ROUTER, 2)  # of slice 0
+
+
+@pytest.fixture
+def catalog(tmp_path):
+    write_deployment(replace(DEPLOYMENT, deployment_id=OLD_ID), tmp_path / "deployment")
+    write_deployment(replace(DEPLOYMENT, deployment_id=NEW_ID), tmp_path / "migration" / NEW_ID)
+    return DeploymentCatalog(tmp_path / "deployment")
+
+
+@pytest.fixture
+def load_config(catalog):
+    return lambda selection: catalog.read_router_config(NODE.index, selection)
+
+
+def start_router(load_config, cached_selection):
+    config = load_config(cached_selection)
+    record = build_initial_record(config)
+    return Router(config, ClusterSettings(), record, [].append, 0.0, 1, True, load_config)
+
+
+def test_cached_selection_without_a_record_is_replaced_by_the_first_deployment(load_config):
+    router = start_router(load_config, NEW)
+    router.advance(FLOODING_TIME_S)
+    assert (router.config.deployment_id, router.is_caught_up) == (OLD_ID, True)
+
+
+def test_starting_router_keeps_its_cached_topology_to_reach_its_neighbours(load_config):
+    config, database = load_config(NEW), LinkStateDatabase(DEPLOYMENT.network.topology)
+    replica = IntentReplica(config, database, RouterRecord(NODE.index), load_config, [].append)
+    assert replica.follow_selection(config, 0.0, is_starting=True) is config
+    assert not replica.is_current(0.0)
+    assert replica.follow_selection(config, 1.0, is_starting=False).deployment_id == OLD_ID
+
+
+def test_stored_plan_of_an_unrecorded_migration_becomes_a_record(load_config):
+    database = LinkStateDatabase(DEPLOYMENT.network.topology)
+    record = RouterRecord(NODE.index, plan=SimpleNamespace(deployment_id=NEW_ID))
+    IntentReplica(load_config(NEW), database, record, load_config, [].append)
+    assert database.intent.selections == (NEW, NEW)
+
+
+@pytest.mark.parametrize(("other_selection", "is_caught_up"), [(PREPARED, True), (OLD, False)])
+def test_router_waits_after_missing_a_step_of_another_slice(
+    load_config, other_selection, is_caught_up
+):
+    router = start_router(load_config, OLD)
+    for index, selections in enumerate([(PREPARED, other_selection), (COMMITTED, PREPARED)]):
+        record = IntentRecord(DEPLOYMENT_KEY, Version(index), selections=selections)
+        router.receive_advertisements([record], 10.0)
+    assert router.is_caught_up == is_caught_up
+    router.advance(10.0 + FLOODING_TIME_S)
+    assert router.is_caught_up
+
+
+def test_selection_of_a_cluster_with_another_first_deployment_is_ignored(catalog, tmp_path):
+    catalog.write_selection(NODE, NEW)
+    write_deployment(replace(DEPLOYMENT, deployment_id="2" * 16), tmp_path / "deployment")
+    assert DeploymentCatalog(tmp_path / "deployment").read_selection(NODE).active_id == "2" * 16
+
+
+@pytest.mark.parametrize("name", ["manifest.json", "network.msgpack.zst", "share-1.msgpack.zst"])
+def test_damaged_file_does_not_prevent_a_start_and_is_requested(catalog, load_config, name):
+    catalog.write_selection(NODE, NEW)
+    path = catalog.get_directory(NEW_ID) / name
+    content = path.read_bytes()
+    path.write_bytes(content[:5])
+    assert catalog.read_start_config(NODE, load_config).deployment_id == OLD_ID
+    assert catalog.store_file(NODE, NEW_ID, "", b"") == name
+    assert catalog.store_file(NODE, NEW_ID, name, content) == ""
+    assert catalog.read_start_config(NODE, load_config).deployment_id == NEW_ID
