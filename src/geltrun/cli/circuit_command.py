@@ -86,16 +86,11 @@ def _select_deployments(
     arguments: argparse.Namespace, loaded: list[Deployment]
 ) -> tuple[Deployment, Deployment]:
     """Return the source and the target. A repeated command resumes its open migration."""
-    changed = []
-    for deployment in loaded:
+    for source, target in zip(loaded, reversed(loaded), strict=True):
         with suppress(InputError):
-            if (
-                _edit_topology(arguments, deployment.network.topology)
-                is deployment.network.topology
-            ):
-                changed.append(deployment)
-    if len(changed) == 1:
-        return next((each for each in loaded if each not in changed), changed[0]), changed[0]
+            topology = _edit_topology(arguments, source.network.topology)
+            if circuits.has_same_inputs(circuits.replace_topology(source, topology), target):
+                return source, target
     if len(loaded) > 1:
         raise InputError("a migration is open; finish it first (see `geltrun migrate status`)")
     topology = _edit_topology(arguments, loaded[0].network.topology)

@@ -151,11 +151,13 @@ def apply_migration_step(
     target_id: str,
     slices: Collection[int],
     controlled_slices: Collection[int] = (),
+    incomplete_slices: Collection[int] = (),
 ) -> Command[None]:
     """Apply ``step`` to ``slices``, or to all if it is empty, under an acquired ballot.
 
     A commit restarts the slice's controller. So the slices commit in turn, each once the committed
-    ones among ``controlled_slices``, whose controllers are running, have new plans.
+    ones among ``controlled_slices``, whose controllers are running, have new plans. It returns once
+    all have, except for ``incomplete_slices``, which await a router that starts afterwards.
     """
     check_step(step, source_id, target_id, ballot)
     selections = list(ballot.selections)
@@ -168,6 +170,9 @@ def apply_migration_step(
             yield from ballot.write_step(tuple(selections))
     if tuple(selections) != ballot.selections:
         yield from ballot.write_step(tuple(selections))
+    if step is Step.COMMIT:
+        awaited_slices = set(controlled_slices).intersection(slices or controlled_slices)
+        yield from ballot.wait_for_new_plans(sorted(awaited_slices.difference(incomplete_slices)))
 
 
 def complete_migration(

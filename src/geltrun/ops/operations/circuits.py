@@ -104,6 +104,14 @@ def replace_topology(deployment: Deployment, topology: Topology) -> Deployment:
     )
 
 
+def has_same_inputs(first: Deployment, second: Deployment) -> bool:
+    """Return whether the deployments differ at most in their safe plans and IDs."""
+    digests = {
+        compute_digest((each.network, each.share, each.planning_model)) for each in (first, second)
+    }
+    return len(digests) == 1
+
+
 def recompute_safe_plans(deployment: Deployment) -> Deployment:
     network, share, model = deployment.network, deployment.share, deployment.planning_model
     is_parallel = model.paths.path_count >= MIN_PARALLEL_PATH_COUNT

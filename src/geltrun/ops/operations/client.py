@@ -72,9 +72,13 @@ class OperatorClient:
         counts = Counter(state.selection.active_id for state in states.values())
         return self.catalog.get_directory(counts.most_common(1)[0][0])
 
+    @property
+    def inventory(self) -> Inventory:
+        return self._connector.inventory
+
     def extend_inventory(self, inventory: Inventory) -> None:
-        """Add the nodes that the cluster's inventory lacks. Existing entries do not change."""
-        inventory = Inventory(inventory.entries | self._connector.inventory.entries)
+        """Add or replace entries of the cluster's inventory."""
+        inventory = Inventory(self.inventory.entries | inventory.entries)
         write_json(inventory, self._inventory_path)
         self._connector = replace(self._connector, inventory=inventory)
 
@@ -123,10 +127,14 @@ class OperatorClient:
             return await _await_response(node, call)
         return None
 
-    async def send_deployment(self, node: NodeId, deployment_id: str) -> None:
+    async def send_deployment(
+        self, node: NodeId, deployment_id: str, added_routers: Inventory | None = None
+    ) -> None:
         """Does nothing if ``node`` does not respond."""
         directory = self.catalog.get_directory(deployment_id)
-        call = send_deployment(self._get_channel(node), deployment_id, directory, self.timeout_s)
+        call = send_deployment(
+            self._get_channel(node), deployment_id, directory, self.timeout_s, added_routers
+        )
         await _await_response(node, call)
 
     async def aclose(self) -> None:

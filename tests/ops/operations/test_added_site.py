@@ -1,0 +1,138 @@
+"""Adding a site as the guide describes it, with one cluster directory for each node."""
+
+import shutil
+import subprocess
+import sys
+from contextlib import ExitStack
+
+import numpy as np
+import pytest
+
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.model.events import PlanAccepted
+from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import Scenario
+from geltrun.model.traffic import TrafficSeries
+from geltrun.node.inventory import list_nodes
+from geltrun.ops.formats.scenario import write_scenario
+from geltrun.storage.deployment import read_network
+from tests.commands import list_events, run_command, wait_until
+from tests.topologies import build_topology
+
+RING_LINKS = [(site, (site + 1) % 4, 400, 1) for site in range(4)]
+ADDED_ROUTER = "router-4"
+
+
+class Cluster:
+    """A node's directory has the node's name."""
+
+    def __init__(self, root):
+        self.root, self.processes = root, {}
+
+    def start_node(self, node):
+        if not (self.root / node).exists():
+            shutil.copytree(self.root / "cluster", self.root / node)
+        with (self.root / f"{node}.log").open("a") as output:
+            command = [sys.executable, "-m", "geltrun", "node", node, node]
+            self.processes[node] = subprocess.Popen(command, stdout=output, stderr=output)
+
+    def stop_nodes(self, *nodes):
+        for process in map(self.processes.pop, nodes or list(self.processes)):
+            process.kill()
+            process.wait()
+
+    def wait_for_plans(self):
+        def count_plans():
+            assert [node for node, each in self.processes.items() if each.poll()] == []
+            routers = [node for node in self.processes if node.startswith("router")]
+            return np.array([len(list_events(self.root / r, r, PlanAccepted)) for r in routers])
+
+        counts = count_plans()
+        wait_until(lambda: np.all(count_plans() > counts + 1), 90)
+
+
+def run_step(step, target, *options):
+    return run_command("migrate", step, "cluster", "--to", target, *options)
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    source, target = np.array(np.nonzero(1 - np.eye(4)), np.int32)
+    traffic = TrafficSeries(source, target, np.ones((300, 12)), 0.0, 300.0)
+    for name, links, options in (
+        ("old", RING_LINKS, []),
+        ("new", [*RING_LINKS, (3, 4, 400, 1)], ["--from", "old"]),
+    ):
+        write_scenario(
+            Scenario(build_topology(links), traffic, traffic, 2), tmp_path / f"{name}-scenario"
+        )
+        assert run_command("provision", f"{name}-scenario", name, *options) == 0
+    with ExitStack() as stack:
+        nodes = [*list_nodes(read_network(tmp_path / "new")), NodeId(Role.ROUTER, 5)]
+        entries = stack.enter_context(reserve_loopback_ports(nodes)).entries
+        ports = {node: entry.port for node, entry in entries.items()}
+        port, unused_port = ports.pop(ADDED_ROUTER), ports.pop("router-5")
+        added = {"old": {}, "new": {ADDED_ROUTER: port}, "mistyped": {ADDED_ROUTER: unused_port}}
+        for name, added_ports in added.items():
+            rows = [f"{n},127.0.0.1,{p},nodes/{n}\n" for n, p in (ports | added_ports).items()]
+            (tmp_path / f"{name}.csv").write_text("node,host,port,data_directory\n" + "".join(rows))
+        options = ["--deployment", "old", "--inventory", "old.csv", "--output", "cluster"]
+        options += ["--cycle-seconds", 2, "--start-delay", 5]
+        assert run_command("configure", "old-scenario", *options) == 0
+        cluster = Cluster(tmp_path)
+        stack.callback(cluster.stop_nodes)
+        for node in ports:
+            cluster.start_node(node)
+        cluster.wait_for_plans()
+        yield cluster
+
+
+def check_frozen_slice_does_not_block_going_back(cluster):
+    frozen_slice = read_network(cluster.root / "new").site_slice[-1]
+    assert run_command("freeze", "cluster", "--slice", frozen_slice) == 0
+    assert run_step("commit", "new", "--slice", 1 - frozen_slice) == 0
+    assert [run_step(step, "old") for step in ("prepare", "commit")] == [0, 0]
+    assert run_command("unfreeze", "cluster", "--slice", frozen_slice) == 0
+
+
+def check_site_is_added(cluster, capsys):
+    assert run_step("prepare", "new") == 2
+    assert "pass --inventory" in capsys.readouterr().err
+    assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
+    check_frozen_slice_does_not_block_going_back(cluster)
+    assert run_step("prepare", "new", "--inventory", "new.csv") == 0
+    cluster.start_node(ADDED_ROUTER)
+    assert cluster.processes[ADDED_ROUTER].wait(60) == 3
+    assert "start it after" in (cluster.root / f"{ADDED_ROUTER}.log").read_text()
+    assert run_step("commit", "new") == 0
+    cluster.start_node(ADDED_ROUTER)
+    cluster.wait_for_plans()
+    cluster.stop_nodes(ADDED_ROUTER)
+    assert run_step("finish", "new", "--timeout", 3) == 3
+    assert ADDED_ROUTER in capsys.readouterr().err
+    cluster.start_node(ADDED_ROUTER)
+    assert run_step("finish", "new") == 0
+
+
+def check_partly_restored_nodes_catch_up(cluster, first_inventory):
+    for node in "controller-0", "controller-1", "router-3", ADDED_ROUTER:
+        cluster.stop_nodes(node)
+        if node != ADDED_ROUTER:
+            (cluster.root / node / "inventory.json").write_bytes(first_inventory)
+        if node.startswith("router"):
+            next((cluster.root / node).glob("migration/*/share-1.*")).write_bytes(b"")
+        cluster.start_node(node)
+    cluster.wait_for_plans()
+
+
+def test_site_is_added_and_removed(cluster, capsys):
+    first_inventory = (cluster.root / "cluster/inventory.json").read_bytes()
+    check_site_is_added(cluster, capsys)
+    check_partly_restored_nodes_catch_up(cluster, first_inventory)
+    assert run_step("prepare", "old", "--force") == 0
+    cluster.stop_nodes(ADDED_ROUTER)
+    assert run_step("commit", "old") == 0
+    cluster.wait_for_plans()
+    assert run_step("finish", "old") == 0
+    cluster.wait_for_plans()

@@ -1,0 +1,124 @@
+"""``migrate`` and ``circuit`` beside other commands and faulty controllers."""
+
+import asyncio
+from argparse import Namespace
+from dataclasses import replace
+
+import pytest
+
+from checking.contended_network import build_contended_network
+from geltrun.cli.circuit_command import _select_deployments
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.intent import Intent, OperationalState, Version, select_latest
+from geltrun.model.migration import LoadedDeployments, Step
+from geltrun.model.node import NodeId, Role
+from geltrun.ops.operations.circuits import replace_topology, set_capacity
+from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
+from geltrun.storage.deployment import write_deployment
+from geltrun.storage.selection import DeploymentCatalog
+
+OLD_ID, NEW_ID = "0" * 16, "1" * 16
+OLD = replace(build_contended_network(2, is_saturated=True)[1], deployment_id=OLD_ID)
+NEW = replace(OLD, deployment_id=NEW_ID)
+CONTROLLERS = [
+    NodeId(Role.CONTROLLER, 0),
+    NodeId(Role.CONTROLLER, 1),
+    NodeId(Role.CONTROLLER, 1, 1),
+]
+
+
+class FakeClient:
+    """Its routers store and apply every write at once."""
+
+    def __init__(self, directory):
+        write_deployment(OLD, directory)
+        self.catalog, self.version = DeploymentCatalog(directory), Version()
+        state = OperationalState(LoadedDeployments(OLD_ID), False, frozenset(), frozenset())
+        self.states = dict.fromkeys(range(OLD.network.topology.site_count), state)
+        self.unplanned_slices, self.full_nodes = (), ()
+        self.later_steps = []  # of other commands, which run while one waits for plans
+
+    async def apply_steps(self, *steps):
+        for step in steps:
+            self.start_states = dict(self.states)
+            migration = Migration(self, OLD_ID, NEW)
+            await migration.apply_step(step, ())
+        return migration
+
+    async def run_command(self, command):
+        replies = None
+        try:
+            while True:
+                writes = command.send(replies).writes
+                replies = {site: self._apply_write(site, write) for site, write in writes.items()}
+                is_waiting = replies and all(each.has_foreign_lease for each in replies.values())
+                if is_waiting and self.later_steps:
+                    self.unplanned_slices = ()
+                    await self.apply_steps(*self.later_steps)
+        except StopIteration as stop:
+            return stop.value
+
+    def list_controllers(self):
+        return CONTROLLERS
+
+    async def fetch_controller_states(self):
+        return dict.fromkeys(CONTROLLERS)
+
+    async def send_deployment(self, node, *_):
+        if node in self.full_nodes:
+            raise RunError("no space left on device")
+
+    def _apply_write(self, site, write):
+        state, slice_index = self.states[site], OLD.network.site_slice[site]
+        records = tuple(select_latest(state.records + write.records).values())
+        selections = Intent.from_records(records).selections
+        selection = selections[slice_index] if selections else state.selection
+        is_unplanned = selection.active_id == NEW_ID and slice_index in self.unplanned_slices
+        self.states[site] = replace(
+            state, records=records, selection=selection, has_foreign_lease=is_unplanned
+        )
+        return self.states[site]
+
+
+@pytest.fixture
+def client(tmp_path):
+    return FakeClient(tmp_path / "deployment")
+
+
+def test_commit_fails_until_the_last_slice_has_new_plans(client):
+    client.unplanned_slices = [1]
+    for _ in range(2):
+        with pytest.raises(RunError, match="slice 1 is committed, but"):
+            asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT))
+
+
+def test_superseded_command_caches_the_latest_selection(client):
+    client.unplanned_slices, client.later_steps = [0], [Step.COMMIT, Step.FINISH]
+    with pytest.raises(RunError, match="slice 0 is committed, but"):
+        asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT))
+    assert client.catalog.read_selection(NodeId(Role.ROUTER, 0)) == LoadedDeployments(NEW_ID)
+
+
+def test_controller_with_a_full_disk_is_skipped(client):
+    client.full_nodes = CONTROLLERS[-1:]
+    assert asyncio.run(client.apply_steps(*Step)).skipped_nodes == CONTROLLERS[-1:]
+    assert {state.selection for state in client.states.values()} == {LoadedDeployments(NEW_ID)}
+
+
+def test_status_finds_routers_that_disagree_without_a_record(client):
+    states = client.states | {1: replace(client.states[1], selection=LoadedDeployments(NEW_ID))}
+    assert find_lagging_nodes(OLD.network, states, {}) == {NodeId(Role.ROUTER, 1): OLD_ID}
+
+
+def test_circuit_command_resumes_only_its_own_migration():
+    def resize_link(deployment, link):
+        return replace_topology(deployment, set_capacity(deployment.network.topology, link, 7.0))
+
+    arguments = Namespace(
+        change="resize", circuit="0", capacity_gbps=7.0, reverse_capacity_gbps=None
+    )
+    resized = resize_link(OLD, "0")
+    assert _select_deployments(arguments, [resized, OLD]) == (OLD, resized)
+    for other in resize_link(resized, "1"), replace(resized, share=resized.share / 2):
+        with pytest.raises(InputError, match="a migration is open"):
+            _select_deployments(arguments, [OLD, other])
