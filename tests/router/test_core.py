@@ -491,3 +491,19 @@ def test_fence_does_not_make_a_start_with_an_early_clock_a_first_start():
     for neighbour in 0, 1:
         receive_response(router, neighbour, LinkStateUpdate(), 100.0)
     assert (router.get_status().kind, router.admits_traffic) == ("empty", False)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router erases an intact store if a write that it lost just before its last one"
+    " was dated up to 64 ms later",
+)
+def test_lost_write_on_a_clock_that_was_slightly_ahead_erases_no_store():
+    lost_write = save_request(start_planned_router(), replace(PLAN, version=11), 99.55)
+    router = start_synchronized_router(None, 99.5)
+    save_request(router, FENCE, 99.6)
+    restarted = start_router(save_request(router, PLAN, 99.7).record, 110.0)
+    response = LinkStateUpdate(witnessed_sequence=lost_write.next_record.sequence)
+    receive_response(restarted, 0, response, 110.0)
+    assert restarted.get_status().version == PLAN.version

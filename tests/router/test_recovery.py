@@ -282,3 +282,17 @@ def test_a_rebooted_router_does_not_wait_for_the_neighbours_of_retired_bundles()
     router.receive_response(1, LinkStateUpdate(clock_s=100.0), 0.01, 100.0)
     router.advance(102.0)
     assert router.admits_traffic
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router resumes an old plan if its disk image is restored with those of its witnesses",
+)
+def test_a_disk_image_that_is_restored_with_its_witnesses_admits_nothing(cluster):
+    cluster._check_state = lambda: None
+    for site in SITE, *HUBS:
+        machine = cluster.routers[site].machine
+        machine.marked_record = cluster.backups[machine]
+    restart_routers(cluster, [SITE, *HUBS], loses_power=True, is_restored=True)
+    assert not is_admitting(cluster)
