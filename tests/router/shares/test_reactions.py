@@ -229,6 +229,20 @@ def test_a_borrower_stays_inside_the_policer_of_a_restarted_owner():
         assert (ring.get_granted_share(2)[arcs] <= policer_share + 1e-4).all(), time_s
 
 
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router that restarts in a share outage stays on the floor until 14 s after a cut",
+)
+def test_a_restarted_router_leaves_the_floor_within_six_seconds_beside_a_recent_cut():
+    ring = start_loan(lambda *_: True)
+    for site in 4, 5:
+        ring.cluster.stop_router(site)
+    restart_router(ring, 1)
+    ring.run_until(LOAN_AT_S + 6)
+    assert ring.get_admitted_gbps(1) == pytest.approx(10)
+
+
 def test_a_dead_router_does_not_keep_its_slice_from_lending():
     ring = Ring()
     ring.run_until(STEP_AT_S + 25)

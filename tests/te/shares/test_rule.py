@@ -4,6 +4,7 @@ import pytest
 from geltrun.model.deployment import Network
 from geltrun.model.traffic import Demands
 from geltrun.te.shares.bid_filter import BidFilter
+from geltrun.te.shares.bidder import SliceBidder
 from geltrun.te.shares.claims import ClaimModel
 from geltrun.te.shares.division import divide_arcs
 from geltrun.te.shares.prices import Prices
@@ -104,6 +105,18 @@ def test_a_slice_drops_nothing_for_one_that_floods_their_common_link():
     assert 0.3 < share[1] < 0.35
 
 
+def test_the_static_routing_converges_on_a_long_detour_of_equal_shares():
+    ring = build_topology([(site, (site + 1) % 6, 100, 10) for site in range(6)])
+    share = np.where(np.arange(12) == 0, 0.64, 0.14)
+    network = Network(ring, 2, np.array([0, 1, 1, 1, 1, 1]), 12, 16)
+    bidder = SliceBidder(network, 0, np.array([share, 1 - share]))
+    bidder.set_capacity(ring.compute_arc_capacity(), frozenset())
+    rate_gbps, price = 170 * np.eye(6)[None, [1]], np.full(12, 50.0)
+    for _ in range(100):
+        claim_gbps = bidder.compute_bid(rate_gbps, price)[0]
+    assert claim_gbps[ring.arc_tail == 0].sum() == pytest.approx(64 + 14, rel=0.02)
+
+
 def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
     def limit_claim(claim_gbps, price):
         bid_gbps, capacity_gbps = np.array([[[claim_gbps], [20.0]]] * 2), np.array([100.0])
@@ -113,6 +126,18 @@ def test_claims_that_ignore_the_price_get_only_idle_capacity_until_they_fall():
     bid_filter = BidFilter(2, drop_price=30.0)
     rounds = [(1000, 35), (1000, 50), (1000, 0), (90, 0)]
     assert [limit_claim(*each) for each in rounds] == pytest.approx([1000, 67, 67, 90])
+
+
+@pytest.mark.parametrize(("class_index", "is_ignored"), [(0, False), (2, True)])
+def test_only_lower_classes_on_a_narrow_arc_are_ignored_and_lending_continues(
+    class_index, is_ignored
+):
+    bid_filter, capacity_gbps = BidFilter(2, drop_price=30.0), np.array([1.0, 100.0])
+    bid_gbps = np.zeros((4, 2, 2))
+    bid_gbps[class_index, 0, 0] = 6.0
+    bid_filter.limit_bids(bid_gbps, EVEN_SHARE * capacity_gbps, capacity_gbps, np.array([80, 0]))
+    assert bid_filter.is_active == is_ignored
+    assert not bid_gbps[-1].any()
 
 
 @pytest.mark.parametrize(

@@ -36,7 +36,10 @@ class BidFilter:
         rule = DEFAULT_SHARE_RULE
         np.minimum(bid_gbps[-1], provisioned_gbps, out=bid_gbps[-1])
         claim_gbps = bid_gbps[:-1].sum(axis=0)
-        excess_gbps = np.maximum(claim_gbps - _MAX_CLAIM * capacity_gbps, 0.0) * (capacity_gbps > 0)
+        max_gbps = _MAX_CLAIM * capacity_gbps
+        if len(bid_gbps) > 2:  # Correct interactive claims stay on a narrow arc at higher prices.
+            max_gbps = max_gbps + np.minimum(bid_gbps[0], capacity_gbps.mean())
+        excess_gbps = np.maximum(claim_gbps - max_gbps, 0.0) * (capacity_gbps > 0)
         total_gbps = excess_gbps.sum(axis=1)
         sensitivity = rule.price_sensitivity[1 if len(bid_gbps) > 2 else -1]
         max_cost = (self._drop_price / sensitivity + _OVERSHOOT) * total_gbps
@@ -49,5 +52,5 @@ class BidFilter:
             needed_gbps = np.maximum((1 + rule.headroom) * claim_gbps, bid_gbps[-1])
             idle_gbps = 0.95 * capacity_gbps - np.delete(needed_gbps, index, axis=0).sum(axis=0)
             limit_gbps = np.maximum(idle_gbps, 0.95 * provisioned_gbps[index])
-            bid_gbps[:-2, index], bid_gbps[-1, index] = 0.0, provisioned_gbps[index]
+            bid_gbps[:-2, index] = 0.0
             bid_gbps[-2, index] = np.minimum(claim_gbps[index], limit_gbps)
