@@ -38,3 +38,8 @@ Seed 104 for `benchmarks.share_guarantee`, and three cycles of seed 101 on `back
 | `heavy-drift-1.3` | 100.46%; 13.7 | 100.47%; 22.7 |
 | `on-off-1.3` | 100.32%; 75 | 100.29%; 102 |
 
+With both corrections, swaps every 10 s on `shared-link` carry 99.4% of static shares, and 97.6% in the worst cycle; both were 100.0%. Its outages keep 100.0%, and 98.8% with reboots.
+On `rf1755`, other slices keep 99.7% toward a flooded site. The floods on `backbone` were not measured again.
+
+Of 40 small random networks that we did not tune on, no slice carried under 99.3% of static shares in the last cycle. Four had a cycle at 83 to 90% of central, or of the optimum if they have classes.
+The same four missed 95% before. One of them is worse now, at 88% instead of 90 to 97%. Their causes are open.
