@@ -23,7 +23,7 @@ from geltrun.node.metrics import Metric, Sample, SampleSource
 from geltrun.node.monitoring.certificate_expiry import compute_expiry
 from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_samples, serve_metrics
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
-from geltrun.node.monitoring.logs import configure_logging
+from geltrun.node.monitoring.logs import configure_logging, log_in_background
 from geltrun.node.transport import Connector, read_credentials
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
@@ -118,7 +118,9 @@ def run_node(
         serve = load_role(options)
         gc.freeze()
         wait_for_start()
-        asyncio.run(run_until_terminated(_serve_node(serve, options, connector, message_counts)))
+        with log_in_background():
+            service = _serve_node(serve, options, connector, message_counts)
+            asyncio.run(run_until_terminated(service))
 
 
 def _limit_malloc_arenas() -> None:

@@ -155,30 +155,19 @@ class EventLogWriter:
     def append(self, event: Event) -> None:
         """Pass ``event`` to the kernel, so that it survives SIGKILL but not yet a power loss."""
         self._clock_offset_s = event.time_s - time.monotonic()
-        with self._lock:
-            if self._buffer:
-                self._flush_buffer()
-            elif not os.access(self._path, os.F_OK):  # A rotated log must start with keyframes.
-                self._bases.clear()
-            elif self._is_segment_complete(event.time_s):
-                self._start_segment()
-                self._buffer_event(self.state.build_checkpoint(event.time_s))
-            self.state.record_event(event)
-            if len(self._buffer) < MAX_BUFFERED_BYTES:
-                self._buffer_gap()
-                self._buffer_event(self._compact_event(event))
-                self._flush_buffer()
-            else:
-                self._gap = LogGap(event.time_s, self._gap.since_s if self._gap else event.time_s)
+        self._write_events([event])
 
     async def log_heartbeats(self, settings: ClusterSettings) -> None:
         """Bound the time whose records a power loss can drop to about one interval."""
         interval_s = min(HEARTBEAT_INTERVAL_S, settings.cycle_s / MIN_HEARTBEATS_PER_CYCLE)
+        pending_sync: asyncio.Future[None] | None = None
         while True:
             await asyncio.sleep(max(interval_s, MIN_HEARTBEAT_INTERVAL_S))
             if self._clock_offset_s is not None:
                 self.append(Heartbeat(time.monotonic() + self._clock_offset_s))
-                await asyncio.to_thread(self.sync)
+                # Heartbeats continue while the disk stalls: without them the node looks paused.
+                if pending_sync is None or pending_sync.done():
+                    pending_sync = asyncio.get_running_loop().run_in_executor(None, self.sync)
 
     def sync(self) -> None:
         """Make the appended events durable. Another thread may append meanwhile."""
@@ -193,6 +182,27 @@ class EventLogWriter:
         with self._lock:
             self._buffer_gap()
             self._flush_buffer()
+
+    def _write_events(self, events: Sequence[Event]) -> None:
+        with self._lock:
+            if self._buffer:
+                self._flush_buffer()
+            elif not os.access(self._path, os.F_OK):  # A rotated log must start with keyframes.
+                self._bases.clear()
+            elif self._is_segment_complete(events[0].time_s):
+                self._start_segment()
+                self._buffer_event(self.state.build_checkpoint(events[0].time_s))
+            has_space = len(self._buffer) < MAX_BUFFERED_BYTES
+            for event in events:
+                self.state.record_event(event)
+                if has_space:
+                    self._buffer_gap()
+                    self._buffer_event(self._compact_event(event))
+                else:
+                    since_s = self._gap.since_s if self._gap else event.time_s
+                    self._gap = LogGap(event.time_s, since_s)
+            if has_space:
+                self._flush_buffer()
 
     def _is_segment_complete(self, now_s: float) -> bool:
         if (retention := self._retention) is None:

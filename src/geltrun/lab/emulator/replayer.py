@@ -5,7 +5,6 @@ import struct
 from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import suppress
 from typing import BinaryIO
 
 from geltrun.clock import node_clock
@@ -36,8 +35,9 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         # The last sample is prepared early, which keeps it off the cycle's critical path.
         await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
         if offset_s:
-            with suppress(OSError):  # A full disk costs one wrong increment after a restart.
-                read_log.write(_READ_RECORD.pack(settings.epoch_s, cycle, offset_s))
+            # Not awaited: a full or stalled disk costs one wrong increment after a restart.
+            record = _READ_RECORD.pack(settings.epoch_s, cycle, offset_s)
+            write_executor.submit(read_log.write, record)
         loop = asyncio.get_running_loop()
         samples = await loop.run_in_executor(executor, feed.read, first_cycle, cycle, offset_s)
         await sleep_until(settings.get_time(cycle, offset_s))
@@ -48,7 +48,11 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     schedule = ConditionSchedule(scenario, context.settings, sites, index)
     log_path = context.data_directory / READ_LOG_NAME
     # The feed is not thread-safe, and a cancelled call leaves its read running.
-    with log_path.open("a+b", buffering=0) as read_log, ThreadPoolExecutor(1) as executor:
+    with (
+        log_path.open("a+b", buffering=0) as read_log,
+        ThreadPoolExecutor(1) as executor,
+        ThreadPoolExecutor(1) as write_executor,
+    ):
         earlier_reads = _load_reads(read_log, context.settings.epoch_s)
         feed = TelemetryFeed(scenario, network.site_slice, index, earlier_reads)
         service = TelemetryService(context, read_samples)

@@ -14,11 +14,11 @@ from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.node.monitoring.logs import log_event
-from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.background_log import BackgroundEventLog
 from geltrun.storage.log_segments import Retention
 
 
-class MonitoredEventLog(EventLogWriter):
+class MonitoredEventLog(BackgroundEventLog):
     def __init__(self, path: Path, retention: Retention | None = None) -> None:
         super().__init__(path, retention)
         self._event_counts: Counter[str] = Counter()

@@ -4,9 +4,12 @@ import logging
 import os
 import sys
 from collections import Counter
+from collections.abc import Iterator
+from contextlib import contextmanager
 from datetime import UTC, datetime
-from logging.handlers import RotatingFileHandler
+from logging.handlers import QueueListener, RotatingFileHandler
 from pathlib import Path
+from queue import SimpleQueue
 
 import msgspec
 
@@ -15,6 +18,7 @@ from geltrun.model.node import NodeId
 
 MAX_LOG_BYTES = 10 * 2**20
 LOG_BACKUP_COUNT = 3
+MAX_QUEUED_MESSAGES = 10_000  # behind a write that has not returned
 
 # The other events hold arrays, or occur once per router and rollout.
 EVENT_LEVELS: dict[type[events.Event], int] = {
@@ -82,6 +86,41 @@ def configure_logging(node: NodeId, log_path: Path | None = None) -> Counter[str
     logging.basicConfig(level=logging.INFO, handlers=[handler])
     logging.captureWarnings(True)
     return message_counts
+
+
+class _BoundedQueueHandler(logging.Handler):
+    def __init__(self) -> None:
+        super().__init__()
+        self.queue: SimpleQueue[logging.LogRecord] = SimpleQueue()
+        self._dropped_count = 0
+
+    def emit(self, record: logging.LogRecord) -> None:
+        if self.queue.qsize() >= MAX_QUEUED_MESSAGES:
+            self._dropped_count += 1
+        else:
+            self.flush()
+            self.queue.put(record)
+
+    def flush(self) -> None:
+        if self._dropped_count:
+            message = f"dropped {self._dropped_count} messages while the log was blocked"
+            self.queue.put(logger.makeRecord(__name__, logging.WARNING, "", 0, message, (), None))
+            self._dropped_count = 0
+
+
+@contextmanager
+def log_in_background() -> Iterator[None]:
+    """Write the block's messages in a thread, so that no stalled disk or pipe blocks a caller."""
+    root, handler = logging.getLogger(), _BoundedQueueHandler()
+    listener = QueueListener(handler.queue, *root.handlers, respect_handler_level=True)
+    listener.start()
+    root.handlers = [handler]
+    try:
+        yield
+    finally:
+        root.handlers = list(listener.handlers)
+        handler.flush()
+        listener.stop()
 
 
 def log_event(event: events.Event) -> None:

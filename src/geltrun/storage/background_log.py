@@ -1,0 +1,64 @@
+"""The event log of a node, whose event loop must never wait for a disk."""
+
+import threading
+import time
+from concurrent.futures import Future, ThreadPoolExecutor
+from pathlib import Path
+
+from geltrun.model.events import Event, LogGap
+from geltrun.storage.event_log import EventLogWriter
+from geltrun.storage.log_checkpoint import LoggedState
+from geltrun.storage.log_codec import encode_content
+from geltrun.storage.log_segments import Retention
+
+MAX_QUEUED_BYTES = 32 << 20  # of the uncompressed events behind a write that has not returned
+UNMEASURED_EVENT_COUNT = 16  # A queue this short is not worth encoding its events twice.
+
+
+class BackgroundEventLog(EventLogWriter):
+    """A thread writes the events, in order. Those past the queue's bound become a ``LogGap``."""
+
+    def __init__(self, path: Path, retention: Retention | None = None) -> None:
+        super().__init__(path, retention)
+        self._executor = ThreadPoolExecutor(1, "event-log")
+        self._last_write: Future[None] | None = None
+        self._queue_lock = threading.Lock()  # never held during a system call
+        self._queue: list[Event] = []
+        self._queued_byte_count = 0
+        self._dropped_state = LoggedState()
+
+    def append(self, event: Event) -> None:
+        """Queue ``event``. It survives SIGKILL once the thread has passed it to the kernel."""
+        self._clock_offset_s = event.time_s - time.monotonic()
+        if self._last_write and self._last_write.done():
+            self._last_write.result()  # An error of the thread is the caller's.
+        with self._queue_lock:
+            if not self._queue:
+                self._last_write = self._executor.submit(self._write_queue)
+            if self._queued_byte_count >= MAX_QUEUED_BYTES:
+                self._drop_event(event)
+                return
+            self._queue.append(event)
+            if len(self._queue) > UNMEASURED_EVENT_COUNT:
+                self._queued_byte_count += len(encode_content(event))
+
+    def close(self) -> None:
+        """Wait until the appended events are written."""
+        self._executor.submit(self._write_queue).result()
+        super().close()
+
+    def _drop_event(self, event: Event) -> None:
+        self._dropped_state.record_event(event)
+        if isinstance(gap := self._queue[-1], LogGap):
+            self._queue[-1] = LogGap(event.time_s, gap.since_s)
+        else:
+            self._queue.append(LogGap(event.time_s, event.time_s))
+
+    def _write_queue(self) -> None:
+        with self._queue_lock:
+            events, self._queue, self._queued_byte_count = self._queue, [], 0
+            dropped_state, self._dropped_state = self._dropped_state, LoggedState()
+        if events:
+            # Routers log only changes, so the state that changed inside a gap follows it.
+            events += dropped_state.build_checkpoint(events[-1].time_s).list_events()
+            self._write_events(events)
