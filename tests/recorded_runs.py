@@ -26,6 +26,7 @@ from geltrun.ops.history.node_logs import NodeLog, NodeLogs, summarize_router_lo
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, RunManifest
+from geltrun.storage.run_replacement import delete_results
 from tests.topologies import build_topology
 
 LINKS = [(0, 2, 400, 1), (1, 2, 400, 1), (2, 3, 50, 1), (2, 3, 50, 1), (0, 3, 40, 6)]
@@ -139,7 +140,7 @@ class RecordedRun:
 
     def write_directory(self):
         self.directory.root.mkdir(exist_ok=True)
-        self.directory.delete_results()
+        delete_results(self.directory)
         write_scenario(self.scenario, self.directory.scenario_directory)
         write_deployment(self.deployment, self.directory.deployment_directory)
         self.directory.write_manifest(self.manifest)

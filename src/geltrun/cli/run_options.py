@@ -3,8 +3,8 @@
 import argparse
 import secrets
 import shutil
-from collections.abc import Callable
-from contextlib import suppress
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager, suppress
 from dataclasses import dataclass, replace
 from pathlib import Path
 
@@ -30,6 +30,7 @@ from geltrun.storage.deployment import (
 from geltrun.storage.files import stage_files
 from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, RunManifest
+from geltrun.storage.run_replacement import OutputLock, delete_results
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 
@@ -137,13 +138,19 @@ def prepare_run(
         )
     identifier_path = arguments.identifiers
     identifiers = identifier_path and import_identifiers(identifier_path, scenario.topology)
-    directory.acquire_lock(input_paths)
+    lock = OutputLock(directory, input_paths)
     deployment = _load_deployment(scenario, arguments.deployment)
     check_network(deployment.network)
 
-    _replace_run(directory, None if is_scenario_input else scenario, deployment)
-    write_slices(deployment.network, directory)
-    write_identifiers(directory, identifiers)
+    with _replace_run(directory, lock) as staged_run:
+        if not is_scenario_input:
+            check_scenario_replaceable(directory.scenario_directory)
+            write_scenario(scenario, staged_run.scenario_directory)
+        if directory.deployment_directory not in input_paths:
+            check_replaceable(directory.deployment_directory)
+            write_deployment(deployment, staged_run.deployment_directory)
+        write_slices(deployment.network, staged_run)
+        write_identifiers(staged_run, identifiers)
     settings = ClusterSettings(
         Mode(arguments.mode),
         interval_s=interval_s,
@@ -157,18 +164,15 @@ def prepare_run(
     )
 
 
-def _replace_run(
-    directory: RunDirectory, scenario: Scenario | None, deployment: Deployment
-) -> None:
-    """Delete the earlier run only once the new one's inputs are on the disk."""
-    check_replaceable(directory.deployment_directory)
+@contextmanager
+def _replace_run(directory: RunDirectory, lock: OutputLock) -> Iterator[RunDirectory]:
+    """Delete the earlier run only once the block has written the new one's inputs."""
     with stage_files(directory.root) as staging_directory:
-        staged_run = RunDirectory(staging_directory)
-        if scenario:
-            check_scenario_replaceable(directory.scenario_directory)
-            write_scenario(scenario, staged_run.scenario_directory)
-        write_deployment(deployment, staged_run.deployment_directory)
-        directory.delete_results()
+        yield (staged_run := RunDirectory(staging_directory))
+        lock.record_copies(staged_run)
+        delete_results(directory)
+        if not staged_run.deployment_directory.exists():
+            return
         if directory.deployment_directory.is_symlink():
             directory.deployment_directory.unlink()
         elif directory.deployment_directory.exists():

@@ -33,6 +33,14 @@ def sync_path(path: Path) -> None:
         os.close(descriptor)
 
 
+def create_directory(directory: Path) -> None:
+    """Create ``directory`` and its missing ancestors. They are durable on return."""
+    missing_paths = [path for path in (directory, *directory.parents) if not path.exists()]
+    directory.mkdir(parents=True, exist_ok=True)
+    for path in missing_paths:
+        sync_path(path.parent)
+
+
 def write_private_file(path: Path, content: bytes) -> None:
     """Create a file that only its owner can read."""
     path.touch(mode=0o600, exist_ok=False)
@@ -45,14 +53,14 @@ def stage_files(directory: Path) -> Iterator[Path]:
 
     A failed write, as on a full disk, therefore changes no file of ``directory``.
     """
-    directory.mkdir(parents=True, exist_ok=True)
+    create_directory(directory)
     with tempfile.TemporaryDirectory(prefix=".staging-", dir=directory) as name:
         yield Path(name)
         paths = sorted(path for path in Path(name).rglob("*") if path.is_file())
         targets = {path: directory / path.relative_to(name) for path in paths}
         for path, target in targets.items():
             sync_path(path)
-            target.parent.mkdir(parents=True, exist_ok=True)
+            create_directory(target.parent)
         for path, target in targets.items():
             path.replace(target)
         for parent in {directory, *(target.parent for target in targets.values())}:

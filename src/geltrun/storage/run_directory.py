@@ -1,23 +1,17 @@
 """The layout of a run's output directory, which is all that evaluation reads."""
 
-import fcntl
-import os
-import shutil
-from collections.abc import Collection
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Literal, TypeVar
 
 import msgspec
 
-from geltrun.model.errors import InputError, RunError
+from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId
 from geltrun.model.scenario import Fault
 from geltrun.model.settings import ClusterSettings
-from geltrun.storage.files import hold_lock, read_file
+from geltrun.storage.files import read_file, replace_file
 
-# Its presence shows that the run's files in the directory were written by geltrun.
-LOCK_FILE_NAME = ".geltrun.lock"
 # In a node's data directory; locked while the node runs.
 NODE_LOCK_NAME = "node.lock"
 # The event log of ``geltrun run``. That of ``geltrun start`` has a node's name as a suffix.
@@ -50,7 +44,7 @@ class _Entry:
 
 
 class _Result(_Entry):
-    """An entry that the next run in the same directory deletes."""
+    """An entry that the next run in the same directory replaces (see ``run_replacement``)."""
 
 
 @dataclass(frozen=True)
@@ -111,53 +105,7 @@ class RunDirectory:
     def read_faults(self) -> list[Fault]:
         return read_json(self.fault_list_path, list[Fault])
 
-    def acquire_lock(self, input_paths: Collection[Path]) -> None:
-        """Lock the directory until this process exits, unless a run would replace other files."""
-        self._check_no_cluster()
-        for path in input_paths:
-            if any(map(path.is_relative_to, self._list_result_paths())):
-                raise InputError(f"the input {path} would be deleted; choose another --output")
-        lock_path = self.root / LOCK_FILE_NAME
-        protected_paths = [self.certificate_directory]
-        if not lock_path.exists():
-            protected_paths += [self.scenario_directory, self.deployment_directory]
-            protected_paths += self._list_result_paths()
-        for path in protected_paths:
-            if path.exists() and path not in input_paths:
-                raise InputError(f"{path} exists and would be replaced; choose another --output")
-        try:
-            self.root.mkdir(parents=True, exist_ok=True)
-            descriptor = os.open(lock_path, os.O_CREAT | os.O_WRONLY, 0o644)
-            fcntl.lockf(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-        except BlockingIOError as error:
-            raise InputError(f"another run is using {self.root}") from error
-        except OSError as error:
-            raise InputError(f"cannot use {self.root} as --output: {error}") from error
-
-    def delete_results(self) -> None:
-        """Delete the results of an earlier run."""
-        for path in self._list_result_paths():
-            if path.is_dir():
-                shutil.rmtree(path)
-            path.unlink(missing_ok=True)
-
-    def _check_no_cluster(self) -> None:
-        """A configured cluster may run on other machines, so it counts even if nothing is here."""
-        is_run = self.get_event_log_path(RUN_SUPERVISOR_NAME).exists()
-        was_started = any(self.log_directory.glob(f"{RUN_SUPERVISOR_NAME}-*"))
-        if self.inventory_path.exists() and (was_started or not is_run):
-            raise InputError(
-                f"{self.root} is the directory of a cluster, which may be running;"
-                " choose another --output"
-            )
-        for path in self.node_directory.glob(f"*/{NODE_LOCK_NAME}"):
-            try:
-                with hold_lock(path):
-                    pass
-            except RunError as error:
-                raise InputError(f"{error}; choose another --output") from error
-
-    def _list_result_paths(self) -> list[Path]:
+    def list_result_paths(self) -> list[Path]:
         entries = vars(RunDirectory).values()
         return [self.root / entry.name for entry in entries if isinstance(entry, _Result)]
 
@@ -167,7 +115,7 @@ def check_outside_run(path: Path) -> None:
     for candidate in (path.absolute(), path.resolve()):
         for run in map(RunDirectory, [candidate, *candidate.parents]):
             own_paths = [run.scenario_directory, run.deployment_directory]
-            own_paths += [run.certificate_directory, *run._list_result_paths()]
+            own_paths += [run.certificate_directory, *run.list_result_paths()]
             is_own = candidate == run.root or any(map(candidate.is_relative_to, own_paths))
             if is_own and run.manifest_path.exists():
                 raise InputError(
@@ -180,7 +128,12 @@ def format_json(value: object) -> bytes:
 
 
 def write_json(value: object, path: Path) -> None:
-    """Replace ``path`` atomically, since other processes may be reading it."""
+    """The replacement is atomic, and durable on return."""
+    replace_file(path, format_json(value))
+
+
+def write_volatile_json(value: object, path: Path) -> None:
+    """Atomically replace a file about running processes, which a power loss ends anyway."""
     temporary_path = path.with_name(f".{path.name}.tmp")
     temporary_path.write_bytes(format_json(value))
     temporary_path.replace(path)

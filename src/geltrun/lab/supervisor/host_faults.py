@@ -10,7 +10,7 @@ from pathlib import Path
 from geltrun.clock import node_clock
 from geltrun.node.context import STORE_FILE_NAME
 from geltrun.node.entry import NodeOptions
-from geltrun.storage.run_directory import read_json, write_json
+from geltrun.storage.run_directory import read_json, write_volatile_json
 from geltrun.storage.store import forget_boot
 
 
@@ -22,7 +22,7 @@ class HostFaults:
         self._synced_size_path = options.data_directory / "synced-log-size.json"
 
     def step_wall_clock(self, step_s: float) -> None:
-        write_json(_read_number(self._clock_offset_path) + step_s, self._clock_offset_path)
+        write_volatile_json(_read_number(self._clock_offset_path) + step_s, self._clock_offset_path)
 
     def discard_unsynced_writes(self) -> None:
         """Call this once the node's process has exited."""
@@ -41,7 +41,7 @@ class HostFaults:
             status = os.fstat(descriptor)
             sync_file(descriptor)
             if self._log_path.exists() and os.path.samestat(status, self._log_path.stat()):
-                write_json(status.st_size, self._synced_size_path)
+                write_volatile_json(status.st_size, self._synced_size_path)
 
         # time.time stays, because gRPC derives deadlines from it for its C library's real clock.
         node_clock.read_wall_clock = read_wall_clock

@@ -30,7 +30,7 @@ from geltrun.node.inventory import get_node_slice, read_inventory
 from geltrun.storage.deployment import read_network
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.log_segments import Retention
-from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.run_directory import RunDirectory, write_volatile_json
 
 # Between two starts of a node; doubled by each of up to MAX_FAILED_STARTS failed starts in a row.
 MIN_START_INTERVAL_S = 0.5
@@ -276,7 +276,7 @@ class Supervisor:
         ]
         path = self._directory.process_list_path
         try:
-            write_json(processes, path)
+            write_volatile_json(processes, path)
         except OSError as error:  # A full disk must not stop the nodes.
             logger.warning("cannot write %s: %s", path, error)
 
