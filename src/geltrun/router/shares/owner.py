@@ -98,17 +98,19 @@ class ShareOwner:
         """Return the reservations at ``time_s``, and whether they are unknown."""
         reserved = self.reservations.compute_reservations(time_s)
         if np.isinf(total := reserved.sum(axis=0)).any():
-            return self._max_share, True
+            return self._max_share.compress(self._has_policer, axis=1), True
         if (is_overbooked := total > 1 + SUM_TOLERANCE).any():
             # After a migration, the excess is loans that its last step has ended.
             is_overbooked &= (self._min_share == self._max_share).all(axis=0)
             np.minimum(reserved, self._max_share, out=reserved, where=is_overbooked)
-        return reserved, False
+        return reserved.compress(self._has_policer, axis=1), False
 
     def _load_config(self, config: ShareConfig) -> None:
         network, slices = config.network, np.arange(config.network.slice_count)
         owners = OwnerSet.from_sites(network.topology, np.array([config.site]))
         self._arcs, self._site_slice = owners.arcs, network.site_slice
+        # The records have a column for each arc of a self-loop, but the data plane has no port.
+        self._has_policer = np.isin(owners.arcs, network.topology.find_outgoing_arcs(config.site))
         self._min_share: FloatArray = config.min_share.take(owners.arcs, axis=1)
         self._max_share: FloatArray = config.max_share.take(owners.arcs, axis=1)
         self._grant_checksum = RecordChecksum(owners, slices, config.deployment_hash[owners.sites])
