@@ -7,7 +7,7 @@ from geltrun.lab.dataplane.counters import ByteCounters
 from geltrun.model.classes import TrafficClass
 from geltrun.model.policer import police_load
 from geltrun.model.settings import Mode
-from tests.router.fluid_network import FluidNetwork, build_policy, find_arcs
+from tests.router.fluid_network import FluidNetwork, build_policy, build_router_config, find_arcs
 from tests.topologies import build_topology
 
 
@@ -258,3 +258,45 @@ def test_counters_integrate_rates_and_wrap():
     counters.set_rates(np.array([16.0, 0.0]), 13.0)
     assert counters.read_counts(14.0).tolist() == [5 * 10**9, pytest.approx(2**63)]
     assert counters.read_counts(12.0)[0] == 5 * 10**9
+
+
+def test_the_flows_of_a_cut_off_headend_are_not_added_to_those_that_replace_them():
+    network = build_network(itertools.pairwise(range(8)))
+    network.send_traffic(range(8), 80)
+    network.run_for(10)
+    network.forwarders[1].set_down_links([0], network.now_s)
+    for forwarder in network.forwarders[1:]:
+        forwarder.set_link_state([0], network.now_s)
+    network.send_traffic([6, 7], 100)
+    network.run_for(10)
+    assert network.get_peak_load(6, 7) == 100
+
+
+def test_a_cut_hides_no_overload_by_connected_headends():
+    network = build_bottleneck()
+    network.send_traffic([0, 2, 4, 5], 80)
+    network.send_traffic([1, 3, 4, 5], 80)
+    network.run_for(10)
+    for forwarder in network.forwarders:
+        forwarder.set_link_state([1, 7], network.now_s)
+    network.run_for(10)
+    assert network.get_load(4, 5) == 160
+
+
+@pytest.mark.parametrize(("rate_gbps", "expected_utilization"), [(20, 1.0), (80, 4.0)])
+def test_a_lower_capacity_is_compared_only_with_acknowledged_flows(rate_gbps, expected_utilization):
+    def get_utilization():
+        return (owner.reading.slice_load_gbps.sum(axis=0) / owner.reading.capacity_gbps).max()
+
+    network = build_network([(0, 1), (1, 2)])
+    owner = network.forwarders[1]
+    network.send_traffic([0, 1, 2], 80)
+    network.run_for(10)
+    network.merge_generations(1, {0: network.send_traffic([0, 1, 2], rate_gbps)})
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 20, 1)])
+    owner.set_config(build_router_config(topology, [0] * 3, 1), network.now_s)
+    utilizations = []
+    for _ in range(50):
+        utilizations.append(get_utilization())
+        network.run_for(0.1)
+    assert max(utilizations) == pytest.approx(expected_utilization)

@@ -21,7 +21,8 @@ from geltrun.model.shares import ShareMode, decode_granted_share
 from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
-from geltrun.protocols.rpc.generated import forwarding_pb2, telemetry_pb2
+from geltrun.protocols.rpc.generated import forwarding_pb2, operations_pb2, telemetry_pb2
+from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from geltrun.router import liveness, service
@@ -346,3 +347,22 @@ async def test_the_feed_serves_a_cycle_only_once_it_has_started(tmp_path):
             request = telemetry_pb2.ReadRequest(first_cycle=first_cycle).SerializeToString()
             code, _ = await send_bytes(channel, "Telemetry/Read", "controller-0", request)
             assert code is grpc.StatusCode.INVALID_ARGUMENT
+
+
+@run_in_event_loop
+async def test_an_operator_relays_the_causal_context_of_every_slice(tmp_path, monkeypatch):
+    def record_vector_clock(_, generation):
+        merged_sites.extend(np.flatnonzero(generation))
+
+    async def open_stub(site):
+        return RouterOperationsStub(await cluster.connect(OPERATOR, f"router-{site}", interceptors))
+
+    merged_sites, interceptors = [], (ContextInterceptor(),)
+    monkeypatch.setattr(EmulatedRouterService, "_merge_vector_clock", lambda *_: None)
+    monkeypatch.setattr(Forwarder, "merge_vector_clock", record_vector_clock)
+    async with LoopbackCluster(tmp_path, ALL_SERVERS[:4]) as cluster:
+        request = operations_pb2.GetOperationalStateRequest()
+        for site in 1, 3:
+            await (await open_stub(site)).GetOperationalState(request, wait_for_ready=True)
+        await (await open_stub(0)).WriteIntent(operations_pb2.IntentWrite(), wait_for_ready=True)
+    assert merged_sites == [1, 3]

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.parser import Options
+from geltrun.lab.dataplane.causal_context import ContextInterceptor
 from geltrun.model.node import NodeId
 from geltrun.ops.operations.client import OperatorClient
 from geltrun.storage.run_directory import RunDirectory
@@ -31,7 +32,8 @@ def add_preview_arguments(parser: argparse.ArgumentParser) -> None:
 
 
 def open_client(arguments: argparse.Namespace) -> aclosing[OperatorClient]:
-    return aclosing(OperatorClient(RunDirectory(arguments.cluster_directory), arguments.timeout))
+    directory = RunDirectory(arguments.cluster_directory)
+    return aclosing(OperatorClient(directory, arguments.timeout, (ContextInterceptor(),)))
 
 
 def print_skipped_nodes(nodes: list[NodeId]) -> None:

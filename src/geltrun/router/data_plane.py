@@ -54,6 +54,9 @@ class DataPlane:
         """Neither send nor accept traffic on these links."""
         self.down_links = own_down_links
 
+    def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
+        """Take the links that are down anywhere in the network."""
+
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Take links that have just failed anywhere in the network, in bundles that remain up."""
 

@@ -316,6 +316,8 @@ class RouterRuntime:
 
     def _push_status(self, status: RouterStatus, now_s: float) -> None:
         down_links, previous = self._synchronizer.database.link_state.down_links, self._down_links
+        if down_links != previous:
+            self.data_plane.set_link_state(down_links, now_s)
         if not down_links <= previous:
             failed_links = find_partial_failures(self.topology, down_links) - previous
             self.data_plane.expedite_repair(failed_links, now_s)

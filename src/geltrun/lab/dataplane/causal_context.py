@@ -1,8 +1,9 @@
-"""Passes the emulated routers' flow generations through a controller, which never sees them.
+"""Passes the emulated routers' flow generations through a controller or an operator's command.
 
 Emulated traffic is slower than control messages. So that no arc adds a withdrawn flow to the one
 that has replaced it, a plan must tell its router which generations were acknowledged before it
-(rule 2 of ``forwarder``). They travel in the calls' metadata, as a tracing context does.
+(rule 2 of ``forwarder``), and so must the step of a migration that removes capacity. They travel in
+the calls' metadata, as a tracing context does, and the caller never sees them.
 """
 
 from collections.abc import Iterable
@@ -18,6 +19,7 @@ CONTEXT_METADATA_KEY = "geltrun-causal-context-bin"
 CONTEXT_ENTRY = np.dtype([("site", "<u4"), ("generation", "<i8")])
 # gRPC refuses metadata above 8 KiB, so only the most recent entries are sent.
 MAX_ENTRY_COUNT = 256
+_WRITE_METHODS = b"/SendRequest", b"/WriteIntent"
 
 
 class ContextInterceptor(grpc.aio.UnaryUnaryClientInterceptor):
@@ -29,16 +31,19 @@ class ContextInterceptor(grpc.aio.UnaryUnaryClientInterceptor):
     async def intercept_unary_unary(
         self, continuation: Any, client_call_details: Any, request: Any
     ) -> Any:
-        if not client_call_details.method.endswith(b"/SendRequest"):
+        method = client_call_details.method
+        if not method.endswith((*_WRITE_METHODS, b"/GetOperationalState")):
             return await continuation(client_call_details, request)
-        if content := b"".join(list(self.entries.values())[-MAX_ENTRY_COUNT:]):
+        if self.entries and method.endswith(_WRITE_METHODS):
+            content = b"".join(list(self.entries.values())[-MAX_ENTRY_COUNT:])
             client_call_details.metadata.add(CONTEXT_METADATA_KEY, content)
         call = await continuation(client_call_details, request)
         await call
         entry = get_causal_context(await call.trailing_metadata())
-        site = request.plan.headend or request.fence.headend
-        self.entries.pop(site, None)
-        self.entries[site] = entry
+        if len(entry) == CONTEXT_ENTRY.itemsize:
+            site = int(np.frombuffer(entry, CONTEXT_ENTRY)["site"][0])
+            self.entries.pop(site, None)
+            self.entries[site] = entry
         return call
 
 

@@ -121,6 +121,10 @@ class EmulatedDataPlane(DataPlane):
         self.forwarder.set_down_links(own_down_links, now_s)
         self._reschedule_timer()
 
+    def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
+        self.forwarder.set_link_state(down_links, now_s)
+        self._reschedule_timer()
+
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         self.forwarder.expedite_repair(failed_links, now_s)
         self._reschedule_timer()

@@ -10,7 +10,8 @@ together. It therefore counts no flow that its headend is known to have replaced
 
 1. the arc also carries a higher generation of the same headend; or
 2. the generation is below ``min_generation``, the vector clock of the acknowledgments that
-   preceded a plan. It travels with the plan, and from there with every flow update; or
+   preceded a plan or a migration step. It travels with those, and from there with every flow
+   update. A headend that is cut off can acknowledge nothing, so the cut ends its generation; or
 3. the lease of the flow has expired.
 
 What remains is a subset of a causally consistent state of the headends, whatever the delays. The
@@ -36,7 +37,7 @@ from geltrun.lab.dataplane.links import (
     limit_replaced_load,
     schedule_by_priority,
 )
-from geltrun.lab.dataplane.pacing import StepPacer
+from geltrun.lab.dataplane.pacing import URGENT_STEP_INTERVAL_S, StepPacer
 from geltrun.model.arrays import (
     BoolArray,
     FloatArray,
@@ -76,6 +77,7 @@ class Forwarder:
         self._settings = settings
         self._log = log
         self._down_links: Collection[int] = ()
+        self._disconnected_sites: IntArray = np.zeros(0, np.int64)
         self._load_ports(config)
         topology, port_count = self._topology, self._port_count
 
@@ -151,9 +153,11 @@ class Forwarder:
             counters.set_length(topology.site_count)
         for counters in self.transmitted, self.dropped:
             counters.set_length(port_count)
+        # The reading's loads belong to its capacity. The step that follows at once renews both.
+        self._pacer.request_step(now_s - URGENT_STEP_INTERVAL_S, is_urgent=True)
         self.reading = msgspec.structs.replace(
             self.reading,
-            capacity_gbps=self._capacity_gbps.copy(),  # a copy, so that the next step is logged
+            capacity_gbps=resize_with_zeros(self.reading.capacity_gbps, port_count),
             slice_load_gbps=resize_with_zeros(self.reading.slice_load_gbps, port_count),
             policer_drop_gbps=resize_with_zeros(self.reading.policer_drop_gbps, port_count),
         )
@@ -169,6 +173,24 @@ class Forwarder:
         if not np.array_equal(capacity_gbps, self._capacity_gbps) or cut_sites != self._cut_sites:
             self._capacity_gbps, self._cut_sites = capacity_gbps, cut_sites
             self._pacer.request_step(now_s, is_urgent=True)
+
+    def set_link_state(self, down_links: Collection[int], now_s: float) -> None:
+        """End the generations of the headends from which ``down_links`` newly cut off this router.
+
+        If such a headend returns with the same generation, its neighbour's vector clock renews it.
+        """
+        topology, previous_sites = self._topology, self._disconnected_sites
+        down_links = [link for link in down_links if 0 <= link < topology.link_count]
+        reverse_gbps = topology.compute_arc_capacity(down_links)[np.arange(topology.arc_count) ^ 1]
+        is_connected = topology.find_reachable_sites([self._config.site], reverse_gbps > 0)
+        self._disconnected_sites = np.flatnonzero(~is_connected)
+        if len(new_sites := np.setdiff1d(self._disconnected_sites, previous_sites)):
+            header = Flows.from_parts([*self._received.values(), *self._sent]).header
+            header = header[np.isin(header["headend"], new_sites)]
+            next_generation = np.zeros_like(self._min_generation)
+            np.maximum.at(next_generation, header["headend"], header["generation"] + 1)
+            self.merge_vector_clock(next_generation)
+            self._pacer.request_step(now_s, is_urgent=False)
 
     def expedite_repair(self, failed_links: Collection[int], now_s: float) -> None:
         """Give priority to the flows that cross ``failed_links``, anywhere in the network."""

@@ -8,6 +8,7 @@ import asyncio
 import math
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from typing import TypeVar
 
 import numpy as np
 
@@ -18,18 +19,22 @@ from geltrun.lab.dataplane.causal_context import (
 )
 from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.emulator.share_faults import apply_share_faults
+from geltrun.model.arrays import BoolArray
 from geltrun.model.codec import encode_value
 from geltrun.model.messages import LinkStateUpdate
 from geltrun.model.scenario import FaultKind
 from geltrun.model.shares import ShareMessage, SliceClaims
 from geltrun.node.context import Call, NodeContext
+from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
-from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2
+from geltrun.protocols.rpc.generated import control_pb2, forwarding_pb2, operations_pb2
 from geltrun.protocols.rpc.packed_arrays import INT64, pack_array, unpack_array
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import ForwardingClient
 from geltrun.router.adjacency import Adjacency
 from geltrun.router.service import RouterService
+
+Reply = TypeVar("Reply")
 
 
 class EmulatedRouterService(RouterService):
@@ -44,25 +49,42 @@ class EmulatedRouterService(RouterService):
         self, message: control_pb2.RouterRequest, call: Call
     ) -> control_pb2.RouterReply:
         await self._context.authorize(call, [self._controller])
-        forwarder, config = self._data_plane.forwarder, self._data_plane.config
-        content = get_causal_context(call.invocation_metadata())
-        entries = np.frombuffer(content, CONTEXT_ENTRY, len(content) // CONTEXT_ENTRY.itemsize)
-        vector_clock = np.zeros(config.network.topology.site_count, np.int64)
-        entries = entries[entries["site"] < len(vector_clock)]
-        vector_clock[entries["site"]] = entries["generation"]
+        config = self._data_plane.config
         # A rogue controller must not hide the flows of other slices.
-        forwarder.merge_vector_clock(
-            vector_clock * (config.network.site_slice == config.slice_index)
-        )
-        reply = await super().SendRequest(message, call)
-        entry = np.array((config.site, forwarder.generation), CONTEXT_ENTRY)
-        call.set_trailing_metadata(((CONTEXT_METADATA_KEY, entry.tobytes()),))
-        return reply
+        self._merge_causal_context(call, config.network.site_slice == config.slice_index)
+        return self._attach_generation(await super().SendRequest(message, call), call)
+
+    async def GetOperationalState(  # noqa: N802 (gRPC dictates the name)
+        self, message: object, call: Call
+    ) -> operations_pb2.OperationalState:
+        return self._attach_generation(await super().GetOperationalState(message, call), call)
+
+    async def WriteIntent(  # noqa: N802 (gRPC dictates the name)
+        self, message: operations_pb2.IntentWrite, call: Call
+    ) -> operations_pb2.OperationalState:
+        await self._context.authorize(call, [OPERATOR])
+        self._merge_causal_context(call, is_trusted=True)
+        return self._attach_generation(await super().WriteIntent(message, call), call)
 
     async def ExchangeLinkState(  # noqa: N802 (gRPC dictates the name)
         self, message: forwarding_pb2.LinkStateUpdate, call: Call
     ) -> forwarding_pb2.LinkStateUpdate:
         return self._append_vector_clock(await super().ExchangeLinkState(message, call))
+
+    def _merge_causal_context(self, call: Call, is_trusted: BoolArray | bool) -> None:
+        """Merge the entries of the sites with ``is_trusted[site]``."""
+        content = get_causal_context(call.invocation_metadata())
+        entries = np.frombuffer(content, CONTEXT_ENTRY, len(content) // CONTEXT_ENTRY.itemsize)
+        vector_clock = np.zeros(self._data_plane.config.network.topology.site_count, np.int64)
+        entries = entries[entries["site"] < len(vector_clock)]
+        vector_clock[entries["site"]] = entries["generation"]
+        self._data_plane.forwarder.merge_vector_clock(vector_clock * is_trusted)
+
+    def _attach_generation(self, reply: Reply, call: Call) -> Reply:
+        data_plane = self._data_plane
+        entry = np.array((data_plane.config.site, data_plane.forwarder.generation), CONTEXT_ENTRY)
+        call.set_trailing_metadata(((CONTEXT_METADATA_KEY, entry.tobytes()),))
+        return reply
 
     def _build_share_transport(self) -> ShareTransport:
         return _EmulatedShareTransport(self._data_plane)
@@ -72,7 +94,7 @@ class EmulatedRouterService(RouterService):
         self, neighbour: int
     ) -> Iterator[Callable[[forwarding_pb2.LinkStateUpdate], None]]:
         def handle_update(message: forwarding_pb2.LinkStateUpdate) -> None:
-            if message.loan_revocations:
+            if _can_move_capacity(message):
                 self._merge_vector_clock(message)
             handle_link_state(message)
 
@@ -81,7 +103,7 @@ class EmulatedRouterService(RouterService):
 
     def _encode_link_state(self, update: LinkStateUpdate) -> forwarding_pb2.LinkStateUpdate:
         message = encode_link_state(update)
-        return self._append_vector_clock(message) if message.loan_revocations else message
+        return self._append_vector_clock(message) if _can_move_capacity(message) else message
 
     def _decode_response(self, message: forwarding_pb2.LinkStateUpdate) -> LinkStateUpdate:
         """The flows from before a neighbour's pause must be retired before its bundle is up."""
@@ -106,6 +128,10 @@ class EmulatedRouterService(RouterService):
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(adjacency.run_streams(client))
             tasks.create_task(self._data_plane.stream_flows(adjacency.neighbour, client))
+
+
+def _can_move_capacity(message: forwarding_pb2.LinkStateUpdate) -> bool:
+    return bool(message.loan_revocations or message.intent)
 
 
 class _EmulatedShareTransport(ShareTransport):

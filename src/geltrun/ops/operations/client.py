@@ -55,10 +55,16 @@ class OperatorClient:
     That ends a command only if it needs the node. Otherwise the node counts as not responding.
     """
 
-    def __init__(self, directory: RunDirectory, timeout_s: float) -> None:
+    def __init__(
+        self,
+        directory: RunDirectory,
+        timeout_s: float,
+        interceptors: tuple[grpc.aio.ClientInterceptor, ...] = (),
+    ) -> None:
         self.timeout_s = timeout_s
         self._inventory_path = directory.inventory_path
-        self._connector = Connector.from_directory(directory, OPERATOR)
+        connector = Connector.from_directory(directory, OPERATOR)
+        self._connector = replace(connector, interceptors=interceptors)
         self.settings = directory.read_manifest().settings
         self.catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels: dict[NodeId, grpc.aio.Channel] = {}
