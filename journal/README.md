@@ -118,3 +118,105 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Reading the code against its specifications](specification-audit.md)
 - [Design review](design-review.md)
 - [A second reading of the changed tests](review-of-changed-tests.md)
+
+## Tests of the running cluster
+
+- [Testing the connectors](testing-the-connectors.md)
+- [Testing the core on processes](testing-the-core.md)
+- [Testing the operator's tools](testing-the-operator-tools.md)
+
+## Bugs
+
+- [An added router did not start on its own machine](bug-added-router-never-starts.md)
+- [Adding a site crashed a relay](bug-adding-a-site-crashes-relay.md)
+- [Routers that resumed together showed a false overload](bug-adjacent-pauses-false-overload.md)
+- [A pause during timer work left no record](bug-busy-router-pause-missing-from-logs.md)
+- [The central baseline ignored traffic classes](bug-central-baseline-ignores-classes.md)
+- [An upgraded router lacked a migration's share files](bug-circuit-change-during-upgrade-stops-routers.md)
+- [A circuit command reversed an open migration](bug-circuit-command-reverts-migration.md)
+- [A network with classes carried under 95%](bug-classes-carry-under-95-percent.md)
+- [`commit` did not wait for the last slice's plans](bug-commit-succeeds-without-plans.md)
+- [Concatenated segments hid a deletion](bug-concatenated-log-hides-deletion.md)
+- [A controller that started on a fast clock stayed down](bug-controller-boot-clock-false-outage.md)
+- [A controller's pause outlasted its supervisor](bug-controller-pause-never-ends.md)
+- [A corrected address was ignored](bug-corrected-inventory-ignored.md)
+- [A corrupt store refused every write](bug-corrupt-store-never-writable.md)
+- [A router that could not start counted as up](bug-crash-loop-shown-as-up.md)
+- [A crashed cluster was shown as stopped and healthy](bug-crashed-cluster-shown-healthy.md)
+- [`verify` skipped every cycle between two log gaps](bug-cycles-between-gaps-unchecked.md)
+- [A node with a damaged deployment file exited at every start](bug-damaged-deployment-file-never-repaired.md)
+- [A dead leader stayed leader in past states](bug-dead-leader-shown-as-leader.md)
+- [Disconnected halves never lent](bug-disconnected-halves-never-lend.md)
+- [A cluster with drivers was judged on the scenario's traffic](bug-driver-cluster-verified-on-scenario-traffic.md)
+- [An empty disk and an early clock looked like a first start](bug-empty-disk-with-early-clock-admits.md)
+- [A restored store brought an ended drain back into the logs](bug-ended-drain-returns-in-logs.md)
+- [Equal readings stopped the price rounds](bug-equal-readings-stop-pricing.md)
+- [A failed `fsync` replaced the acknowledged plan](bug-failed-fsync-causes-quarantine.md)
+- [`finish` did not wait for an added router](bug-finish-omits-added-router.md)
+- [A floor's lease outlasted the bound of a share outage](bug-floor-lease-outlasts-outage.md)
+- [One fence stopped another slice](bug-foreign-generation-stops-other-slice.md)
+- [Any freeze blocked the return from a migration](bug-freeze-blocks-cancelling-a-migration.md)
+- [A frozen plan could not be renewed under a lower segment depth](bug-frozen-plan-exceeds-new-depth.md)
+- [A revoked router of a frozen slice got other paths](bug-frozen-router-gets-other-paths.md)
+- [A frozen router got paths over retired circuits](bug-frozen-router-gets-retired-paths.md)
+- [A frozen slice renewed empty or reduced allowances](bug-frozen-slice-keeps-reduced-allowances.md)
+- [A frozen slice stayed on its safe plans](bug-frozen-slice-never-planned-again.md)
+- [A router with a full disk kept ever more share reserved](bug-full-disk-router-leaks-reservations.md)
+- [A node exited if it could not open its store for writing](bug-full-disk-without-store-exits.md)
+- [A controller's full disk blocked every migration](bug-full-standby-disk-blocks-migration.md)
+- [A router erased an intact store](bug-intact-store-is-erased.md)
+- [Interactive traffic above a link's capacity stopped its loans](bug-interactive-at-capacity-stops-loans.md)
+- [The last slice could not borrow](bug-last-slice-cannot-borrow.md)
+- [A router counted as up before its first start](bug-late-router-shown-as-up.md)
+- [One empty router renewed every lease without telemetry](bug-leases-renewed-without-telemetry.md)
+- [A slice lent its share for a detour that it may not use](bug-lends-for-a-detour-above-the-depth.md)
+- [A loan was never returned](bug-loan-is-never-returned.md)
+- [The logs ended five cycles after half of the nodes did](bug-logs-cut-when-half-is-down.md)
+- [Loans lapsed between the readings of a long cycle](bug-long-cycles-lapse-loans.md)
+- [`chown`, `chmod` or a hard link cost a router its plan](bug-metadata-change-discards-plan.md)
+- [A router committed beside a slice that was not prepared](bug-missed-step-of-another-slice.md)
+- [A store that was moved back resumed an old plan](bug-moved-back-store-resumes-old-plan.md)
+- [A moved circuit made the logs unreadable](bug-moved-circuit-disables-history.md)
+- [A new cluster ran the old cluster's deployment](bug-new-cluster-runs-old-clusters-deployment.md)
+- [A frozen controller reported "not frozen" just after a start](bug-new-controller-reports-no-freeze.md)
+- [Two short restarts appeared as one outage of 329 cycles](bug-old-restart-spans-retained-logs.md)
+- [One burst stopped a slice's loans](bug-one-burst-stops-loans.md)
+- [A plan with millions of paths stalled a router](bug-oversized-plan-stalls-router.md)
+- [A plan with millions of paths stopped transit traffic](bug-oversized-plan-stops-transit.md)
+- [Past states used the old capacity during a migration](bug-past-capacity-in-open-migration.md)
+- [A pause that no neighbour could see was ignored](bug-pause-behind-paused-routers-unlogged.md)
+- [A power loss emptied the inventory](bug-power-loss-empties-inventory.md)
+- [A backup from before an upgrade resumed an old plan](bug-pre-upgrade-backup-resumes-old-plan.md)
+- [`provision --from` moved circuit IDs to other links](bug-provision-from-mismatches-circuits.md)
+- [`provision --from` reset the segment depth](bug-provision-from-resets-segment-depth.md)
+- [`provision --from` restored a circuit without a message](bug-provision-restores-circuit-silently.md)
+- [Reading noise recalled all loans](bug-reading-noise-recalls-all-loans.md)
+- [A refused migration made the logs unreadable](bug-refused-prepare-disables-history.md)
+- [A replaced machine's missing log caused violations](bug-replaced-machine-false-violations.md)
+- [A rerun deleted the user's files](bug-rerun-deletes-user-files.md)
+- [A restart repeated a quarantine that had ended](bug-restart-repeats-ended-quarantine.md)
+- [A lost reading after a restart stopped a slice's loans](bug-restart-with-lost-reading-stops-loans.md)
+- [A restore left routers on two deployments](bug-restore-splits-cluster-between-deployments.md)
+- [A restored disk image resumed an old plan](bug-restored-image-resumes-old-plan.md)
+- [A controller with a restored inventory exited at every start](bug-restored-inventory-lacks-added-site.md)
+- [A retirement read as 250% on an emulated link](bug-retire-reports-false-overload.md)
+- [Retired circuits kept a rebooted router in quarantine](bug-retired-circuits-quarantine-rebooted-router.md)
+- [A router that was revoked without telemetry stayed empty](bug-revoked-during-telemetry-outage.md)
+- [A revoked router and a member used the same allowance after a heal](bug-revoked-router-shares-link-after-heal.md)
+- [A self-loop crashed its router](bug-self-loop-crashes-router.md)
+- [The floors of idle slices left a link idle](bug-share-floors-idle-a-link.md)
+- [A link of high latency was never lent](bug-shares-never-lend-long-link.md)
+- [One shift between slices cost a tenth of a cycle](bug-shift-between-slices-costs-a-tenth.md)
+- [Logs copied 7 s apart showed an overload](bug-staggered-copy-false-overload.md)
+- [A controller without an added router's address exited](bug-stale-inventory-crashes-nodes.md)
+- [A slow or stalled disk blocked a router](bug-stalled-disk-blocks-router.md)
+- [A stopped router overloaded a distant emulated link](bug-stopped-router-overloads-distant-link.md)
+- [A superseded command wrote an old selection](bug-superseded-command-writes-stale-selection.md)
+- [A supervisor's wrong clock misdated faults](bug-supervisor-clock-misdates-faults.md)
+- [A surge stopped the loans on its bottleneck](bug-surge-stops-loans.md)
+- [A plan of an unloaded deployment failed durability](bug-switched-off-site-fails-durability.md)
+- [A truncated store kept a node from starting](bug-truncated-store-never-starts.md)
+- [`verify` said "held" for what it had excused](bug-verify-excuses-too-much.md)
+- [`verify` said "violated" after correct restarts](bug-verify-false-alarms-after-restarts.md)
+- [`verify` crashed when retention deleted a segment](bug-verify-traceback-during-rotation.md)
+- [A clock that was behind cut a router off under TLS](bug-wrong-clock-with-certificates.md)
