@@ -1,6 +1,7 @@
 """The router process: its gRPC methods, and who may call each."""
 
 import asyncio
+import itertools
 from collections.abc import AsyncIterator, Callable, Iterator
 from contextlib import AsyncExitStack, contextmanager, suppress
 from functools import partial
@@ -12,6 +13,7 @@ from geltrun.clock import node_clock
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import StoreOpened
+from geltrun.model.intent import BALLOT_KEY, IntentRecord, IntentWrite
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.write_marker import WriteMarker
@@ -29,6 +31,7 @@ from geltrun.protocols.rpc.deployment_files import (
     FETCH_INTERVAL_S,
     DeploymentFileService,
     fetch_deployment,
+    fetch_step,
 )
 from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.protocols.rpc.generated import (
@@ -50,7 +53,7 @@ from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MA
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
-from geltrun.storage.selection import DeploymentCatalog
+from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
 
 # ruff: noqa: N802 (gRPC dictates the method names)
@@ -108,6 +111,7 @@ class RouterService:
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
             tasks.create_task(self._fetch_addresses())
+            tasks.create_task(self._fetch_steps())
             tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
             if not self._data_plane.is_emulated:
@@ -149,7 +153,8 @@ class RouterService:
         return encode_state(self._runtime.get_state())
 
     async def GetOperationalState(self, _: object, call: Call) -> operations_pb2.OperationalState:
-        await self._context.authorize(call, [OBSERVER, OPERATOR])
+        routers = (NodeId(Role.ROUTER, site) for site in range(self._runtime.topology.site_count))
+        await self._context.authorize(call, [OBSERVER, OPERATOR, *routers])
         return encode_operational_state(self._runtime.get_operational_state())
 
     async def WriteIntent(
@@ -241,6 +246,21 @@ class RouterService:
         while True:
             for deployment_id in (await self._incomplete_selections.get()).deployment_ids:
                 await fetch_deployment(self._context, deployment_id)
+
+    async def _fetch_steps(self) -> None:
+        """A router without live links may have missed the migration that replaced its bundles."""
+        for attempt in itertools.count():
+            await asyncio.sleep(FETCH_INTERVAL_S)
+            if self._runtime.is_synchronized.is_set() and any(
+                each.liveness.is_alive and each.has_signal.is_set()
+                for each in self._runtime.adjacencies.values()
+            ):
+                continue
+            mirrors = list_mirrors(self._data_plane.config.network)
+            if record := await fetch_step(self._context, mirrors[attempt % len(mirrors)]):
+                nonce = self._runtime.get_operational_state().boot_nonce
+                for each in IntentRecord(BALLOT_KEY, record.version._replace(step=0)), record:
+                    self._runtime.receive_intent(IntentWrite((each,), nonce))
 
     async def _fetch_addresses(self) -> None:
         """Only share messages need the address of a router that is no neighbour."""

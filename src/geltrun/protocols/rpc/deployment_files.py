@@ -10,11 +10,13 @@ import grpc
 import msgspec
 
 from geltrun.model.errors import InputError
+from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, select_latest
 from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.inventory import Inventory, get_node_slice
 from geltrun.node.transport import OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
+from geltrun.protocols.rpc.operations_messages import decode_operational_state
 from geltrun.storage.deployment import read_manifest, read_network
 from geltrun.storage.files import read_file
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
@@ -82,6 +84,19 @@ async def fetch_active_id(context: NodeContext, mirror: NodeId) -> str:
             return str((await stub.ReadFile(request, timeout=MIRROR_TIMEOUT_S)).deployment_id)
     except grpc.aio.AioRpcError as error:
         raise InputError(f"{mirror} names no deployment: {error.details()}") from error
+
+
+async def fetch_step(context: NodeContext, mirror: NodeId) -> IntentRecord | None:
+    """Return the record of the last migration step, if ``mirror`` responds with one."""
+    request = operations_pb2.GetOperationalStateRequest()
+    try:
+        async with context.open_channel(mirror) as channel:
+            stub = operations_pb2_grpc.RouterOperationsStub(channel)
+            reply = await stub.GetOperationalState(request, timeout=MIRROR_TIMEOUT_S)
+        return select_latest(decode_operational_state(reply).records).get(DEPLOYMENT_KEY)
+    except (grpc.aio.AioRpcError, InputError) as error:
+        logger.debug("cannot fetch the last migration step from %s: %s", mirror, error)
+        return None
 
 
 async def fetch_deployment(context: NodeContext, deployment_id: str) -> None:
