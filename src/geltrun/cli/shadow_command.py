@@ -154,7 +154,13 @@ def _check_resumable(
 
 def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> None:
     """A source that has worked need not work now, so that a restart survives an outage."""
-    if source == (stored := read_json(directory.traffic_source_path, TrafficSource)):
+    stored = read_json(directory.traffic_source_path, TrafficSource)
+    if stored.format_version == 1 and stored.mapping.class_label:
+        raise InputError(
+            f"{directory.root} was created with --class-label by geltrun 0.4.0 or earlier, whose"
+            " forecast and comparisons with classes are wrong; choose another --output"
+        )
+    if source == stored:
         source.series_count = stored.series_count
     try:
         _check_measurement(asyncio.run(source.measure_traffic()))

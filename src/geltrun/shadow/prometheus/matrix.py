@@ -123,4 +123,5 @@ def build_demands(rate_gbps: FloatArray) -> Demands:
     index = np.nonzero(~np.isnan(rate_gbps))
     source, *pair_class, target = np.array(index, np.int32)
     traffic_class = pair_class[0].astype(np.int8) if pair_class else NO_CLASSES
-    return Demands(source, target, rate_gbps[index], traffic_class)
+    demands = Demands(source, target, rate_gbps[index], traffic_class)
+    return demands.select_pairs(np.argsort(demands.pair_keys, kind="stable"))

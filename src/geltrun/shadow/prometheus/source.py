@@ -38,7 +38,8 @@ class TrafficSource:
     query: CounterQuery
     mapping: LabelMapping
     poll_s: float
-    format_version: Literal[1] = 1
+    # With classes, a cluster of version 1 was provisioned and run on unsorted pairs.
+    format_version: Literal[1, 2] = field(default=2, compare=False)
     series_count: int = field(default=0, compare=False)  # of the last usable poll
 
     async def measure_traffic(self, time_s: float | None = None) -> Measurement:
