@@ -168,6 +168,7 @@ class ControllerRuntime:
             logger.info("restarting the core")
 
     async def _run_tasks(self) -> None:
+        was_leader = False
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._read_telemetry())
             tasks.create_task(self._log_idle_cycles())
@@ -182,7 +183,8 @@ class ControllerRuntime:
                     if request not in self._requests_in_flight:
                         self._requests_in_flight.add(request)
                         tasks.create_task(self._send_request(request))
-                if self._core.is_standby:
+                was_leader |= not self._core.is_standby
+                if was_leader and self._core.is_standby:
                     self._announcer.withdraw_all()
                 if self._core.find_next_deployment() or self._core.correct_clock(node_clock):
                     raise _RestartError
@@ -258,6 +260,8 @@ class ControllerRuntime:
             _check_sender(request.headend, reply.status.site)
             self._core.receive_reply(reply, node_clock.read_time())
             self._has_input.set()
+            if self._core.is_standby:
+                self._announcer.record_standby_status(reply.status)
             if isinstance(request, Plan) and not reply.refusal:
                 self._announcer.record_acknowledged(request, request.election_id >> NONCE_BITS)
         except _CALL_ERRORS as error:

@@ -2,6 +2,8 @@ import asyncio
 import math
 import signal
 from dataclasses import replace
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
@@ -168,3 +170,23 @@ def test_a_cluster_announces_its_plans_again_after_gobgp_restarts(daemons, tmp_p
         wait_until(lambda: not receiver.read_policies())
         speaker.start_process()
         wait_until(is_synchronized)
+
+
+@pytest.mark.parametrize(("election_id", "version"), [(5, 4), (6, 0)])
+def test_standby_keeps_inherited_policies_until_another_leads(daemons, election_id, version):
+    previous, restarted = Announcer([0], 0.0), Announcer([0], math.inf)
+    previous.record_acknowledged(build_plan(0, 3, TABLE))
+    send_changes(previous, daemons[0])
+    for _ in range(2):
+        restarted.record_standby_status(SimpleNamespace(site=0, election_id=5, version=3))
+    assert send_changes(restarted, daemons[0], is_connecting=True) == 0
+    status = SimpleNamespace(site=0, election_id=election_id, version=version)
+    restarted.record_standby_status(status)
+    assert send_changes(restarted, daemons[0]) == 2
+
+
+def test_call_cancelled_by_grpc_is_retried(daemons):
+    announcer = Announcer([0], 0.0)
+    announcer.send_changes = AsyncMock(side_effect=[asyncio.CancelledError, EOFError("retried")])
+    with pytest.raises(EOFError, match="retried"):
+        asyncio.run(announcer.run_forever(daemons[0].api_port))

@@ -13,6 +13,7 @@ from functools import partial
 import grpc
 
 from geltrun.clock import node_clock
+from geltrun.model.messages import RouterStatus
 from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.protocols.bgp import sr_policy
@@ -45,6 +46,7 @@ class Announcer:
         self._identifiers = identifiers
         self._election_round = 0
         self._plans: dict[int, Plan] = {}
+        self._first_progress: dict[int, tuple[int, int]] = {}  # (election ID, version) by site
         # What the daemon holds, by site: the table, and its encoding.
         self._announced_tables: dict[int, PolicyTable] = {}
         self._announced: dict[int, _Paths] = {site: {} for site in sites}
@@ -56,6 +58,12 @@ class Announcer:
         # Replies can arrive out of order.
         if plan.version >= self._plans.get(plan.headend, plan).version:
             self._plans[plan.headend] = plan
+
+    def record_standby_status(self, status: RouterStatus) -> None:
+        """Withdraw the inherited policies once another instance fences or programs a router."""
+        progress = status.election_id, status.version
+        if progress > self._first_progress.setdefault(status.site, progress):
+            self.withdraw_all()
 
     def withdraw_all(self) -> None:
         self._plans, self._inherited_until_s = {}, 0.0
@@ -72,6 +80,11 @@ class Announcer:
                         await asyncio.sleep(POLL_INTERVAL_S)
                 except grpc.aio.AioRpcError as error:
                     logger.warning("call to GoBGP on port %d failed: %s", api_port, error.details())
+                except asyncio.CancelledError:
+                    # grpc.aio also raises this for a streaming call that lost its connection.
+                    if (task := asyncio.current_task()) and task.cancelling():
+                        raise
+                    logger.warning("call to GoBGP on port %d lost its connection", api_port)
                 finally:
                     watch.cancel()
             await asyncio.sleep(RETRY_DELAY_S)
