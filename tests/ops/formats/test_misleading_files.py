@@ -188,3 +188,31 @@ def test_a_matrix_may_name_its_sources_last_and_reports_unknown_rates(
     traffic = api.import_traffic(tmp_path / "matrix.csv", import_links(LINKS), "gbps")
     assert (traffic.target.tolist(), traffic.rate_gbps.tolist()) == ([1, 2], [[0, 7]])
     assert "1 blank or missed rates" in caplog.text
+
+
+@pytest.mark.parametrize(
+    ("header", "cell", "unit"),
+    [
+        ("Rate (MB/Sec)", "1250", None),
+        ("rate_MB_per_s", "1250", None),
+        ("rate", "1.25 GB/Sec", None),
+        ("Rate (bytes/sec)", "1.25 G", None),
+        ("rate", "1250M", "bytes_per_s"),
+    ],
+)
+def test_bytes_are_not_read_as_bits(tmp_path, import_links, header, cell, unit):
+    (tmp_path / "traffic.csv").write_text(f"source,target,{header}\nA,B,{cell}\n")
+    traffic = api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS), unit)
+    assert traffic.rate_gbps.tolist() == [[10]]
+
+
+def test_one_down_interface_does_not_double_other_links(import_links):
+    text = "source,target,capacity_gbps,status\nA,B,100,up\nB,A,100,up\nB,C,10,up\nC,B,10,down\n"
+    assert import_links(text).compute_link_capacity().tolist() == [[100, 100], [10, 0]]
+
+
+def test_list_of_risk_groups(import_links):
+    edge = {"source": "A", "target": "B", "capacity_gbps": 1}
+    links = [edge | {"srlgs": groups} for groups in ([3, 7], [7], [])]
+    text = json.dumps({"nodes": [{"id": "A"}, {"id": "B"}], "links": links})
+    assert import_links(text, "graph.json").risk_groups == {"3": (0,), "7": (0, 1)}

@@ -216,7 +216,9 @@ def _map_attributes(
 
 
 def _format_cell(value: object) -> str:
-    """The numbers 1.0 and 1 are one node ID."""
+    """The numbers 1.0 and 1 are one node ID. A list becomes items separated by semicolons."""
+    if isinstance(value, list):
+        return ";".join(_format_cell(item) for item in value if item is not None)
     if isinstance(value, float):
         return str(value).removesuffix(".0")
     return normalize_cell(str(value))

@@ -19,7 +19,7 @@ from geltrun.storage.files import read_file
 
 DELIMITERS = ",;\t|"
 MISSING_VALUES = frozenset(
-    {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "none", "null"}
+    {"", "-", "--", "\N{EN DASH}", "\N{EM DASH}", "n/a", "#n/a", "nan", "-nan", "none", "null"}
 )
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
@@ -69,7 +69,7 @@ class Row:
         text = self.get_text(column)
         if text.lower() in MISSING_VALUES:
             return default
-        text, factor = quantity.split_cell(text)
+        text, factor = quantity.split_cell(text, quantity.column_units.get(column))
         value = self._convert_number(column, text)
         factor = factor or quantity.get_factor(quantity.column_units.get(column))
         self._check_range(column, value, 0, quantity.maximum / factor)

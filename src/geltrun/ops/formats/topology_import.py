@@ -65,7 +65,7 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
     sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
     links = _convert_edges(path, edges, node_index, options)
     is_directed = graph.is_directed or options.is_directed
-    if is_directed is None and _lists_both_directions(links):
+    if is_directed is None and any(map(_lists_both_directions, (edges, graph.edges))):
         circuit_ids = {link.circuit_id for link in links}
         is_directed = graph.is_directed is None and len(circuit_ids) < len(links)
         logger.warning(
@@ -191,8 +191,9 @@ def _convert_edges(
     return links
 
 
-def _lists_both_directions(links: list[Link]) -> bool:
-    ends = [(link.source, link.target) for link in links if link.source != link.target]
+def _lists_both_directions(edges: list[Row]) -> bool:
+    ends = [(edge.get_text("source"), edge.get_text("target")) for edge in edges]
+    ends = [(source, target) for source, target in ends if source != target]
     return bool(ends) and Counter(ends) == Counter(pair[::-1] for pair in ends)
 
 

@@ -29,7 +29,7 @@ def normalize_units(text: str) -> str:
     """Return lower case with one spelling per unit. A capital B means bytes, except in GBPS."""
     # In a header in title case, as in "Rate Bps", the B may mean either, so it is no unit.
     text = re.sub(r"^([A-Z].*)[ _]Bps$", r"\1", normalize("NFKC", text))
-    text = re.sub(r"(?<![A-Za-z])([kKMGT]?)B(?=ps|/s)", r"\1bytes", text).lower()
+    text = re.sub(f"(?<![A-Za-z])([kKMGT]?)B(?!PS)(?=(?i:{_PER_SECOND}))", r"\1bytes", text).lower()
     text = re.sub(f"bytes?{_PER_SECOND}", "bytes_per_s", text.replace("octet", "byte"))
     return re.sub(f"b(?:its?)?{_PER_SECOND}", "bps", text).replace(
         "\N{GREEK SMALL LETTER MU}s", "us"
@@ -63,10 +63,13 @@ class Quantity:
             raise InputError(f"{path} is in {file_unit}, but {option} is {self.option_unit}")
         return self.factors[unit]
 
-    def split_cell(self, text: str) -> tuple[str, float | None]:
+    def split_cell(self, text: str, file_unit: str | None) -> tuple[str, float | None]:
         """Return the number in ``text``, and the factor of its unit if it has one."""
         if not text[-1].isdecimal() and (match := _NUMBER_WITH_UNIT.fullmatch(text)):
             unit = normalize_units(match[2])
+            stated_unit = file_unit or self.option_unit or ""
+            if unit in _GIGA_PER_PREFIX and stated_unit.endswith("bytes_per_s"):
+                unit += "bytes_per_s"
             if factor := self.factors.get(_UNIT_ABBREVIATIONS.get(unit, unit)):
                 return match[1], factor
         return text, None
