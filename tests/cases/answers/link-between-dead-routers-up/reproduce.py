@@ -1,0 +1,34 @@
+"""A machine with two adjacent routers crashes. The bundle between them has no live end."""
+
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).parent.parent))
+from harness import HOST_B, IS_CONTROL, run_test, wait_until
+
+
+def test_link_state(cluster):
+    cluster.configure(
+        dict.fromkeys(["router-0"] if IS_CONTROL else ["router-0", "router-1"], HOST_B)
+    )
+    cluster.start_machines()
+    cluster.wait_for_cycle(2.3)
+    cluster.kill_machine(HOST_B)
+    wait_until(lambda: cluster.read_json("status")["down_links"], 60, "neighbours detect the crash")
+    cluster.wait_for_cycle(cluster.get_cycle() + 10)
+    time_text = cluster.read_json("status")["time"]
+    live = cluster.read_json("show", "link", "ams", "ber")
+    cluster.wait_for_cycle(cluster.get_cycle() + 1)
+    cluster.collect_logs()
+    past = cluster.read_json("show", "link", "ams", "ber", "--time", time_text)
+    observed, expected = (
+        ([member["state"] for member in each["members"]], each["directions"][0]["capacity_gbps"])
+        for each in (live, past)
+    )
+    return "up" in observed[0], (
+        f"expected (member states, Gbps) not up, as the logs give: {expected}; observed live: "
+        f"{observed}"
+    )
+
+
+run_test(test_link_state)

@@ -1,0 +1,43 @@
+"""Cut a leader off from its routers until its standby sends the plans, and ask `status` for the
+leader.
+
+Needs root, for network namespaces. With --control the leader is killed instead.
+"""
+
+import json
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from harness import Cluster, run_geltrun, run_reproduction, write_workload
+
+
+def reproduce(directory, is_control):
+    def read_leader():
+        return json.loads(run_geltrun("status", cluster.root, "--json"))["slices"][0]["leader"]
+
+    network = write_workload(
+        directory, seed=1, cycle_s=10, cycle_count=10, site_count=6, slice_count=2, load=0.7
+    )
+    with Cluster(directory, network, controllers_per_slice=2, has_namespaces=True) as cluster:
+        cluster.configure(15)
+        cluster.start_nodes()
+        cluster.sleep_until(5)
+        (standby,) = {"controller-0", "controller-0-1"} - {leader := read_leader()}
+        if is_control:
+            cluster.kill_node(leader)
+        else:
+            cluster.set_blackholes([(leader, router) for router in cluster.routers], True)
+        cluster.sleep_until(55)  # The last lease that the old leader granted has ended.
+        states = cluster.read_states(network.find_slice_sites(0))
+        assert states and all(each.status.kind == "plan" for each in states.values()), (
+            "the standby sends no plans"
+        )
+        observed = read_leader()
+    return (
+        observed != standby,
+        f"leader 50 s after the fault: expected {standby!r}, observed {observed!r}",
+    )
+
+
+run_reproduction(reproduce)

@@ -1,0 +1,57 @@
+"""K45: GeltrunStoreFailing fires while a router's saves fail, also after a controller restart.
+
+The full disk is a small tmpfs, so the script needs the right to mount one.
+"""
+
+import sys
+import time
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+import itertools
+import subprocess
+
+import harness
+from harness import IS_CONTROL, HarnessError, log, wait_until
+
+LINKS = [("a", "b", 100), ("b", "c", 100), ("c", "d", 100), ("d", "a", 100)]
+TRAFFIC = [dict.fromkeys(itertools.permutations("abcd", 2), 10.0)] * 20
+
+
+def check_promise(workspace):
+    (disk := workspace.root / "data/router-2").mkdir(parents=True)
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=4m", "tmpfs", disk], check=True)
+    workspace.cleanups.append(lambda: subprocess.run(["umount", disk]))
+    cluster = harness.Cluster(workspace, LINKS, TRAFFIC)
+    cluster.start_all()
+    prometheus = harness.Prometheus.monitor_cluster(workspace, cluster.directory)
+    cluster.wait_for_plans()
+    wait_until(lambda: len(prometheus.run_query("up == 1")) == len(cluster.names), 40, "scrapes")
+    time.sleep(5)
+    if not IS_CONTROL:
+        cluster.stop_node("controller-0")
+    subprocess.run(
+        ["dd", "if=/dev/zero", f"of={disk}/filler", "bs=4k", "count=2048"], capture_output=True
+    )
+    if not IS_CONTROL:
+        cluster.start_node("controller-0")
+    alerts = set()
+    for _ in range(35):
+        time.sleep(2)
+        alerts.update(prometheus.list_alerts())
+    metrics = cluster.fetch_metrics("router-2")
+    errors = [
+        x for x in (workspace.root / "router-2.out").read_text().splitlines() if "disk is full" in x
+    ]
+    if not errors:
+        raise HarnessError("no save of router-2 failed")
+    log(errors[-1])
+    log({k: v for k, v in metrics.items() if "store_failed" in k or ("lease_state" in k and v)})
+    return "GeltrunStoreFailing" not in alerts, (
+        f"expected GeltrunStoreFailing after {len(errors)} failed saves in 7 cycles;"
+        f" observed the alerts {sorted(alerts)}"
+    )
+
+
+harness.run_reproduction(check_promise)

@@ -1,0 +1,33 @@
+"""Equal inputs must give one deployment ID, on a CPU with or without AVX-512."""
+
+import sys
+from pathlib import Path
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+import os
+
+import numpy as np
+from harness import IS_CONTROL, run_reproduction
+
+
+def check_deployment_ids(workspace):
+    found = np.show_config(mode="dicts")["SIMD Extensions"]["found"]
+    features = [name for name in found if name == "X86_V4" or name.startswith("AVX512")]
+    if not features:
+        raise RuntimeError("this reproduction needs a CPU with AVX-512")
+    workspace.run_command("generate", "demo", "scenario", check=True)
+    first_id = workspace.run_command("provision", "scenario", "first", check=True).stdout.split()[
+        -3
+    ]
+    if not IS_CONTROL:
+        os.environ["NPY_DISABLE_CPU_FEATURES"] = " ".join(
+            features
+        )  # numpy then uses its AVX2 kernels
+    second_id = workspace.run_command("provision", "scenario", "second", check=True).stdout.split()[
+        -3
+    ]
+    return first_id == second_id, f"expected {first_id} twice; observed {second_id} the second time"
+
+
+run_reproduction(check_deployment_ids)
