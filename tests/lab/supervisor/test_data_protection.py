@@ -13,7 +13,7 @@ import psutil
 import pytest
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.events import PlanAccepted, RouterStarted
+from geltrun.model.events import NodesStarted, PlanAccepted, RouterStarted
 from geltrun.model.messages import Fence
 from geltrun.model.node import NodeId, Role
 from geltrun.node.authentication import OBSERVER, OPERATOR, write_cluster_key
@@ -21,6 +21,7 @@ from geltrun.node.inventory import list_nodes
 from geltrun.node.transport import Connector
 from geltrun.protocols.rpc.clients import RouterClient
 from geltrun.storage.deployment import read_network
+from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
 from tests.commands import list_events, read_process_ids, run_command, start_command, wait_until
 from tests.lab.supervisor.test_run import is_running
@@ -108,7 +109,8 @@ def test_a_second_start_changes_nothing(root, capsys):
             assert "already running" in capsys.readouterr().err
         assert read_process_ids(cluster) == process_ids
         assert len(list_events(cluster, ROUTER, RouterStarted)) == 1
-        assert (cluster / "logs/supervisor-controller-0.events").read_bytes() == b""
+        events = read_events(cluster / "logs/supervisor-controller-0.events")
+        assert [type(event) for event in events] == [NodesStarted]
         assert not (other / "logs").exists()
 
 
