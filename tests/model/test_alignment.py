@@ -58,6 +58,7 @@ def test_circuits_keep_their_rows_and_directions():
         ([("ab", 0, "X")], [("bc", 1, "X")], [1], {1: "X"}),
         ([("ab", 1, "X"), ("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [2, 1], {0: "X", 2: "Y"}),
         ([("ab", 2)], [("ab", 4, "Y"), ("ab", 2)], [1, 0], {1: "Y"}),
+        ([("ab", 4), ("ab", 1)], [("ab", 4, "Y"), ("ab", 1)], [0, 1], {0: "Y"}),
     ],
 )
 def test_links_match_by_their_ends_only_without_an_id(

@@ -74,6 +74,7 @@ def test_a_run_as_processes_is_replaced_whole(output_directory, simulate):
     arguments = "--cycles", 1, "--deployment", output_directory / "deployment"
     run_command("run", *arguments, "--output", output_directory)
     assert (output_directory / "nodes/router-0/store.sqlite").exists()
+    (output_directory / "nodes/router-0/store.sqlite-lineage").touch()  # as after a lost disk
     assert simulate(output_directory) == 0
     assert not list(output_directory.glob("nodes/**/*"))
     assert simulate(output_directory) == 0

@@ -80,10 +80,22 @@ def _match_links(deployed: Topology, export: Topology) -> IntArray:
             )
 
     # A link without an ID on either side matches by its ends, in the order of the rows. It gains
-    # or loses an ID only if the links without one do not pair up.
+    # or loses an ID only if its bundle is otherwise unchanged, or the links without one do not
+    # pair up.
     free_rows = defaultdict(list)
     for row in np.setdiff1d(np.arange(deployed.link_count), link_index).tolist():
         free_rows[_get_ends(deployed, row)].append(row)
+    free_links = defaultdict(list)
+    for link in np.flatnonzero(link_index < 0).tolist():
+        free_links[_get_ends(export, link)].append(link)
+    for ends, links in free_links.items():
+        rows = free_rows[ends]
+        capacities_gbps = export.link_capacity_gbps[links], deployed.link_capacity_gbps[rows]
+        if np.array_equal(*capacities_gbps) and not any(
+            link in export_ids and row in deployed_ids
+            for link, row in zip(links, rows, strict=True)
+        ):
+            link_index[links] = rows
     ordered_ends = set()
     for id_count in 0, 1:
         for link in np.flatnonzero(link_index < 0).tolist():

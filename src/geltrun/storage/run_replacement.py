@@ -29,7 +29,7 @@ RESULT_PATTERN = re.compile(
     | trace/cycle-\d+\.npz
     | migration/({_NODE}\.json|[0-9a-f]{{16}}/(manifest\.json|[\w-]+\.msgpack\.zst))
     | nodes/{_NODE}/(
-        store\.sqlite(\.corrupt-\d+)?(-(wal|shm|journal|count|marker-\d))?
+        store\.sqlite(\.corrupt-\d+)?(-(wal|shm|journal|count|lineage|marker-\d))?
         | node\.log(\.\d)? | (node|supervisor)\.lock | reads
         | \.?(wall-clock-offset|synced-log-size)\.json(\.tmp)?
     )""",

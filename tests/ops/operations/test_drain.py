@@ -190,3 +190,11 @@ def test_freeze_is_confirmed_by_the_controller_or_by_all_of_its_routers(routers)
         run_freeze(routers, [False])
     with pytest.raises(RunError, match="no response from it or from router-4"):
         run_freeze(routers, [])
+
+
+def test_freeze_needs_no_drained_site_that_is_switched_off(routers):
+    key = IntentKey(IntentKind.SITE_DRAIN, 4)
+    routers.run_command(write_flags(routers.states, [key], True, Version(1)))
+    del routers.states[4]
+    run_freeze(routers, [])
+    assert drain.collect_intent(routers.states).frozen_slices == {0}

@@ -141,7 +141,7 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
     if reported_flags := await _poll_freeze(client, slice_index, is_frozen):
         if is_frozen not in reported_flags:
             raise RunError(f"{failure}, which is still {'planning' if is_frozen else 'frozen'}")
-    elif cut_off_sites := sites - reached_sites:
+    elif cut_off_sites := sites - reached_sites - collect_intent(states).drained_sites:
         raise RunError(f"{failure}: no response from it or from {format_routers(cut_off_sites)}")
 
 
