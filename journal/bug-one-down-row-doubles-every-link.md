@@ -4,5 +4,5 @@ Found by a model that tested the running cluster and its commands.
 
 - **Symptom:** One interface with status down doubled every other link.
 - **Cause:** Symmetry was tested only after inactive rows were removed.
-- **Fix and cost:** It is also tested on all rows. A file that lacks a reverse row still needs `--directed`.
+- **Fix and cost:** It is also tested on all rows.
 - **Test:** `tests/ops/formats/test_misleading_files.py`.

@@ -3,10 +3,11 @@
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 from pathlib import Path
-from typing import TypedDict, Unpack
+from typing import TypedDict, TypeVar, Unpack
 
 import numpy as np
 
+from geltrun.model.alignment import Alignment
 from geltrun.model.classes import CLASS_NAMES, LatencyBound
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
@@ -59,6 +60,8 @@ __all__ = [
     "sweep_failures",
 ]
 
+Item = TypeVar("Item")
+
 
 def build_demands(
     topology: Topology,
@@ -67,7 +70,12 @@ def build_demands(
     """Return the matrix for rates keyed by names: (source, target), or (source, target, class)."""
     source = np.array([topology.get_site_index(key[0]) for key in rate_gbps], np.int32)
     target = np.array([topology.get_site_index(key[1]) for key in rate_gbps], np.int32)
-    series = TrafficSeries(source, target, np.array([list(rate_gbps.values())], float), 0.0, 1.0)
+    try:
+        series = TrafficSeries(
+            source, target, np.fromiter(rate_gbps.values(), float)[None], 0.0, 1.0
+        )
+    except (TypeError, ValueError) as error:
+        raise InputError(f"rate_gbps has a value that is not a number: {error}") from error
     if any(key[2:] for key in rate_gbps):
         names = [(*key, "default")[2] for key in rate_gbps]
         if unknown_names := set(names) - set(CLASS_NAMES):
@@ -107,8 +115,7 @@ def plan_traffic(
     topology: Topology, demands: Demands, **options: Unpack[PlanOptions]
 ) -> TrafficPlan:
     """Route ``demands`` on the links that are up."""
-    predictor, damaged = _build_predictor(topology, demands, options)
-    return build_traffic_plan(predictor, topology, damaged)
+    return build_traffic_plan(*_build_predictor(topology, demands, options))
 
 
 def sweep_failures(
@@ -121,9 +128,10 @@ def sweep_failures(
     **options: Unpack[PlanOptions],
 ) -> list[FailureImpact]:
     """Fail each bundle, site and shared-risk group in turn. Return the worst impact first."""
+    kinds = _list_items(kinds)
     if unknown_kinds := set(kinds) - set(FailureKind):
         raise InputError(f"kinds has {min(unknown_kinds)!r}; expected {', '.join(FailureKind)}")
-    predictor, damaged = _build_predictor(topology, demands, options)
+    predictor, _, damaged = _build_predictor(topology, demands, options)
     analysis = WhatIfAnalysis(predictor, damaged, worker_count, show_progress)
     return analysis.rank_failures(set(map(FailureKind, kinds)))
 
@@ -143,7 +151,7 @@ def rank_upgrades(
     """
     if added_gbps is not None and not 0 < added_gbps <= MAX_RATE_GBPS:
         raise InputError(f"added_gbps is {added_gbps}; expected above 0 to {MAX_RATE_GBPS:g}")
-    predictor, damaged = _build_predictor(topology, demands, options)
+    predictor, _, damaged = _build_predictor(topology, demands, options)
     return WhatIfAnalysis(predictor, damaged, worker_count, show_progress).rank_upgrades(added_gbps)
 
 
@@ -152,6 +160,11 @@ def find_lowest_peak_utilization(
 ) -> float:
     """Return the least peak utilization that carries all reachable traffic. It may exceed 1."""
     return compute_least_peak_utilization(*_apply_what_if(topology, demands, options))
+
+
+def _list_items(items: Collection[Item]) -> Collection[Item | str]:
+    """A string is one item, and not a collection of characters."""
+    return [items] if isinstance(items, str) and items else items
 
 
 def _apply_what_if(
@@ -164,26 +177,40 @@ def _apply_what_if(
         raise TypeError(f"unexpected keyword argument {min(unknown_names)!r}")
     load = options.get("load", 1.0)
     check_load(load)
-    links = set(map(topology.get_link_index, options.get("down_links", ())))
-    links.update(*map(topology.get_group_links, options.get("down_groups", ())))
+    if (site := np.append(demands.source, demands.target).max(initial=0)) >= topology.site_count:
+        raise InputError(f"demands has site {site}, but topology has {topology.site_count} sites")
+    damaged = topology.fail_links(_find_down_links(topology, options))
     demands = demands.select_pairs(find_routed_demands(demands))
-    return topology.fail_links(links), demands.build_demands(load * demands.rate_gbps)
+    return damaged, demands.build_demands(load * demands.rate_gbps)
+
+
+def _find_down_links(topology: Topology, options: WhatIfOptions) -> list[int]:
+    links = set(map(topology.get_link_index, _list_items(options.get("down_links", ()))))
+    links.update(*map(topology.get_group_links, _list_items(options.get("down_groups", ()))))
+    return sorted(links)
 
 
 def _build_predictor(
     topology: Topology, demands: Demands, options: PlanOptions
-) -> tuple[Predictor, Topology]:
-    """Return the predictor, and ``topology`` after the failures."""
+) -> tuple[Predictor, Topology, Topology]:
+    """Return the predictor, and its numbering of ``topology`` before and after the failures."""
     max_utilization, deployment = options.get("max_utilization", 1.0), options.get("deployment")
     if not 0 < max_utilization <= 1:
         raise InputError(f"max_utilization is {max_utilization}; expected above 0 and at most 1")
-    if deployment and not topology.has_same_arcs(deployment.network.topology):
-        raise InputError(
-            f"deployment {deployment.deployment_id} is for another topology; "
-            "expected the same sites and bundles, in the same order"
-        )
+    share_mode = options.get("share_mode", ShareMode.DYNAMIC)
+    if share_mode not in list(ShareMode):
+        raise InputError(f"share_mode is {share_mode!r}; expected {', '.join(ShareMode)}")
     damaged, demands = _apply_what_if(topology, demands, options, PlanOptions.__optional_keys__)
-    share_mode = ShareMode(options.get("share_mode", ShareMode.DYNAMIC))
-    return Predictor(
-        demands, deployment, max_utilization, share_mode, options.get("latency_bound")
-    ), damaged
+    if deployment and not topology.has_same_arcs(deployment.network.topology):
+        alignment = Alignment.from_topologies(deployment.network.topology, topology)
+        down_links = _find_down_links(topology, options)
+        topology, demands = alignment.topology, alignment.renumber_traffic(demands)
+        if not topology.has_same_arcs(deployment.network.topology):
+            raise InputError(
+                f"deployment {deployment.deployment_id} is for another topology; "
+                "expected the same sites and bundles"
+            )
+        damaged = topology.fail_links(alignment.link_index[down_links].tolist())
+    bound = options.get("latency_bound")
+    predictor = Predictor(demands, deployment, max_utilization, ShareMode(share_mode), bound)
+    return predictor, topology, damaged

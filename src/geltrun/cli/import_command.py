@@ -20,7 +20,7 @@ from geltrun.lab.generator.traffic import TrafficSettings
 from geltrun.model.errors import InputError
 from geltrun.model.scenario import Scenario
 from geltrun.model.topology import Topology
-from geltrun.model.traffic import Demands, TrafficSeries
+from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.formats.scenario import get_default_slice_count, write_scenario
 from geltrun.ops.formats.topology_import import import_topology
 from geltrun.ops.formats.traffic_import import DEFAULT_INTERVAL_S
@@ -78,7 +78,7 @@ def _load_traffic(
     interval_s = arguments.interval_seconds
     history = traffic = read_traffic_file(arguments, arguments.traffic, topology, interval_s)
     if arguments.vary:
-        mean = Demands(traffic.source, traffic.target, traffic.rate_gbps.mean(axis=0, dtype=float))
+        mean = traffic.build_demands(traffic.rate_gbps.mean(axis=0, dtype=float))
         return synthesize_traffic(topology, arguments.seed, settings, mean)
     if (arguments.cycles or 0) > traffic.row_count:
         raise InputError(

@@ -19,8 +19,7 @@ from geltrun.cli.import_options import (
     read_traffic_file,
 )
 from geltrun.cli.parser import REPEATABLE, Options
-from geltrun.model.alignment import Alignment
-from geltrun.ops.formats.scenario import read_settings
+from geltrun.ops.formats.scenario import read_latency_bound, read_settings
 from geltrun.ops.formats.topology_csv import read_topology
 from geltrun.te.offline.what_if import FailureKind
 
@@ -69,12 +68,6 @@ def run_command(arguments: argparse.Namespace) -> None:
     for sites in arguments.fail_bundle + arguments.fail_site:
         down_links += api.find_links(topology, *sites)
     deployment = arguments.deployment and api.read_deployment(arguments.deployment)
-    if deployment and not topology.has_same_arcs(deployment.network.topology):
-        alignment = Alignment.from_topologies(deployment.network.topology, topology)
-        down_links = [
-            int(alignment.link_index[topology.get_link_index(each)]) for each in down_links
-        ]
-        topology, demands = alignment.topology, alignment.renumber_traffic(demands)
     what_if = api.WhatIfOptions(
         down_links=down_links, down_groups=arguments.fail_group, load=arguments.load
     )
@@ -144,9 +137,12 @@ def _read_inputs(
     if traffic_path is None:
         raise api.InputError(f"{arguments.network} holds no traffic; pass --traffic FILE")
     traffic = read_traffic_file(arguments, traffic_path, topology)
-    settings = {}
-    if arguments.network.is_dir() and not arguments.traffic:
-        settings = read_settings(arguments.network / "scenario.toml", topology, traffic.interval_s)
+    settings: dict[str, Any] = {}
+    settings_path = arguments.network / "scenario.toml"
+    if arguments.network.is_dir() and arguments.traffic:
+        settings = {"latency_bound": read_latency_bound(settings_path)}
+    elif arguments.network.is_dir():
+        settings = read_settings(settings_path, topology, traffic.interval_s)
     total_gbps = traffic.rate_gbps.sum(axis=1)
     if (cycle := arguments.cycle) is not None:
         row_cycle = np.arange(traffic.row_count) // settings.get("rows_per_cycle", 1)

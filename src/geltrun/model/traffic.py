@@ -16,6 +16,7 @@ from geltrun.model.classes import (
     fill_classes,
     select_classes,
 )
+from geltrun.model.errors import InputError
 
 BYTES_PER_GIGABIT = 1e9 / 8
 MIN_READ_INTERVAL_S = 10.0  # scenario seconds between two reads of the same counters
@@ -126,6 +127,8 @@ class TrafficSeries(Pairs):
         return self.start_time_s + self.row_count * self.interval_s
 
     def get_demands(self, row: int) -> Demands:
+        if not -self.row_count <= row < self.row_count:
+            raise InputError(f"row is {row}; expected 0 to {self.row_count - 1}")
         return self.build_demands(self.rate_gbps[row].astype(np.float64))
 
     def select_pairs(self, index: IntArray | BoolArray | slice) -> "TrafficSeries":

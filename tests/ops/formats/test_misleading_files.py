@@ -216,3 +216,73 @@ def test_list_of_risk_groups(import_links):
     links = [edge | {"srlgs": groups} for groups in ([3, 7], [7], [])]
     text = json.dumps({"nodes": [{"id": "A"}, {"id": "B"}], "links": links})
     assert import_links(text, "graph.json").risk_groups == {"3": (0,), "7": (0, 1)}
+
+
+def test_a_missing_reverse_row_does_not_double_other_links(import_links, caplog):
+    text = "source,target,capacity_gbps\nA,B,100\nB,A,100\nB,C,10\nC,B,10\nC,A,40\n"
+    assert import_links(text).compute_link_capacity().tolist() == [[100, 100], [10, 10], [40, 0]]
+    assert "unless you pass --no-directed" in caplog.text
+
+
+def test_a_few_opposite_rows_are_parallel_circuits(import_links, caplog):
+    text = "source,target,capacity_gbps\nA,B,100\nB,A,100\nB,C,10\nC,D,10\nD,A,40\n"
+    assert import_links(text).compute_arc_capacity()[:2].tolist() == [200, 200]
+    assert "unless you pass --directed" in caplog.text
+
+
+def test_no_directed_overrides_a_directed_graph(import_links):
+    edges = [{"source": 0, "target": 1, "capacity_gbps": 1}]
+    text = json.dumps({"directed": True, "nodes": [{"id": 0}, {"id": 1}], "links": edges})
+    topology = import_links(text, "graph.json", is_directed=False)
+    assert topology.compute_arc_capacity().tolist() == [1, 1]
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        "source;target;capacity_gbps;latency_ms;srlg\nA;B;100;2.5;101,102\n",
+        "source;target;capacity;latency\nA;B;100G;2,5 ms\n",
+        'Source,Target,"Capacity\n(Gbps)","Latency\n(ms)"\nA,B,100,2.5\n',
+        "src,dst,speed,delay\nA,B,100G,2.5ms\n\ufeffsrc,dst,speed,delay\n",
+    ],
+)
+def test_spreadsheet_spellings_give_the_same_link(import_links, text):
+    topology = import_links(text)
+    assert (topology.link_capacity_gbps.tolist(), topology.link_latency_ms.tolist()) == (
+        [100],
+        [2.5],
+    )
+
+
+def test_omitted_circuits_and_filled_latencies_are_reported(import_links, tmp_path, caplog):
+    (tmp_path / "sites.csv").write_text("site,lat,lon\nA,0,0\nB,0,9\n")
+    text = "source,target,capacity_gbps,cid,status\nA,B,1,C-1,up\nA,B,1,C-2,down\nA,B,1,,down\n"
+    import_links(text, sites_path=tmp_path / "sites.csv")
+    assert "'down': 'C-2', 'row 4'" in caplog.text
+    assert "1 links have no latency" in caplog.text
+
+
+def test_sites_do_not_permute_repetita_demands(import_links, tmp_path):
+    (tmp_path / "sites.csv").write_text("site,lat,lon\nBern,47,7\nOslo,60,11\nRome,42,12\n")
+    (tmp_path / "a.demands").write_text("DEMANDS 1\nlabel src dest bw\nd 0 1 1000\n")
+    text = "NODES 2\nlabel x y\nRome 0 0\nOslo 0 0\nEDGES 1\nlabel src dest w bw d\ne 0 1 1 9 1\n"
+    topology = import_links(text, "a.graph", sites_path=tmp_path / "sites.csv", latency_unit="ms")
+    traffic = api.import_traffic(tmp_path / "a.demands", topology)
+    ends = [*traffic.source, *traffic.target]
+    assert [topology.site_names[site] for site in ends] == ["Rome", "Oslo"]
+    assert topology.latitude[ends].tolist() == [42, 60]
+
+
+def test_varied_traffic_keeps_its_classes(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    (tmp_path / "a.csv").write_text(LINKS)
+    (tmp_path / "b.csv").write_text("src,dst,rate_gbps,class\nA,B,1,interactive\nA,B,2,bulk\n")
+    assert main(["import", "a.csv", "scenario", "--traffic=b.csv", "--vary"]) == 0
+    assert api.read_scenario(tmp_path / "scenario").traffic.pair_class.tolist() == [0, 2]
+
+
+def test_a_misnamed_class_array_is_refused(import_links, tmp_path):
+    arrays = {"source": ["A"], "target": ["B"], "rate_gbps": [[1]], "class": ["bulk"]}
+    np.savez(tmp_path / "a.npz", start_time=0, interval_s=300, **arrays)
+    with pytest.raises(api.InputError, match="'class'; expected traffic_class"):
+        api.import_traffic(tmp_path / "a.npz", import_links(LINKS))

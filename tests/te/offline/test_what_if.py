@@ -186,3 +186,47 @@ def test_bottlenecks_in_series_are_upgraded_together():
     upgrades = api.rank_upgrades(topology, api.build_demands(topology, {("s0", "s3"): 18}))
     assert upgrades == [api.Upgrade("s0", "s1", 20, pytest.approx(8), (("s2", "s3"),))]
     assert "s0 - s1 + s2 - s3" in format_upgrades(upgrades, 1)
+
+
+def test_other_traffic_keeps_the_latency_bound_of_the_scenario(tmp_path, monkeypatch):
+    bound = api.LatencyBound(3, 7)
+    write_scenario(SCENARIO, tmp_path)
+    (tmp_path / "scenario.toml").write_text("[classes]\nlatency_factor = 3\nlatency_slack_ms = 7")
+    (tmp_path / "a.csv").write_text("source,target,rate_gbps,class\ns0,s1,1,interactive")
+    calls, plan_traffic = [], api.plan_traffic
+
+    def record_call(*arguments, **options):
+        calls.append(options["latency_bound"])
+        return plan_traffic(*arguments, **options)
+
+    monkeypatch.setattr(api, "plan_traffic", record_call)
+    assert main(["plan", str(tmp_path), f"--traffic={tmp_path / 'a.csv'}"]) == 0
+    assert calls == [bound]
+
+
+def test_a_string_names_one_link_group_or_kind():
+    topology = build_topology([(0, 1, 1, 1)] * 12 + [(0, 1, 5, 1)])
+    demands = api.build_demands(topology, {("s0", "s1"): 20})
+    plan = api.plan_traffic(topology, demands, down_links="12")
+    assert plan.summary.carried_gbps == pytest.approx(12)
+    assert len(api.sweep_failures(TOPOLOGY, DEMANDS, "site", down_groups="duct")) == 4
+
+
+@pytest.mark.parametrize(
+    "call",
+    [
+        lambda: api.plan_traffic(TOPOLOGY, DEMANDS, share_mode="Static"),
+        lambda: api.build_demands(TOPOLOGY, {("s0", "s1"): "n/a"}),
+        lambda: SERIES.get_demands(5),
+        lambda: api.plan_traffic(build_topology([(0, 1, 1, 1)]), DEMANDS),
+    ],
+)
+def test_bad_arguments_raise_input_error(call):
+    with pytest.raises(api.InputError):
+        call()
+
+
+def test_a_deployment_accepts_reordered_links(deployment):
+    links = [(1, 3, 10, 1), (2, 1, 10, 5), (0, 2, 10, 5), (0, 1, 10, 1), (1, 0, 10, 1)]
+    plan = api.plan_traffic(build_topology(links), DEMANDS, deployment=deployment, down_links=[0])
+    assert (plan.summary.carried_gbps, plan.summary.unreachable_gbps) == pytest.approx((15, 2))

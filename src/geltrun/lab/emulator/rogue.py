@@ -115,17 +115,20 @@ class _DetourFinder:
             (int(topology.arc_tail[arc]), int(topology.arc_head[arc])): int(arc)
             for arc in live_arcs
         }
-        graph = nx.from_edgelist(self._arcs)
-        # For each busy arc, the site sequences from its tail and from its head to every site.
+        graph = nx.from_edgelist(self._arcs, nx.DiGraph)
+        # For each busy arc, the site sequences from every site to its tail, and from its head.
         self._trees = [
-            [nx.single_source_shortest_path(graph, site) for site in ends]
-            for ends in list(self._arcs)[:BUSY_ARC_COUNT]
+            (
+                nx.single_target_shortest_path(graph, tail),
+                nx.single_source_shortest_path(graph, head),
+            )
+            for tail, head in list(self._arcs)[:BUSY_ARC_COUNT]
         ]
 
     def find_detour(self, headend: int, endpoint: int) -> list[int] | None:
-        for from_tail, from_head in self._trees:
-            if headend in from_tail and endpoint in from_head:
-                sites = from_tail[headend][::-1] + from_head[endpoint]
+        for to_tail, from_head in self._trees:
+            if headend in to_tail and endpoint in from_head:
+                sites = to_tail[headend] + from_head[endpoint]
                 if len(set(sites)) == len(sites) <= self._max_depth + 1:
                     return [self._arcs[ends] for ends in pairwise(sites)]
         return None

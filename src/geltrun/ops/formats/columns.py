@@ -77,7 +77,8 @@ class Schema:
             if name := normalize_header(self.mapping.get(each.name, "")):
                 # A mapped header may end in its unit.
                 suffixes = (f"_{unit}" for unit in each.units)
-                columns[name] = each.name + next(filter(f"_{name}".endswith, suffixes), "")
+                words = re.sub(r"_?bytes$", "_bytes", f"_{name}")  # as in ifHCOutOctets
+                columns[name] = each.name + next(filter(words.endswith, suffixes), "")
             elif exact.keys().isdisjoint(self.mapping):
                 has_name = any(name in exact and name not in mapped for name in names)
                 columns = (

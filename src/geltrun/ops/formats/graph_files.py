@@ -39,6 +39,7 @@ class GraphFile:
     nodes: dict[str, Row] | None  # by node ID, with SITE_FIELDS; None if only edges name them
     edges: list[Row]  # with LINK_FIELDS; source and target hold node IDs
     is_directed: bool | None  # None if the format does not say
+    has_indexed_nodes: bool = False  # the format's traffic files name nodes by their position
 
 
 class _NodeLinkDocument(msgspec.Struct):
@@ -112,7 +113,7 @@ def _parse_repetita(path: Path, text: str) -> GraphFile:
     columns = ["label", "source", "target", "weight", "capacity_kbps", "latency"]
     edges = parse_section(path, text, "EDGES", columns, MAX_EDGE_COUNT)
     nodes_by_id = {str(index): node for index, node in enumerate(nodes)}
-    return GraphFile(nodes_by_id, edges, is_directed=True)
+    return GraphFile(nodes_by_id, edges, is_directed=True, has_indexed_nodes=True)
 
 
 def _parse_node_link(path: Path, text: str) -> _NodeLinkDocument:

@@ -9,7 +9,7 @@ from functools import lru_cache
 import numpy as np
 from scipy.ndimage import binary_opening
 
-from geltrun.model.arrays import FloatArray, IntArray
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S
 from geltrun.ops.formats.columns import log_count
@@ -18,6 +18,9 @@ MIN_UNIX_TIME_S = 1e8  # a smaller number is a row index or a spreadsheet's day 
 # The years 1989 to 2100. In this range, 202601051430 is not a time in milliseconds.
 SUBSECOND_TIME_RANGE_S = (6e8, 4.1e9)
 MAX_JITTER = 0.25  # of the interval
+SINGLE_STEP_QUANTILE = 0.2  # of the steps between times; late polls shorten fewer than this
+MIN_JITTER_STEP_COUNT = 3  # fewer steps cannot tell two jittered times from another interval
+MAX_SIMULTANEOUS_S = 10.0  # a pair's rows within this time are one poll, unless they continue
 # More polls may be missed only if at least as many are present.
 MAX_MISSED_POLLS = 12
 MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
@@ -52,33 +55,130 @@ def assign_rows(
     polled at its own offset, each pair's steps are counted separately.
     """
     order = np.lexsort((time_s, pair))
-    if _is_staggered(time_s[order], pair[order], default_interval_s):
-        is_first = np.diff(pair[order], prepend=-1) > 0
-    else:
-        order, is_first = np.argsort(time_s), np.arange(len(time_s)) == 0
-    time_s = time_s[order]
-    step_s = np.where(is_first, 0.0, np.diff(time_s, prepend=0))
-    if not step_s.any():
+    is_first = np.diff(pair[order], prepend=-1) > 0
+    time_s = _merge_router_times(time_s[order], is_first, default_interval_s)
+    step_s = _compute_steps(time_s, is_first)
+    if not step_s.any() and np.ptp(time_s) < default_interval_s:
         return np.zeros(len(time_s), np.int64), default_interval_s
-    single_step_s = step_s[(step_s > 0) & (step_s < 1.5 * step_s[step_s > 0].min())]
-    interval_s = round(float(np.quantile(single_step_s, 0.5, method="lower")), 3) or 1e-3
-    step_count = np.rint(step_s / interval_s)
-    deviation = np.abs(step_s / interval_s - step_count)
-    missed_count = np.maximum(step_count - 1, 0).sum()
-    is_incomplete = missed_count > max(np.count_nonzero(step_s), MAX_MISSED_POLLS)
-    if is_incomplete or deviation.max() > MAX_JITTER:
-        index = (step_s if is_incomplete else deviation).argmax()
+    if not _is_staggered(time_s, step_s[step_s > 0], int(is_first.sum())):
+        order, time_s = order[np.argsort(time_s)], np.sort(time_s)
+        is_first = np.arange(len(time_s)) == 0
+        step_s = _compute_steps(time_s, is_first)
+    for quantile in SINGLE_STEP_QUANTILE, 0.0:
+        interval_s = _estimate_interval(step_s[step_s > 0], quantile)
+        step_count, is_irregular = _count_intervals(step_s, interval_s)
+        first = np.flatnonzero(is_first)[np.cumsum(is_first) - 1]
+        offset = (time_s[first] - time_s.min()) / interval_s
+        first_row = np.floor(offset + MAX_JITTER) * (offset >= 1)
+        row = np.empty(len(time_s), np.int64)
+        row[order] = first_row + np.cumsum(step_count) - np.cumsum(step_count)[first]
+        poll_count = len(np.unique(row))
+        is_incomplete = row.max() + 1 - poll_count > max(poll_count - 1, MAX_MISSED_POLLS)
+        if not (is_incomplete or is_irregular.any()):
+            return row, interval_s
+        if quantile:
+            index = (step_s if is_incomplete else is_irregular).argmax()
+            error = InputError(
+                f"{origin}: the time after {datetime.fromtimestamp(time_s[index - 1], UTC)} is "
+                f"{step_s[index]:,g} s later; expected a matrix every {interval_s:g} s, "
+                "with at most half of them missing"
+            )
+        if is_first.sum() > 1:
+            break  # a shorter interval would split the staggered pairs
+    raise error
+
+
+def _compute_steps(time_s: FloatArray, is_first: BoolArray) -> FloatArray:
+    return np.where(is_first, 0.0, np.diff(time_s, prepend=0))
+
+
+def _merge_router_times(
+    time_s: FloatArray, is_first: BoolArray, default_interval_s: float
+) -> FloatArray:
+    """Give the rows of one pair in one poll, as from a site's routers, the time of the first.
+
+    ``time_s`` is sorted by (pair, time). Such rows form groups of nearby times that recur once per
+    interval, which is ``default_interval_s`` or the step that covers the most time.
+    """
+    step_s = _compute_steps(time_s, is_first)
+    sorted_s = np.sort(step_s)
+    long_step_s = sorted_s[np.cumsum(sorted_s).searchsorted(sorted_s.sum() / 2)]
+    for max_span_s in default_interval_s / 2, MAX_JITTER * min(long_step_s, default_interval_s):
+        is_start = is_first | (step_s >= max_span_s)
+        group = np.cumsum(is_start) - 1
+        poll_time_s: FloatArray = time_s[is_start][group]
+        span_s = np.bincount(group, step_s * ~is_start)
+        poll_step_s = _compute_steps(time_s[is_start], is_first[is_start])
+        poll_step_s = poll_step_s[poll_step_s > 0]
+        if span_s.max() < min(MAX_SIMULTANEOUS_S, MAX_JITTER * poll_step_s.min(initial=max_span_s)):
+            return poll_time_s
+        if span_s.max() >= max_span_s or len(poll_step_s) < 2 * is_first.sum():
+            continue
+        # A group with more times than most groups of its pair holds two polls.
+        time_count = np.bincount(group, is_start | (step_s > 0))
+        group_pair = np.cumsum(is_first[is_start]) - 1
+        mean_count = np.bincount(group_pair, time_count) / np.bincount(group_pair)
+        interval_s = float(np.median(poll_step_s))
+        if (
+            np.all(time_count < mean_count[group_pair] + 0.5)
+            and np.mean(np.abs(poll_step_s / interval_s - 1) <= MAX_JITTER) >= MIN_REPORTED_FRACTION
+            and (interval_s < 1.5 * default_interval_s or max_span_s < default_interval_s / 2)
+        ):
+            return poll_time_s
+    return time_s
+
+
+def _is_staggered(time_s: FloatArray, pair_step_s: FloatArray, pair_count: int) -> bool:
+    """Return whether pairs are polled regularly, but not together."""
+    if 2 * len(pair_step_s) < pair_count:
+        return False
+    interval_s = _estimate_interval(pair_step_s, SINGLE_STEP_QUANTILE)
+    step = pair_step_s / interval_s
+    is_regular = np.median(step) < 1.5 or np.quantile(np.abs(step - np.rint(step)), 0.95) < 0.1
+    common_step_s = np.diff(np.unique(time_s))
+    has_offsets = not np.isin(common_step_s[common_step_s < 0.75 * interval_s], pair_step_s).all()
+    return bool(is_regular and has_offsets)
+
+
+def _estimate_interval(step_s: FloatArray, quantile: float) -> float:
+    """Return the median of the steps that are near this ``quantile`` of ``step_s``."""
+    interval_s = float(np.quantile(step_s, quantile, method="lower"))
+    for _ in range(2):
+        single_step_s = step_s[np.abs(step_s / interval_s - 1) < 2 * MAX_JITTER]
+        interval_s = float(np.quantile(single_step_s, 0.5, method="lower"))
+    if len(step_s) < MIN_JITTER_STEP_COUNT:
+        return round(interval_s, 3) or 1e-3
+    # Jitter cancels in the mean, which can fit where the median does not.
+    candidates_s = interval_s, float(single_step_s.mean()), float(step_s.mean())
+    interval_s = next(
+        (each for each in candidates_s if not _count_intervals(step_s, each)[1].any()), interval_s
+    )
+    return round(interval_s, 3) or 1e-3
+
+
+def _count_intervals(step_s: FloatArray, interval_s: float) -> tuple[FloatArray, BoolArray]:
+    """Return the intervals in each step, and which steps jitter does not explain."""
+    step = step_s / interval_s
+    step_count = np.maximum(np.ceil(step - 0.5), step > 0)
+    deviation = (step - step_count)[step > 0]
+    # Jitter does not accumulate: the bound of one step also holds for consecutive steps.
+    is_irregular = np.zeros(len(step), bool)
+    is_irregular[step > 0] = np.maximum(
+        np.abs(deviation), np.abs(deviation + np.append(0, deviation[:-1]))
+    ) > (MAX_JITTER if len(deviation) < MIN_JITTER_STEP_COUNT else 2 * MAX_JITTER)
+    return step_count, is_irregular
+
+
+def check_bin_lengths(origin: object, polled_rows: IntArray, interval_s: float) -> None:
+    """Refuse volumes whose bins may have two lengths, of which the longer looks like gaps."""
+    step_count = np.diff(polled_rows)
+    is_repeated = (step_count[1:] == step_count[:-1]) & (step_count[1:] > 1)
+    if (is_long := binary_opening(is_repeated, np.ones(2, bool))).any():
         raise InputError(
-            f"{origin}: the time after {datetime.fromtimestamp(time_s[index - 1], UTC)} is "
-            f"{step_s[index]:,g} s later; expected a matrix every {interval_s:g} s, "
-            "with at most half of them missing"
+            f"{origin} counts bytes in bins of {interval_s:g} s and of "
+            f"{step_count[is_long.argmax()] * interval_s:g} s; expected bins of one length, "
+            "or rates"
         )
-    first = np.flatnonzero(is_first)[np.cumsum(is_first) - 1]
-    offset = (time_s[first] - time_s.min()) / interval_s
-    first_row = np.floor(offset + MAX_JITTER) * (offset >= 1)
-    row = np.empty(len(time_s), np.int64)
-    row[order] = first_row + np.cumsum(step_count) - np.cumsum(step_count)[first]
-    return row, interval_s
 
 
 def check_local_times(origin: object, time_s: FloatArray, row: IntArray, pair: IntArray) -> None:
@@ -93,16 +193,6 @@ def check_local_times(origin: object, time_s: FloatArray, row: IntArray, pair: I
             f"{origin}: the times from {times[0]:%Y-%m-%d %H:%M} occur twice, as when daylight "
             "saving time ends; expected Unix times, or times with an offset such as +02:00 or Z"
         )
-
-
-def _is_staggered(time_s: FloatArray, pair: IntArray, default_interval_s: float) -> bool:
-    """Return whether pairs are polled regularly, but not together. Sort by (pair, time) first."""
-    step_s = np.diff(time_s)
-    step_s = step_s[(np.diff(pair) == 0) & (step_s > 0)]
-    if len(step_s) == 0:
-        return bool(np.ptp(time_s) < 0.1 * default_interval_s)
-    is_regular = 2 * len(step_s) > pair[-1] and np.median(step_s) < 1.5 * step_s.min()
-    return bool(is_regular and np.diff(np.unique(time_s)).min() < MAX_JITTER * step_s.min())
 
 
 def find_missed_cells(cells: IntArray, polled_rows: IntArray, pair_count: int) -> IntArray:
@@ -126,19 +216,33 @@ def find_missed_cells(cells: IntArray, polled_rows: IntArray, pair_count: int) -
     return missed_cells
 
 
+def find_incomplete_cells(
+    cells: IntArray, sample_count: IntArray, polled_rows: IntArray, pair_count: int
+) -> IntArray:
+    """Return the cells that lack one of the rows that their pair regularly has in a poll."""
+    max_count = np.zeros(pair_count, np.int64)
+    np.maximum.at(max_count, cells % pair_count, sample_count)
+    complete_cells = cells[sample_count == max_count[cells % pair_count]]
+    return np.intersect1d(find_missed_cells(complete_cells, polled_rows, pair_count), cells)
+
+
 def interpolate_gaps(
-    origin: object, rate_gbps: FloatArray, polled_rows: IntArray, blank_pairs: IntArray
+    origin: object, rate_gbps: FloatArray, polled_rows: IntArray, gap_cells: IntArray
 ) -> None:
-    """Fill, in place, the NaN rates of ``blank_pairs`` and the rows not in ``polled_rows``."""
-    blank_count = 0
-    for pair in blank_pairs:
+    """Fill, in place, ``gap_cells`` and the rows not in ``polled_rows``.
+
+    A cell's present rate, the sum of its pair's other rows, is its minimum.
+    """
+    reported_gbps = rate_gbps.flat[gap_cells]
+    rate_gbps.flat[gap_cells] = np.nan
+    for pair in np.unique(gap_cells % rate_gbps.shape[1]):
         is_blank = np.isnan(rate_gbps[polled_rows, pair])
         rows, known_rows = polled_rows[is_blank], polled_rows[~is_blank]
         known_gbps = rate_gbps[known_rows, pair]
         rate_gbps[rows, pair] = np.interp(rows, known_rows, known_gbps) if len(known_rows) else 0
-        blank_count += len(rows)
+    rate_gbps.flat[gap_cells] = np.maximum(rate_gbps.flat[gap_cells], reported_gbps)
     message = "blank or missed rates are interpolated, or 0 for a pair that has no other rate"
-    log_count(origin, blank_count, message)
+    log_count(origin, len(gap_cells), message)
     missed_rows = np.setdiff1d(np.arange(len(rate_gbps)), polled_rows)
     for row, index in zip(missed_rows, np.searchsorted(polled_rows, missed_rows), strict=True):
         before, after = polled_rows[index - 1 : index + 1]

@@ -153,6 +153,13 @@ def read_settings(path: Path, topology: Topology, interval_s: float) -> dict[str
     return settings
 
 
+def read_latency_bound(path: Path) -> LatencyBound:
+    """Return the one setting that also applies to traffic from outside the scenario."""
+    document = _read_toml(path) if path.exists() else {}
+    table = _convert_table(str(path), {"classes": document.get("classes", {})}, {"classes": dict})
+    return _parse_latency_bound(path, table["classes"])
+
+
 def _parse_latency_bound(path: Path, table: dict[str, Any]) -> LatencyBound:
     location = f"{path}, [classes]"
     values = _convert_table(location, table, {"latency_factor": float, "latency_slack_ms": float})

@@ -6,9 +6,11 @@ import math
 import re
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
 from dataclasses import dataclass
-from itertools import islice
+from itertools import compress, islice
 from pathlib import Path
+from typing import NamedTuple
 from unicodedata import normalize
 
 from geltrun.model.errors import InputError
@@ -24,12 +26,20 @@ MISSING_VALUES = frozenset(
 MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
-DECIMAL_COMMA = re.compile(r'(?:^|;)[" \t-]*\d+,\d+(?:[eE][-+]?\d+)?[" \t]*(?:;|$)', re.MULTILINE)
+DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d[\d. \xa0\u202f]*,\d+(?:[eE][-+]?\d+)?\s*[^\d,]*")
+# A comma in these columns, and in ignored ones, says nothing about the file's numbers.
+TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|time.*|column \d+|")
 # Digit groups that cannot be decimals: "1 200", "1,200,000" and "1,200.5", but not "1,200".
 GROUPED_NUMBER = re.compile(r"(?!\d+,\d+$)[1-9]\d{0,2}(?:[, ]\d{3})+(?:\.\d+)?")
 # Text that a spreadsheet would execute. A sign before plain words, as in "-1" or "@hub", can call
 # nothing, and is left unescaped so that other tools can join on it. See journal/site-names.md.
 FORMULA = re.compile(r"=|[-+@].*[^\w .-]")
+
+
+class Header(NamedTuple):
+    line_index: int  # of its last line
+    delimiter: str
+    cells: list[str]
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,7 +118,13 @@ class Row:
 
 def normalize_cell(text: str) -> str:
     """Return the one spelling by which files are joined: NFC, one line, no padding or escape."""
-    text = normalize("NFC", text).strip().replace("\n", " ").replace("\t", " ")
+    text = (
+        normalize("NFC", text)
+        .lstrip("\N{BYTE ORDER MARK}")
+        .strip()
+        .replace("\n", " ")
+        .replace("\t", " ")
+    )
     return text[1:] if text.startswith("'") and FORMULA.match(text, 1) else text
 
 
@@ -148,7 +164,8 @@ def parse_table(
     path: Path, text: str, required_columns: Sequence[str], schema: Schema | None = None
 ) -> Iterator[Row] | None:
     """Return the rows below the first header that has ``required_columns``, or None."""
-    for line_index, delimiter, cells in find_header_candidates(text):
+    for header in find_header_candidates(text):
+        line_index, _, cells = header
         columns = schema.find_columns(cells) if schema else list(map(normalize_header, cells))
         if set(required_columns) <= set(columns):
             if schema:
@@ -157,35 +174,47 @@ def parse_table(
                     column or (cell and f"column {index + 1}")
                     for index, (column, cell) in enumerate(zip(columns, cells, strict=True))
                 ]
-            return parse_rows(path, text, line_index, delimiter, columns)
+            return parse_rows(path, text, header, columns)
     return None
 
 
-def find_header_candidates(text: str) -> Iterator[tuple[int, str, list[str]]]:
-    """Yield (line index, delimiter, cells) for each of the first lines and each delimiter."""
-    for line_index, line in enumerate(islice(_split_lines(text), MAX_HEADER_LINE)):
-        if len(line) > csv.field_size_limit():
-            continue
+def find_header_candidates(text: str) -> Iterator[Header]:
+    """Yield the record that starts at each of the first lines, with each delimiter."""
+    lines = list(islice(_split_lines(text), 2 * MAX_HEADER_LINE))
+    for line_index in range(min(len(lines), MAX_HEADER_LINE)):
         for delimiter in DELIMITERS:
-            cells = next(csv.reader([line], delimiter=delimiter, skipinitialspace=True))
-            yield line_index, delimiter, list(map(normalize_cell, cells))
+            if len(lines[line_index]) > csv.field_size_limit():
+                continue
+            # A quoted cell may continue in the next lines.
+            reader = csv.reader(lines[line_index:], delimiter=delimiter, skipinitialspace=True)
+            with suppress(csv.Error):
+                cells = list(map(normalize_cell, next(reader)))
+                yield Header(line_index + reader.line_num - 1, delimiter, cells)
 
 
-def parse_rows(
-    path: Path, text: str, header_index: int, delimiter: str, columns: list[str]
-) -> Iterator[Row]:
+def parse_rows(path: Path, text: str, header: Header, columns: list[str]) -> Iterator[Row]:
     """Yield the non-empty rows below the header. Rows count from 1, as in a spreadsheet."""
+    header_index, delimiter = header.line_index, header.delimiter
     for column, count in Counter(columns).items():
         if column and count > 1:
             raise InputError(f"{path}, row {header_index + 1}: column {column!r} is repeated")
-    has_decimal_comma = delimiter == ";" and DECIMAL_COMMA.search(text) is not None
+    is_numeric = [not TEXT_COLUMN.fullmatch(column) for column in columns]
+    has_decimal_comma = (
+        delimiter == ";"
+        and "," in text
+        and any(
+            DECIMAL_COMMA.fullmatch(cell)
+            for _, cells in _read_records(path, text, header_index + 1, delimiter)
+            for cell in compress(cells, is_numeric)
+        )
+    )
     empty_cells = dict.fromkeys(columns, "")
     for location, cells in _read_records(path, text, header_index + 1, delimiter):
         if cells == ["```"]:
             raise InputError(f"{location}: '```' is a Markdown fence; expected a row of the table")
         if any(cells[len(columns) :]):
             raise _build_length_error(location, delimiter.join(cells), len(cells), len(columns))
-        if any(cells):
+        if any(cells) and cells != header.cells:  # concatenated exports repeat the header
             values = empty_cells | dict(zip(columns, cells, strict=False))
             yield Row(location, values, has_decimal_comma)
 

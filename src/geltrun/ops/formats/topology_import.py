@@ -13,8 +13,8 @@ import numpy as np
 from geltrun.model import limits
 from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
-from geltrun.ops.formats.columns import log_count, normalize_header
-from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, read_graph_file
+from geltrun.ops.formats.columns import format_names, log_count, normalize_header
+from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
 from geltrun.ops.formats.table import Row, fold_spelling
 from geltrun.ops.formats.topology_csv import (
     Link,
@@ -36,6 +36,8 @@ INACTIVE_STATUSES = (
 NO_SITE = re.compile(r"[-?\u2010-\u2015]+|nan|NaN|(?i:#?n/a|none|null|tbd|unknown)")
 # SNMP's ifSpeed reports this for every faster port (RFC 2863).
 MAX_IF_SPEED_GBPS = (2**32 - 1) / 1e9
+# Of a table's rows. With so many opposite rows, it has one row per interface.
+MIN_PAIRED_FRACTION = 2 / 3
 MAX_LENGTH_KM = limits.MAX_LATENCY_MS * FIBER_KM_PER_MS
 
 logger = logging.getLogger(__name__)
@@ -63,18 +65,14 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
         edges = _select_two_ended_edges(edges, {site.name for site in listed_sites or ()})
     limits.check_count(path, "edges", len(edges), 1, MAX_EDGE_COUNT)
     sites, node_index = _convert_nodes(graph.nodes or _collect_nodes(edges), listed_sites)
+    if graph.has_indexed_nodes and list(node_index.values()) != list(range(len(node_index))):
+        logger.warning("%s: the sites keep this file's order, to which its demands refer", path)
+        order = dict.fromkeys([*node_index.values(), *range(len(sites))])
+        sites, node_index = [sites[index] for index in order], index_names(node_index)
     links = _convert_edges(path, edges, node_index, options)
-    is_directed = graph.is_directed or options.is_directed
-    if is_directed is None and any(map(_lists_both_directions, (edges, graph.edges))):
-        circuit_ids = {link.circuit_id for link in links}
-        is_directed = graph.is_directed is None and len(circuit_ids) < len(links)
-        logger.warning(
-            "%s lists every link in both directions; each row counts as %s",
-            path,
-            "one direction, unless you pass --no-directed"
-            if is_directed
-            else "a full-duplex link, unless you pass --directed",
-        )
+    is_directed = options.is_directed
+    if is_directed is None:
+        is_directed = graph.is_directed or _infer_directed(path, graph, edges, links)
     if is_directed:
         links = _merge_directions(path, links)
     return _fill_latency(path, build_topology(path, sites, links), options.default_latency_ms)
@@ -82,17 +80,19 @@ def import_topology(path: Path | str, options: TopologyOptions | None = None) ->
 
 def _select_active_edges(path: Path, edges: list[Row], statuses: Collection[str]) -> list[Row]:
     active_statuses = set(map(normalize_header, statuses)) or {"", *ACTIVE_STATUSES.split()}
-    active_edges, inactive_count = [], Counter[str]()
+    active_edges, inactive_names = [], defaultdict(list)
     for edge in edges:
         status = normalize_header(edge.get_text("status"))
         if status in active_statuses:
             active_edges.append(edge)
         elif statuses or status in INACTIVE_STATUSES.split():
-            inactive_count[status] += 1
+            position = edge.location.removeprefix(f"{path}, ")
+            inactive_names[status].append(edge.get_text("circuit_id") or position)
         else:
             raise edge.build_error("status", "active or decommissioned, or --active-status STATUS")
-    for status, count in inactive_count.items():
-        logger.warning("%s: leaving out %d circuits with status %r", path, count, status)
+    for status, names in inactive_names.items():
+        message = "%s: leaving out %d circuits with status %r: %s"
+        logger.warning(message, path, len(names), status, format_names(names))
     return active_edges
 
 
@@ -159,11 +159,11 @@ def _convert_edges(
         "latency", MS_PER_UNIT, limits.MAX_LATENCY_MS, path, "--latency-unit", options.latency_unit
     )
     default_gbps = options.default_capacity_gbps
-    links, module_count = [], 0
+    links, module_count, default_count, length_count = [], 0, 0, 0
     for edge in edges:
         capacity_gbps = edge.parse_quantity(capacity)
         if math.isnan(capacity_gbps) and default_gbps is not None:
-            capacity_gbps = default_gbps
+            capacity_gbps, default_count = default_gbps, default_count + 1
         if math.isnan(capacity_gbps):
             capacity_gbps, module_count = edge.parse_quantity(module_capacity), module_count + 1
         if math.isnan(capacity_gbps):
@@ -172,6 +172,7 @@ def _convert_edges(
                 "a link speed; pass --default-capacity-gbps or --column capacity=HEADER",
             )
         length_km = edge.parse_number("length_km", 0, MAX_LENGTH_KM, math.nan)
+        length_count += math.isnan(edge.parse_quantity(latency)) and not math.isnan(length_km)
         links.append(
             Link(
                 edge.parse_site("source", node_index),
@@ -186,15 +187,41 @@ def _convert_edges(
     log_count(
         path, count, "links have 4.295 Gbps, the maximum of SNMP's ifSpeed; export ifHighSpeed"
     )
+    log_count(path, default_count, "links have no capacity; using --default-capacity-gbps")
+    log_count(path, length_count, "links have no latency; computing it from length_km")
     advice = "using that of their first module, unless you pass --default-capacity-gbps"
     log_count(path, module_count, f"links have no installed capacity; {advice}")
     return links
 
 
-def _lists_both_directions(edges: list[Row]) -> bool:
+def _infer_directed(path: Path, graph: GraphFile, edges: list[Row], links: list[Link]) -> bool:
+    """Return whether each row is one direction. ``edges`` and ``links`` are those in service."""
+    fraction = max(map(_compute_paired_fraction, (edges, graph.edges)))
+    has_own_ids = len({link.circuit_id for link in links}) == len(links)
+    is_directed = graph.is_directed is None and not has_own_ids and fraction >= MIN_PAIRED_FRACTION
+    if fraction == 1 or (fraction > 0 and not has_own_ids):
+        logger.warning(
+            "%s lists %s in both directions; each row counts as %s",
+            path,
+            "every link" if fraction == 1 else "some links",
+            "one direction, unless you pass --no-directed"
+            if is_directed
+            else "a full-duplex link, unless you pass --directed",
+        )
+    return is_directed
+
+
+def _compute_paired_fraction(edges: list[Row]) -> float:
+    """Return the fraction of ``edges`` that have an opposite edge."""
     ends = [(edge.get_text("source"), edge.get_text("target")) for edge in edges]
-    ends = [(source, target) for source, target in ends if source != target]
-    return bool(ends) and Counter(ends) == Counter(pair[::-1] for pair in ends)
+    count = Counter((source, target) for source, target in ends if source != target)
+    # Parallel circuits in arbitrary orientation also pair up, but rarely to within one row.
+    paired_count = sum(
+        min(count[pair], count[pair[::-1]])
+        for pair in count
+        if abs(count[pair] - count[pair[::-1]]) <= 1
+    )
+    return paired_count / max(count.total(), 1)
 
 
 def _merge_directions(path: Path, arcs: list[Link]) -> list[Link]:
@@ -240,5 +267,7 @@ def _fill_latency(path: Path, topology: Topology, default_latency_ms: float) -> 
     latency_ms = np.where(is_missing, estimate_ms, topology.link_latency_ms)
     advice = f"using --default-latency-ms {default_latency_ms:g}"
     default_count = np.isnan(latency_ms).sum()
+    estimate_count = is_missing.sum() - default_count
+    log_count(path, estimate_count, "links have no latency; estimating it from the coordinates")
     log_count(path, default_count, f"links have neither a latency nor coordinates; {advice}")
     return replace(topology, link_latency_ms=np.nan_to_num(latency_ms, nan=default_latency_ms))

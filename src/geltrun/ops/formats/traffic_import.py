@@ -1,5 +1,6 @@
 """Convert a traffic file of any supported format."""
 
+import logging
 import math
 import re
 from array import array
@@ -26,6 +27,8 @@ from geltrun.ops.formats.units import GIGABITS_PER_UNIT, TRAFFIC_GBPS_PER_UNIT, 
 DEFAULT_INTERVAL_S = 300.0
 LOCAL_TIME = re.compile(r"[ T][\d:.,]+$")  # without an offset
 TIME_LIKE = re.compile(r"\d{1,4}([-/.])\d\d?\1\d{2,4}(?:[ T]|$)|\d\d?:\d\d|1\d{9}(?:000)*$")
+
+logger = logging.getLogger(__name__)
 
 
 def import_traffic(
@@ -95,7 +98,7 @@ def _read_long_form(
         rate_gbps = row.parse_quantity(rate, rate_column)
         samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"))
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
-    series = samples.build_series(interval_s, has_local_times)
+    series = samples.build_series(interval_s, has_local_times, is_volume)
     return _convert_volumes(series, rate) if is_volume else series
 
 
@@ -104,11 +107,13 @@ def _convert_volumes(series: TrafficSeries, volume: Quantity) -> TrafficSeries:
     if series.row_count == 1:
         raise InputError(f"{volume.path} counts bytes; expected two times, for the length of a bin")
     change = np.diff(series.rate_gbps, axis=0)
-    if not volume.option_unit and np.sum(change > 0) >= 10 * (np.sum(change < 0) + 1):
-        raise InputError(
-            f"{volume.path}: the bytes grow like cumulative counters; "
-            "if they are the bytes of each time bin, pass --traffic-unit bytes"
-        )
+    if np.sum(change > 0) >= 10 * (np.sum(change < 0) + 1):
+        message = f"{volume.path}: the bytes grow like cumulative counters"
+        if not volume.option_unit:
+            raise InputError(
+                f"{message}; if they are the bytes of each time bin, pass --traffic-unit bytes"
+            )
+        logger.warning("%s, but --traffic-unit bytes reads them as those of each bin", message)
     return replace(series, rate_gbps=series.rate_gbps / series.interval_s)
 
 
@@ -133,13 +138,14 @@ def _find_time_column(row: table.Row) -> str:
 
 def _find_matrix_rows(path: Path, text: str, samples: TrafficSamples) -> Iterator[table.Row] | None:
     """The header of a matrix is a corner cell and mostly site names."""
-    for line_index, delimiter, cells in table.find_header_candidates(text):
+    for header in table.find_header_candidates(text):
+        cells = header.cells
         targets = list(filter(None, cells[1:]))
         if 2 * sum(samples.find_site(name) >= 0 for name in targets) > len(targets):
             columns = [name and f"rate to {name}" for name in cells]
             is_corner_first = samples.find_site(cells[0]) < 0 or "" not in cells
             columns[0 if is_corner_first else cells.index("")] = "source"
-            return table.parse_rows(path, text, line_index, delimiter, columns)
+            return table.parse_rows(path, text, header, columns)
     return None
 
 

@@ -1,5 +1,6 @@
 """``traffic.npz`` and ``history.npz``."""
 
+import logging
 import zipfile
 import zlib
 from pathlib import Path
@@ -15,11 +16,13 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
+from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.ops.formats.topology_csv import index_names
 
 KEYS = ("source", "target", "rate_gbps", "start_time", "interval_s")
 CLASS_KEY = "traffic_class"  # optional
+CLASS_KEY_VARIANTS = {"class", "classes", "traffic_classes", "pair_class"}
 MAX_UNCOMPRESSED_BYTES = 2**31
 # What zipfile and numpy raise for a damaged, encrypted or pickled archive.
 _ARCHIVE_ERRORS = (
@@ -34,6 +37,8 @@ _ARCHIVE_ERRORS = (
 )
 
 _Arrays = dict[str, np.ndarray[Any, Any]]
+
+logger = logging.getLogger(__name__)
 
 
 def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> TrafficSeries:
@@ -112,6 +117,12 @@ def _load_arrays(path: Path) -> _Arrays:
             limits.check_count("it", "uncompressed bytes", size, 0, MAX_UNCOMPRESSED_BYTES)
             if missing_keys := [key for key in KEYS if key not in archive]:
                 raise InputError(f"it has no array named {', '.join(missing_keys)}")
+            if unknown_keys := set(archive).difference(KEYS, [CLASS_KEY]):
+                if CLASS_KEY not in archive and (names := unknown_keys & CLASS_KEY_VARIANTS):
+                    raise InputError(f"it has an array named {min(names)!r}; expected {CLASS_KEY}")
+                logger.warning(
+                    "%s: ignoring the arrays %s", path, format_names(sorted(unknown_keys))
+                )
             return {key: np.asarray(archive[key]) for key in (*KEYS, CLASS_KEY) if key in archive}
     except _ARCHIVE_ERRORS as error:
         raise InputError(f"cannot read {path}: {error}") from error

@@ -72,7 +72,7 @@ class TrafficSamples:
         return sites[0] if len(sites) == 1 else -1
 
     def build_series(
-        self, default_interval_s: float, has_local_times: bool = False
+        self, default_interval_s: float, has_local_times: bool = False, is_volume: bool = False
     ) -> TrafficSeries:
         """Allocate the dense rates only once, because they can be far larger than the file."""
         indexes = np.asarray(self._indexes).reshape(-1, 3)
@@ -91,21 +91,21 @@ class TrafficSamples:
         cell_gbps = np.bincount(sample_cell, np.nan_to_num(sample_gbps))
         if cell_gbps.max() > MAX_RATE_GBPS:
             raise InputError(f"{self._path}: a pair's rates sum to over {MAX_RATE_GBPS:g} Gbps")
-        has_rate = np.bincount(sample_cell, ~np.isnan(sample_gbps)) > 0
         is_large = math.prod(shape) > MAX_FLOAT64_RATE_COUNT
         rate_gbps = np.zeros(shape, np.float32 if is_large else np.float64)
-        rate_gbps.flat[cells] = np.where(has_rate, cell_gbps, np.nan)
-        polled_rows = np.unique(row)
+        rate_gbps.flat[cells] = cell_gbps
+        polled_rows, sample_count = np.unique(row), np.bincount(sample_cell)
+        if is_volume:
+            polls.check_bin_lengths(self._path, polled_rows, interval_s)
         missed_cells = polls.find_missed_cells(cells, polled_rows, len(keys))
-        rate_gbps.flat[missed_cells] = np.nan
-        blank_pairs = np.union1d(cells[~has_rate] % len(keys), missed_cells % len(keys))
-        polls.interpolate_gaps(self._path, rate_gbps, polled_rows, blank_pairs)
+        incomplete_cells = polls.find_incomplete_cells(cells, sample_count, polled_rows, len(keys))
+        blank_cells = cells[sample_cell[np.isnan(sample_gbps)]]
+        gap_cells = np.concatenate([missed_cells, incomplete_cells, blank_cells])
+        polls.interpolate_gaps(self._path, rate_gbps, polled_rows, np.unique(gap_cells))
         idle_count = len(polled_rows) * len(keys) - len(cells) - len(missed_cells)
-        blank_count = np.isnan(sample_gbps[has_rate[sample_cell]]).sum()
         log_count(
             self._path, len(pair) - len(cells), "rows repeat a pair and are added to its rate"
         )
-        log_count(self._path, blank_count, "of those rates are blank and add 0")
         log_count(self._path, idle_count, "rates are absent at their time and are 0")
         source, target, pair_class = split_pair_keys(keys)
         classes = pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES

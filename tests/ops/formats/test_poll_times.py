@@ -1,0 +1,122 @@
+"""Constant traffic must stay constant, however its routers are polled."""
+
+from itertools import product
+
+import numpy as np
+import pytest
+
+from geltrun import api
+from tests.topologies import build_topology
+
+START_S = 1_767_607_200
+SITE_COUNT = 5
+TOPOLOGY = build_topology([(0, 1, 1, 1)], site_count=SITE_COUNT)
+
+
+@pytest.fixture
+def import_polls(tmp_path):
+    def import_rows(polls, header="rate_gbps"):
+        """``polls`` holds (seconds, source index, rate)."""
+        names = TOPOLOGY.site_names
+        rows = [f"{START_S + time},{names[site]},{names[site - 1]},{x}" for time, site, x in polls]
+        path = tmp_path / "traffic.csv"
+        path.write_text("\n".join([f"time,source,target,{header}", *rows]))
+        return api.import_traffic(path, TOPOLOGY, columns={"rate": header})
+
+    return import_rows
+
+
+def assert_constant(series, row_count, interval_s=300):
+    assert series.rate_gbps == pytest.approx(np.full((row_count, SITE_COUNT), 10))
+    assert series.interval_s == pytest.approx(interval_s, rel=0.1)
+
+
+@pytest.mark.parametrize("interval_s", [60, 300, 900])
+@pytest.mark.parametrize("stagger", [0, 0.02, 0.2])
+@pytest.mark.parametrize("jitter", [0, 0.05, 0.24])
+@pytest.mark.parametrize("router_count", [1, 3])
+def test_random_polls_form_one_matrix_per_interval(
+    import_polls, interval_s, stagger, jitter, router_count
+):
+    for seed in range(5):
+        rng = np.random.default_rng(seed)
+        # Without a stagger, all sites share each poll's time.
+        delay = rng.uniform(-jitter, jitter, (48, SITE_COUNT if stagger else 1))
+        delay[0] = 0
+        time = np.arange(48)[:, None] + stagger * np.arange(SITE_COUNT) + delay
+        polls = [
+            (round(interval_s * time[poll, site]) + router, site, 10 / router_count)
+            for poll, site, router in product(range(48), range(SITE_COUNT), range(router_count))
+        ]
+        assert_constant(import_polls(polls), 48, interval_s)
+
+
+@pytest.mark.parametrize(("shifted_polls", "shift_s"), [([12], 120), (range(12, 24), -120)])
+def test_a_late_poll_does_not_split_staggered_matrices(import_polls, shifted_polls, shift_s):
+    polls = [
+        (300 * poll + 60 * site + shift_s * (site == 2 and poll in shifted_polls), site, 10)
+        for poll, site in product(range(24), range(SITE_COUNT))
+    ]
+    assert_constant(import_polls(polls), 24)
+
+
+@pytest.mark.parametrize("poll_count", [1, 2, 24])
+@pytest.mark.parametrize(
+    "offsets_s", [(0, 7, 14, 21, 35), (0, 150, 0, 150, 0), (0, 100, 200, 0, 0)]
+)
+def test_sites_may_have_any_offset(import_polls, poll_count, offsets_s):
+    polls = [
+        (300 * poll + offset_s, site, 10)
+        for poll, (site, offset_s) in product(range(poll_count), enumerate(offsets_s))
+    ]
+    assert_constant(import_polls(polls), poll_count)
+
+
+@pytest.mark.parametrize(
+    ("poll_count", "offset_s"), [(1, 1), (2, 5), (24, 1), (24, 20), (24, 60), (24, 100)]
+)
+def test_routers_of_one_site_are_summed(import_polls, poll_count, offset_s):
+    polls = [
+        (300 * poll + router * offset_s, site, 5)
+        for poll, site, router in product(range(poll_count), range(SITE_COUNT), range(2))
+    ]
+    assert_constant(import_polls(polls), poll_count)
+
+
+@pytest.mark.parametrize(("interval_s", "poll_count"), [*product([1, 10, 60, 100], [12, 40])])
+def test_frequent_polls_are_not_summed(import_polls, interval_s, poll_count):
+    polls = product(range(0, interval_s * poll_count, interval_s), range(SITE_COUNT), [10])
+    assert_constant(import_polls(polls), poll_count, interval_s)
+
+
+def test_a_late_poll_may_precede_an_early_one(import_polls):
+    times_s = [300 * poll + {10: 70, 11: -70}.get(poll, 0) for poll in range(24)]
+    assert_constant(import_polls(product(times_s, range(SITE_COUNT), [10])), 24)
+
+
+def test_sites_with_different_intervals_are_refused(import_polls):
+    polls = [*product(range(0, 7200, 300), range(1, SITE_COUNT), [10])]
+    polls += product(range(0, 1200, 60), [0], [10])
+    with pytest.raises(api.InputError, match="expected a matrix every"):
+        import_polls(polls)
+
+
+@pytest.mark.parametrize("is_blank", [False, True])
+def test_a_missed_rate_of_one_router_is_interpolated(import_polls, is_blank):
+    polls = [*product(range(0, 2400, 300), range(SITE_COUNT), [5, 5])]
+    polls[31:32] = [(*polls[31][:2], "")] * is_blank
+    assert_constant(import_polls(polls), 8)
+
+
+def test_bins_of_two_lengths_are_refused(import_polls):
+    bins = [
+        *product(range(0, 1800, 300), [0], [375e9]),
+        *product(range(1800, 7200, 60), [0], [75e9]),
+    ]
+    with pytest.raises(api.InputError, match="bins of 60 s and of 300 s"):
+        import_polls(bins, "bytes")
+
+
+def test_snmp_counters_are_not_read_as_bins(import_polls):
+    with pytest.raises(api.InputError, match="cumulative"):
+        import_polls([(300 * poll, 0, 375e9 * poll) for poll in range(24)], "ifHCOutOctets")
