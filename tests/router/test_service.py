@@ -22,6 +22,7 @@ from geltrun.node.context import NodeContext
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.generated import forwarding_pb2, operations_pb2, telemetry_pb2
+from geltrun.protocols.rpc.generated.forwarding_pb2_grpc import ForwardingStub
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
@@ -366,3 +367,15 @@ async def test_an_operator_relays_the_causal_context_of_every_slice(tmp_path, mo
             await (await open_stub(site)).GetOperationalState(request, wait_for_ready=True)
         await (await open_stub(0)).WriteIntent(operations_pb2.IntentWrite(), wait_for_ready=True)
     assert merged_sites == [1, 3]
+
+
+@run_in_event_loop
+async def test_a_restarted_router_reports_an_unknown_signal_until_its_conditions_arrive(tmp_path):
+    async with LoopbackCluster(tmp_path, ["router-0"]) as cluster:
+        stub = ForwardingStub(await cluster.connect("router-1", "router-0"))
+        metadata = ((SENDER_METADATA_KEY, "router-1"),)
+        request = forwarding_pb2.LinkStateUpdate()
+        assert (await stub.ExchangeLinkState(request, metadata=metadata)).is_signal_unknown
+        cluster.start_node("replayer-0")
+        while (await stub.ExchangeLinkState(request, metadata=metadata)).is_signal_unknown:
+            await asyncio.sleep(0.02)

@@ -86,6 +86,7 @@ class LinkStateUpdate:
     is_overloaded: bool = False  # the sender sends, and asks for, fewer hellos
     clock_vote_s: float = 0.0  # how far the time that the sender votes for is ahead of clock_s
     clock_voters: frozenset[int] = frozenset()  # of a provisional clock_s
+    is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
 
     @property
     def is_synchronized(self) -> bool:

@@ -35,7 +35,7 @@ class DataPlane:
         self.down_links: Collection[int] = ()
 
     async def run(self, listener: DataPlaneListener) -> None:
-        """Report to ``listener`` until cancelled."""
+        """Report to ``listener`` until cancelled. The first report must have the links' signal."""
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Take a migration's topology, in which links and sites may be added, resized or gone."""

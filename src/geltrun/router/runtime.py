@@ -77,6 +77,7 @@ class RouterRuntime:
         )
         if is_first_start and now_s > settings.epoch_s:
             self._core.record_pause(now_s)
+        self._core.synchronizer.set_signal_unknown(not self._core.is_first_start)
         self._sequencer = Sequencer(self._core, node_clock)
         self._overload = OverloadDetector()
         self._send_share_message = send_share_message
@@ -109,7 +110,7 @@ class RouterRuntime:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_timers())
             tasks.create_task(self._save_records())
-            tasks.create_task(self.data_plane.run(self))
+            tasks.create_task(self._run_data_plane())
 
     async def process_request(self, request: RouterRequest) -> RouterReply:
         """Raise ``QueueFullError`` past the bound. Cancelling the call interrupts no write."""
@@ -142,9 +143,11 @@ class RouterRuntime:
         for adjacency in self.adjacencies.values():
             adjacency.set_signal(not adjacency.links.issubset(failed_links))
         self._update_own_links(now_s)
+        self._confirm_signal()
         self._publish_changes(now_s)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
+        self._confirm_signal()  # A driver may report only readings.
         self._sequencer.receive_reading(reading_gbps, node_clock.read_time())
         self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
@@ -196,6 +199,16 @@ class RouterRuntime:
         state = self.data_plane.read_state(status, self._core.allowance, now_s)
         arc_count = self._core.shares.ungranted_arc_count
         return replace(state, policer_share=self._policer_share, ungranted_arc_count=arc_count)
+
+    async def _run_data_plane(self) -> None:
+        await self.data_plane.run(self)
+        self._confirm_signal()  # This data plane reports nothing.
+
+    def _confirm_signal(self) -> None:
+        if self._synchronizer.is_signal_unknown:
+            self._synchronizer.set_signal_unknown(False)
+            self._core.set_down_links(self._own_down_links, now_s := self._read_clock())
+            self._publish_changes(now_s)
 
     async def _save_records(self) -> None:
         while True:

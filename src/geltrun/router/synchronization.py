@@ -8,6 +8,8 @@ an adjacency, the router does not rely on it until a synchronized neighbour has 
   router learns that it is up before learning of the failures behind it.
 - A starting or resumed router is unsynchronized until then. At a start it also waits for its other
   neighbours, up to ``RESPONSE_TIMEOUT_S`` after any response: they may be down or starting.
+- While neither end of a bundle knows the signal of its members, only the smallest is advertised as
+  up. A load that fits that one fits whichever are live.
 
 The states of the router, and of each adjacency::
 
@@ -70,6 +72,8 @@ class Synchronizer:
         self._site = site
         self.damper = FlapDamper(settings.cycle_s)
         self._failed_links: frozenset[int] = frozenset()
+        self.is_signal_unknown = False
+        self._is_neighbour_signal_unknown: dict[int, bool] = {}  # by its last response
         self._timeout_at_s = math.inf
         self._has_synchronized_response = True
         self._adjacencies = dict.fromkeys(self.bundles, AdjacencyState.UP)  # by neighbour
@@ -120,6 +124,10 @@ class Synchronizer:
                 self.clocks.discard_peer(neighbour)
         self._select_time()
 
+    def set_signal_unknown(self, is_unknown: bool) -> None:
+        """Record whether the data plane has yet to report the links that have no signal."""
+        self.is_signal_unknown, self._has_new_votes = is_unknown, True
+
     def record_pause(self) -> None:
         self.clocks.start_holdover()
         self._desynchronize(self.state if self.is_starting else SynchronizationState.RESUMING)
@@ -147,9 +155,12 @@ class Synchronizer:
         self.witnesses.record_update(neighbour, update)
         if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
-        if self.is_starting or self._adjacencies.get(neighbour) is not AdjacencyState.UP:
+        if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
             return  # An update that precedes an awaited response may date from before a stop.
-        if self.clocks.record_update(neighbour, update, now_s):
+        doubts_clock = not self.is_starting and self.clocks.record_update(neighbour, update, now_s)
+        # Only a response is merged together with the failures that the neighbour has found.
+        was_unknown = self._is_neighbour_signal_unknown.get(neighbour, False)
+        if doubts_clock or (self.is_signal_unknown and was_unknown != update.is_signal_unknown):
             self._adjacencies[neighbour] = AdjacencyState.PENDING
 
     def record_response(
@@ -158,6 +169,7 @@ class Synchronizer:
         self.witnesses.record_update(neighbour, response)
         if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
             return  # The request lacked what this router has learnt while the bundle was down.
+        self._is_neighbour_signal_unknown[neighbour] = response.is_signal_unknown
         has_agreed = self.clocks.agrees_with(neighbour)
         if not self.clocks.record_sample(neighbour, response, round_trip_s, now_s):
             return
@@ -183,7 +195,9 @@ class Synchronizer:
             self._has_new_votes = True
         self.damper.record_failures(self._failed_links, now_s)
         self.down_links = self._failed_links.union(
-            self.damper.suppressed_links, self._collect_links(AdjacencyState.DOWN)
+            self.damper.suppressed_links,
+            self._collect_links(AdjacencyState.DOWN),
+            self._find_unverified_links(),
         )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
         self._advertise_links(was_starting, now_s)
@@ -222,6 +236,7 @@ class Synchronizer:
             self.clocks.is_provisional,
             clock_vote_s=self.clocks.vote_s,
             clock_voters=self.clocks.voters,
+            is_signal_unknown=self.is_signal_unknown,
         )
 
     def _desynchronize(self, state: SynchronizationState) -> None:
@@ -268,6 +283,16 @@ class Synchronizer:
     def _collect_links(self, state: AdjacencyState) -> frozenset[int]:
         neighbours = (n for n, each in self._adjacencies.items() if each is state)
         return frozenset(link for neighbour in neighbours for link in self.bundles[neighbour])
+
+    def _find_unverified_links(self) -> list[int]:
+        """Return all but the smallest undrained member of bundles whose signal no end knows."""
+        capacity_gbps, links = self.database.topology.link_capacity_gbps, []
+        drained_links = self.database.link_state.drained_links
+        for neighbour, members in self.bundles.items() if self.is_signal_unknown else ():
+            if self._is_neighbour_signal_unknown.get(neighbour):
+                keys = sorted((k in drained_links, capacity_gbps[k], k) for k in members)
+                links += [link for _, gbps, link in keys if gbps > 0][1:]
+        return links
 
     def _get_completion_time(self) -> float:
         """An unconfirmed time before the router's last write could revive an expired plan."""
