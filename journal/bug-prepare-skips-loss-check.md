@@ -6,9 +6,8 @@ migrated. The site was cut off, and the added circuit vanished.
 **Cause.** Any target with fewer rows than the source counted as a return, and was not checked.
 
 **Fix.** `prepare` is guarded whenever the target lowers a capacity, lacks a row or lowers the segment depth. A target that the cluster
-never had, and that lacks a row, is refused. Cancelling an open migration is refused only if it cuts a site off.
+never had, and that lacks a row, is refused. [A later fix](bug-migration-escapes-loss-check.md) checks every migration.
 
-**Cost.** Going back after `finish` needs `--force` if it exceeds the limits of loss. A lower segment depth has no proposal, so a drain
-in the few seconds between that `prepare`'s check and its step does not see it.
+**Cost.** Going back needs `--force` if it exceeds the limits of loss.
 
 **Test.** `test_migration_that_predates_an_added_circuit_is_refused` in `tests/ops/operations/test_routine_changes.py`.

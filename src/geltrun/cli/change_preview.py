@@ -26,12 +26,12 @@ REACTION_WARNINGS = {
 }
 
 
-@dataclass(frozen=True, eq=False)
+@dataclass(eq=False)
 class Preview:
     """Call ``review_change``, and then apply the change inside ``exclude_conflicts``."""
 
     client: OperatorClient
-    guard: Guard
+    guard: Guard  # of the last check
 
     def review_change(self, arguments: argparse.Namespace) -> bool:
         """Return whether to apply the change. Raise ``InputError`` if it is refused.
@@ -54,18 +54,25 @@ class Preview:
             for _ in range(MAX_PROPOSAL_COUNT):
                 command = proposal.write_records(states, create_version(), copy_count)
                 states = await client.run_command(command)
-                if is_forced:
+                if is_forced or not await self._check_states(states):
                     break
-                checked, deployments = guard, (each.deployment for each in guard.models.values())
-                guard = await _fetch_guard(client, guard.change, states, deployments)
-                if guard.inputs == checked.inputs:
-                    break
-                _check_change(guard)
             yield
         finally:
             # A proposal that stays set only makes later commands refuse more, until an undrain.
             with suppress(InputError, RunError):
                 await client.run_command(proposal.withdraw_records(states))
+
+    async def repeat_check(self, is_forced: bool) -> None:
+        if self.guard.change.is_reduction and not is_forced:
+            await self._check_states(await self.client.fetch_quorum())
+
+    async def _check_states(self, states: States) -> bool:
+        """Check the change again if its inputs differ in ``states``. Return whether they do."""
+        checked, deployments = self.guard, (each.deployment for each in self.guard.models.values())
+        self.guard = await _fetch_guard(self.client, checked.change, states, deployments)
+        if has_changed := self.guard.inputs != checked.inputs:
+            _check_change(self.guard)
+        return has_changed
 
     def print_prediction(self) -> None:
         network, headends = self.guard.model.deployment.network, self.guard.headends

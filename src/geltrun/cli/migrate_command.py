@@ -20,14 +20,17 @@ from geltrun.cli.parser import Options
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.intent import OperationalState
-from geltrun.model.migration import LoadedDeployments, Step
+from geltrun.model.migration import Step, find_reversed_links
 from geltrun.model.node import NodeId, Role
+from geltrun.model.topology import Topology
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
+from geltrun.ops.operations.ballot import is_migration_forced
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States, read_states
+from geltrun.ops.operations.commands import States, collect_intent, read_states
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
-from geltrun.storage.deployment import read_deployment
+from geltrun.storage.deployment import read_deployment, read_manifest, read_network
+from geltrun.storage.selection import DeploymentCatalog
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -55,7 +58,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
         states = await client.fetch_quorum()
         other_ids = set(list_loaded_ids(states)) - {target.deployment_id}
         source_id = min(other_ids, default=target.deployment_id)
-        migration = Migration(client, source_id, target)
+        migration = Migration(client, source_id, target, arguments.force)
         async with await _review_step(client, arguments, states, source_id, target):
             await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
         print_skipped_nodes(migration.skipped_nodes)
@@ -69,32 +72,57 @@ async def _review_step(
     source_id: str,
     target: Deployment,
 ) -> AbstractAsyncContextManager[None]:
-    """Check a ``prepare`` that reduces capacity. Return the context in which to apply the step.
+    """Check a step that changes the forwarding. Return the context in which to apply it.
 
-    Later steps need no check, since every drain after it is checked against the target too.
+    The ``--force`` of ``prepare`` covers the commit too.
     """
-    selections, target_id = [state.selection for state in states.values()], target.deployment_id
-    if arguments.step != Step.PREPARE or all(each.is_ready_for(target_id) for each in selections):
+    step, target_id = Step(arguments.step), target.deployment_id
+    selections = collect_intent(states).selections or [each.selection for each in states.values()]
+    if all(each.is_ready_for(target_id) for each in selections):
+        is_pending = any(each.active_id != target_id for each in selections)
+        is_checked = step is Step.COMMIT and is_pending and not is_migration_forced(states)
+    else:
+        is_checked = step is Step.PREPARE
+    if not is_checked or source_id == target_id:
         return nullcontext()
     from geltrun.cli.change_preview import fetch_preview  # loads the solver
     from geltrun.ops.operations.guard import Change
 
     source = read_deployment(client.catalog.get_directory(source_id))
-    is_cancellation = LoadedDeployments(source_id, target_id) in selections
-    change = Change(migration=(source, target), has_loss_limit=not is_cancellation)
-    if not change.is_reduction:
-        return nullcontext()
+    migrated_sites = frozenset(
+        site
+        for index, selection in enumerate(collect_intent(states).selections)
+        if selection.active_id == target_id
+        for site in source.network.find_slice_sites(index)
+    )
+    change = Change(migration=(source, target), migrated_sites=migrated_sites)
     preview = await fetch_preview(client, change, states)
     preview.review_change(arguments)
-    topology, is_return = source.network.topology, client.catalog.get_directory(target_id).exists()
-    for link in range(target.network.topology.link_count, topology.link_count):
-        if not (is_return or arguments.force):
+    if step is Step.COMMIT:  # Every other command sees the prepared deployment.
+        return nullcontext()
+    _review_circuits(client.catalog, arguments, source.network.topology, target)
+    return preview.exclude_conflicts(arguments.force)
+
+
+def _review_circuits(
+    catalog: DeploymentCatalog, arguments: argparse.Namespace, current: Topology, target: Deployment
+) -> None:
+    """Only ``--force`` or going back may reverse a change that ``target`` predates."""
+    target_id, topology = target.deployment_id, target.network.topology
+    links = set(range(topology.link_count, current.link_count))
+    base_id = read_manifest(arguments.to).base_deployment_id
+    if base_id and (base_directory := catalog.get_directory(base_id)).exists():
+        links.update(find_reversed_links(read_network(base_directory).topology, current, topology))
+    for link in sorted(links):
+        subject = current.describe_link(link)
+        if link < topology.link_count:
+            subject = f"the last change of {subject}"
+        if not (arguments.force or catalog.get_directory(target_id).exists()):
             raise InputError(
-                f"deployment {target_id} lacks {topology.describe_link(link)}; provision again "
+                f"deployment {target_id} lacks {subject}; provision again "
                 "with `--from CLUSTER_DIRECTORY`, or pass --force to remove it"
             )
-        print(f"This migration removes {topology.describe_link(link)}.")
-    return preview.exclude_conflicts(arguments.force)
+        print(f"This migration removes {subject}.")
 
 
 async def _check_status(client: OperatorClient) -> None:

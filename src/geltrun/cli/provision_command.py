@@ -9,11 +9,16 @@ from tabulate import tabulate
 from geltrun.cli.argument_types import parse_count, parse_index
 from geltrun.cli.parser import Options
 from geltrun.model.alignment import align_scenario
-from geltrun.model.deployment import Deployment, Network
+from geltrun.model.deployment import Deployment
 from geltrun.model.migration import extend_slices
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.scenario import read_scenario
-from geltrun.storage.deployment import check_replaceable, read_network, write_deployment
+from geltrun.storage.deployment import (
+    check_replaceable,
+    read_manifest,
+    read_network,
+    write_deployment,
+)
 from geltrun.storage.run_directory import RunDirectory, check_outside_run
 from geltrun.storage.selection import DeploymentCatalog
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
@@ -66,8 +71,11 @@ def run_command(arguments: argparse.Namespace) -> None:
         show_progress=True,
         latency_bound=scenario.latency_bound,
     )
+    base_id = ""
     if arguments.previous_directory:
-        previous = _read_previous_network(arguments.previous_directory)
+        base_directory = _find_base_directory(arguments.previous_directory)
+        base_id = read_manifest(base_directory).deployment_id
+        previous = read_network(base_directory)
         scenario = align_scenario(previous.topology, scenario)
         _print_changes(previous.topology, scenario.topology)
         site_slice = extend_slices(previous, scenario.topology)
@@ -78,16 +86,16 @@ def run_command(arguments: argparse.Namespace) -> None:
             max_segment_depth=arguments.max_segment_depth or previous.max_segment_depth,
         )
     deployment = provision_deployment(scenario.topology, scenario.history, settings)
-    write_deployment(deployment, arguments.deployment_directory)
+    write_deployment(deployment, arguments.deployment_directory, base_id)
     print(_format_slices(deployment))
     print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")
 
 
-def _read_previous_network(directory: Path) -> Network:
+def _find_base_directory(directory: Path) -> Path:
     cluster = RunDirectory(directory)
     if cluster.manifest_path.exists():
-        return DeploymentCatalog(cluster.deployment_directory).read_active_network()
-    return read_network(directory)
+        return DeploymentCatalog(cluster.deployment_directory).find_active_directory()
+    return directory
 
 
 def _print_changes(previous: Topology, topology: Topology) -> None:

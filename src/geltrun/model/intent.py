@@ -63,7 +63,8 @@ class Version(NamedTuple):
 class IntentRecord:
     key: IntentKey
     version: Version
-    is_set: bool = False  # of a drain, a freeze or a proposal
+    # Of a drain, a freeze or a proposal. In kind DEPLOYMENT: the last ``prepare`` had ``--force``.
+    is_set: bool = False
     selections: tuple[LoadedDeployments, ...] = ()  # of kind DEPLOYMENT, by slice
     share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
 
@@ -128,6 +129,7 @@ class OperationalState:
     live_neighbours: frozenset[int] = frozenset()  # those whose traffic it accepts
     share_mode: ShareMode = ShareMode.STATIC  # in force
     software_version: str = ""
+    lacks_plan: bool = False  # no plan is in force; always False up to version 0.4.0
 
 
 def select_latest(records: Iterable[IntentRecord]) -> dict[IntentKey, IntentRecord]:

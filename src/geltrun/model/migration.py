@@ -74,11 +74,28 @@ def _check_extension(base: Topology, extended: Topology) -> None:
         # A drain is stored by row, so it would pass to another member of the bundle.
         row = rows_by_id.get((base.circuit_ids or {}).get(link, ""), link)
         has_moved = row != link and link not in base.retired_links
-        if has_moved or base.get_link_sites(link) != extended.get_link_sites(link):
+        is_replaced = (
+            link in (base.circuit_ids or {})
+            and link in (extended.circuit_ids or {})
+            and base.get_link_name(link) != extended.get_link_name(link)
+        )
+        if has_moved or is_replaced or base.get_link_sites(link) != extended.get_link_sites(link):
             raise InputError(
                 f"row {link} is {base.describe_link(link)} in one deployment, and "
                 f"{extended.describe_link(link)} in the other; {advice}"
             )
+
+
+def find_reversed_links(base: Topology, current: Topology, target: Topology) -> list[int]:
+    """Return the links that changed from ``base`` to ``current``, and differ in ``target``."""
+
+    def list_circuits(topology: Topology) -> dict[int, tuple[str, list[float]]]:
+        capacities_gbps = enumerate(topology.compute_link_capacity().tolist())
+        return {link: (topology.get_link_name(link), gbps) for link, gbps in capacities_gbps}
+
+    old, new = list_circuits(base), list_circuits(target)
+    circuits = list_circuits(current).items()
+    return [link for link, circuit in circuits if circuit not in (old.get(link), new.get(link))]
 
 
 def extend_slices(network: Network, topology: Topology) -> tuple[int, ...]:

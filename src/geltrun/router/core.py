@@ -338,6 +338,7 @@ class Router:
             ),
             share_mode=self.share_mode,
             software_version=SOFTWARE_VERSION,
+            lacks_plan=plan is None,
         )
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:

@@ -13,6 +13,7 @@ from typing import TypeVar
 
 import numpy as np
 import zstandard
+from msgspec import UNSET, UnsetType
 
 from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import decode_value, encode_value
@@ -49,6 +50,7 @@ class Manifest(ManifestHeader):
     link_count: int
     slice_count: int
     file_sha256: dict[str, str]
+    base_deployment_id: str | UnsetType = UNSET  # that of ``provision --from``
 
 
 @dataclass(frozen=True, eq=False)
@@ -57,7 +59,7 @@ class _RouterPart:
     safe_routing: Routing
 
 
-def write_deployment(deployment: Deployment, directory: Path) -> None:
+def write_deployment(deployment: Deployment, directory: Path, base_id: str = "") -> None:
     """Create ``directory``, or replace the deployment in it. No reader sees a partial one."""
     check_replaceable(directory)
     directory = directory.resolve()
@@ -65,7 +67,7 @@ def write_deployment(deployment: Deployment, directory: Path) -> None:
     with tempfile.TemporaryDirectory(prefix=f".{directory.name}.", dir=directory.parent) as name:
         staging_directory = Path(name, "new")
         staging_directory.mkdir()
-        _write_files(deployment, staging_directory)
+        _write_files(deployment, staging_directory, base_id)
         if directory.exists():
             directory.rename(Path(name, "previous"))
         staging_directory.rename(directory)
@@ -185,7 +187,7 @@ def _split_into_parts(deployment: Deployment) -> Iterator[tuple[str, object]]:
         yield f"router-{site}", _RouterPart(config.policer_share, config.safe_routing)
 
 
-def _write_files(deployment: Deployment, directory: Path) -> None:
+def _write_files(deployment: Deployment, directory: Path, base_id: str) -> None:
     file_sha256 = {}
     for part_name, part in _split_into_parts(deployment):
         content = zstandard.compress(encode_value(part))
@@ -199,6 +201,7 @@ def _write_files(deployment: Deployment, directory: Path) -> None:
         network.topology.link_count,
         network.slice_count,
         file_sha256,
+        base_id or UNSET,
     )
     write_json(manifest, directory / MANIFEST_NAME)
     for path in [*directory.iterdir(), directory]:

@@ -93,10 +93,12 @@ class DeploymentCatalog:
             logger.warning("starting on the first deployment: %s", error)
             return read_config(first)
 
+    def find_active_directory(self) -> Path:
+        """Return that of the deployment in force at the last command in this directory."""
+        return self.get_directory(self.read_selection(NodeId(Role.ROUTER, 0)).active_id)
+
     def read_active_network(self) -> Network:
-        """Return the network that was in force at the last command in this directory."""
-        selection = self.read_selection(NodeId(Role.ROUTER, 0))
-        return read_network(self.get_directory(selection.active_id))
+        return read_network(self.find_active_directory())
 
     def write_selection(self, node: NodeId, selection: LoadedDeployments) -> None:
         """The selection is durable on return."""

@@ -205,3 +205,34 @@ def test_return_to_a_smaller_topology_is_checked_with_the_drains_in_force(cluste
         cluster.write_flag(IntentKind.LINK_DRAIN, link)
     with pytest.raises(InputError, match="cut off site 's3'"):
         cluster.check_change(reversal)
+
+
+def test_migration_that_only_lowers_shares_includes_a_concurrent_drain(cluster, deployment):
+    share = deployment.share.copy()
+    share[:, TOPOLOGY.link_arcs[4]] = 0.5
+    change = Change(migration=(deployment, replace(deployment, deployment_id="new", share=share)))
+    cluster.check_change(change)
+    cluster.write_proposal(Change(frozenset([3])))
+    with pytest.raises(InputError, match="together with it, this would lose"):
+        cluster.check_change(change)
+
+
+def test_going_back_counts_only_the_loss_of_routers_that_have_committed(cluster):
+    migration = cluster.build_migration(circuits.set_capacity(TOPOLOGY.fail_links([3]), "4", 10))
+    cluster.check_change(replace(migration, migrated_sites=frozenset([3])))
+    with pytest.raises(InputError, match="of all traffic"):
+        cluster.check_change(replace(migration, migrated_sites=frozenset([4])))
+
+
+def test_earlier_drain_of_an_added_circuit_is_not_concurrent(cluster):
+    topology = circuits.add_circuit(TOPOLOGY, "X-1", ["s3", "s0"], 1, 400)
+    source = cluster.deployments["old"]
+    cluster.deployments["old"] = replace(
+        circuits.replace_topology(source, topology), deployment_id="old"
+    )
+    smaller = replace(source, deployment_id="new")  # Its ID sorts first.
+    cluster.load_target(Change(migration=(source, smaller)), LoadedDeployments("old", "new"))
+    cluster.write_flag(IntentKind.LINK_DRAIN, 5)
+    cluster.write_flag(IntentKind.LINK_DRAIN, 7)
+    models = build_models(cluster.deployments, SETTINGS, [cluster.build_router_state(0)], [0])
+    assert not Guard(Change(), cluster.states, cluster.states, models)._concurrent_proposals

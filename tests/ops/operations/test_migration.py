@@ -22,7 +22,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.ops.history.migrations import apply_capacity_changes, find_capacity_changes
 from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.ops.operations import ballot, commands
-from geltrun.ops.operations.circuits import set_capacity
+from geltrun.ops.operations.circuits import add_circuit, set_capacity
 from geltrun.router import migration
 from geltrun.router.core import Router, build_initial_record
 from tests.topologies import build_topology
@@ -114,6 +114,16 @@ def test_networks_must_agree_on_indexes_and_slices():
     ):
         with pytest.raises(InputError, match=message):
             check_compatible(network, target)
+
+
+def test_row_cannot_pass_to_another_circuit_between_the_same_sites():
+    network = build_network(LINKS)
+    first, second = (
+        replace(network, topology=add_circuit(network.topology, name, ["s0", "s1"], 1, 100))
+        for name in ("X-1", "X-2")
+    )
+    with pytest.raises(InputError, match=r"row 2 is circuit X-1 .* circuit X-2"):
+        check_compatible(first, second)
 
 
 def test_added_site_joins_the_slice_of_its_largest_bundle():

@@ -3,7 +3,9 @@
 import asyncio
 from argparse import Namespace
 from dataclasses import replace
+from unittest.mock import patch
 
+import numpy as np
 import pytest
 
 from checking.contended_network import build_contended_network
@@ -16,6 +18,7 @@ from geltrun.ops.operations.circuits import replace_topology, set_capacity
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes
 from geltrun.storage.deployment import write_deployment
 from geltrun.storage.selection import DeploymentCatalog
+from tests.topologies import build_topology
 
 OLD_ID, NEW_ID = "0" * 16, "1" * 16
 OLD = replace(build_contended_network(2, is_saturated=True)[1], deployment_id=OLD_ID)
@@ -36,6 +39,8 @@ class FakeClient:
         state = OperationalState(LoadedDeployments(OLD_ID), False, frozenset(), frozenset())
         self.states = dict.fromkeys(range(OLD.network.topology.site_count), state)
         self.unplanned_slices, self.full_nodes = (), ()
+        self.restarting_nodes, self.supplied_nodes = set(), set()
+        self.unplanned_field = "has_foreign_lease"
         self.later_steps = []  # of other commands, which run while one waits for plans
 
     async def apply_steps(self, *steps):
@@ -50,7 +55,8 @@ class FakeClient:
         try:
             while True:
                 writes = command.send(replies).writes
-                replies = {site: self._apply_write(site, write) for site, write in writes.items()}
+                sites = writes.keys() & self.states
+                replies = {site: self._apply_write(site, writes[site]) for site in sites}
                 is_waiting = replies and all(each.has_foreign_lease for each in replies.values())
                 if is_waiting and self.later_steps:
                     self.unplanned_slices = ()
@@ -67,15 +73,22 @@ class FakeClient:
     async def send_deployment(self, node, *_):
         if node in self.full_nodes:
             raise RunError("no space left on device")
+        if node in self.restarting_nodes:
+            self.restarting_nodes.remove(node)
+            return False
+        self.supplied_nodes.add(node)
+        return True
 
     def _apply_write(self, site, write):
+        if write.required_deployment_id and NodeId(Role.ROUTER, site) not in self.supplied_nodes:
+            raise InputError(f"router-{site} refused: no valid manifest.json")
         state, slice_index = self.states[site], OLD.network.site_slice[site]
         records = tuple(select_latest(state.records + write.records).values())
         selections = Intent.from_records(records).selections
         selection = selections[slice_index] if selections else state.selection
         is_unplanned = selection.active_id == NEW_ID and slice_index in self.unplanned_slices
         self.states[site] = replace(
-            state, records=records, selection=selection, has_foreign_lease=is_unplanned
+            state, records=records, selection=selection, **{self.unplanned_field: is_unplanned}
         )
         return self.states[site]
 
@@ -85,8 +98,9 @@ def client(tmp_path):
     return FakeClient(tmp_path / "deployment")
 
 
-def test_commit_fails_until_the_last_slice_has_new_plans(client):
-    client.unplanned_slices = [1]
+@pytest.mark.parametrize("unplanned_field", ["has_foreign_lease", "lacks_plan"])
+def test_commit_fails_until_the_last_slice_has_new_plans(client, unplanned_field):
+    client.unplanned_slices, client.unplanned_field = [1], unplanned_field
     for _ in range(2):
         with pytest.raises(RunError, match="slice 1 is committed, but"):
             asyncio.run(client.apply_steps(Step.PREPARE, Step.COMMIT))
@@ -103,6 +117,35 @@ def test_controller_with_a_full_disk_is_skipped(client):
     client.full_nodes = CONTROLLERS[-1:]
     assert asyncio.run(client.apply_steps(*Step)).skipped_nodes == CONTROLLERS[-1:]
     assert {state.selection for state in client.states.values()} == {LoadedDeployments(NEW_ID)}
+
+
+def test_router_that_restarts_during_the_transfer_gets_the_files_afterwards(client):
+    client.restarting_nodes = {NodeId(Role.ROUTER, 1)}
+    assert asyncio.run(client.apply_steps(Step.PREPARE)).skipped_nodes == []
+    assert all(state.selection.is_prepared for state in client.states.values())
+
+
+def test_going_back_needs_the_links_of_an_unresponsive_added_router_down(client):
+    network, site = OLD.network, len(client.states)
+    links = [
+        *zip(network.topology.link_source, network.topology.link_target, strict=True),
+        (0, site),
+    ]
+    topology = build_topology([(*ends, 100, 1) for ends in links])
+    topology = replace(topology, site_names=(*network.topology.site_names, "added"))
+    network = replace(network, topology=topology, site_slice=np.append(network.site_slice, 0))
+    selection = LoadedDeployments(NEW_ID, OLD_ID, is_prepared=True)
+    client.start_states = client.states = {
+        each: replace(state, selection=selection) for each, state in client.states.items()
+    }
+    client.states[0] = replace(client.states[0], live_neighbours=frozenset([site]))
+    with patch("geltrun.ops.operations.migrate.read_network", return_value=network):
+        migration = Migration(client, NEW_ID, OLD)
+    with pytest.raises(RunError, match=f"router-{site} does not respond, but its links"):
+        asyncio.run(migration.apply_step(Step.COMMIT, ()))
+    client.states[0] = replace(client.states[0], live_neighbours=frozenset())
+    asyncio.run(migration.apply_step(Step.COMMIT, ()))
+    assert {state.selection.active_id for state in client.states.values()} == {OLD_ID}
 
 
 def test_status_finds_routers_that_disagree_without_a_record(client):

@@ -15,7 +15,7 @@ import pytest
 
 from geltrun.cli.change_preview import Preview
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.errors import RunError
+from geltrun.model.errors import InputError, RunError
 from geltrun.model.events import (
     ForwardingChanged,
     IntentChanged,
@@ -28,6 +28,8 @@ from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations import drain, impact
+from geltrun.ops.operations.circuits import set_capacity
+from geltrun.ops.operations.client import OperatorClient
 from geltrun.ops.operations.commands import Proposal
 from geltrun.storage.deployment import read_network
 from geltrun.storage.selection import DeploymentCatalog
@@ -220,7 +222,9 @@ def test_undrain_withdraws_the_proposal_of_a_killed_drain(run_operation, monkeyp
         patch.setattr(drain, "write_flags", fail_write)
         patch.setattr(Proposal, "withdraw_records", fail_write)
         run_operation("drain CLUSTER --link 4 --force", expected_status=3)
-    assert "removing link 4" in run_operation("drain CLUSTER --link 5", expected_status=2)
+    for options in "--dry-run", "":
+        output = run_operation(f"drain CLUSTER --link 5 {options}", expected_status=2)
+        assert "removing link 4" in output
     for command in "undrain CLUSTER --link 4", "drain CLUSTER --link 5", "undrain CLUSTER --link 5":
         run_operation(command)
 
@@ -265,6 +269,33 @@ def test_circuits_change_with_no_restart_and_no_loss(cluster, run_operation):
     run_command("report", cluster.directory, "--no-baselines")
     report = json.loads((cluster.directory / "report.json").read_text())
     assert report["promises"]["overload"]["status"] == "held"
+
+
+def test_migration_that_predates_an_added_circuit_is_refused(cluster, run_operation, tmp_path):
+    scenario = read_scenario(cluster.root / "scenario")
+    network = DeploymentCatalog(cluster.directory / "deployment").read_active_network()
+    for name, capacity_gbps in ("harmless", 500), ("harmful", 0):
+        topology = set_capacity(network.topology, "4", capacity_gbps)
+        write_scenario(replace(scenario, topology=topology), tmp_path / f"{name}-export")
+        options = tmp_path / name, "--from", cluster.directory
+        assert run_command("provision", tmp_path / f"{name}-export", *options) == 0
+    run_operation("circuit add CLUSTER X-4 s0 s1 --capacity-gbps 50 --latency-ms 1")
+    for name, expected_text in ("harmless", "lacks circuit X-4"), ("harmful", "would lose 20.0"):
+        command = f"migrate prepare CLUSTER --to {tmp_path / name}"
+        assert expected_text in run_operation(command, expected_status=2)
+
+
+def test_refusing_router_fails_only_a_command_that_needs_it(run_operation, monkeypatch):
+    async def refuse_call(client, site, *arguments):
+        if site == 3:
+            raise InputError("router-3 refused: wrong key")
+        return await call_router(client, site, *arguments)
+
+    call_router = OperatorClient._call_router
+    monkeypatch.setattr(OperatorClient, "_call_router", refuse_call)
+    output = run_operation("drain CLUSTER --link 2", expected_status=3)
+    assert "recorded, but not complete: router-3 refused" in output
+    run_operation("undrain CLUSTER --link 2")
 
 
 def test_drained_router_that_is_switched_off_blocks_no_circuit_change(cluster, run_operation):

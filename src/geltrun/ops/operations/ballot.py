@@ -42,6 +42,7 @@ class Ballot:
         self._version: Version | None = None
         self.states: States = {}  # at the last barrier
         self.selections: tuple[LoadedDeployments, ...] = ()  # by slice
+        self.is_forced = False  # the last ``prepare`` had ``--force``
 
     def announce_version(
         self, version: Version, start_states: States, check_command: Callable[[], None]
@@ -72,7 +73,7 @@ class Ballot:
     def write_step(self, selections: tuple[LoadedDeployments, ...]) -> Command[None]:
         assert self._version is not None, "the ballot has been acquired"
         self._version = self._version._replace(step=self._version.step + 1)
-        record = IntentRecord(DEPLOYMENT_KEY, self._version, selections=selections)
+        record = IntentRecord(DEPLOYMENT_KEY, self._version, self.is_forced, selections)
 
         def is_in_force(site: int, state: OperationalState) -> bool:
             is_loaded = state.selection == selections[self._site_slice[site]]
@@ -82,7 +83,7 @@ class Ballot:
         self.selections = selections
 
     def wait_for_new_plans(self, slices: Collection[int]) -> Command[None]:
-        """Wait until at most half of each slice's routers hold a plan of the other deployment."""
+        """Wait until at most half of each slice's routers lack a plan of their deployment."""
         for index in slices:
             sites = [site for site in self.states if self._site_slice[site] == index]
             if _find_unplanned_sites((yield from read_states(sites, _find_unplanned_sites))):
@@ -98,6 +99,7 @@ class Ballot:
         default, slices = next(iter(by_slice.values())), range(max(self._site_slice) + 1)
         in_force = tuple(by_slice.get(index, default).selection for index in slices)
         self.selections = intent.selections or in_force
+        self.is_forced = is_migration_forced(self.states)
 
     def _run_barrier(
         self, write: IntentWrite, is_done: Callable[[int, OperationalState], bool]
@@ -134,13 +136,18 @@ class Ballot:
         return bool(self._version and ballot and ballot.version > self._version)
 
 
+def is_migration_forced(states: States) -> bool:
+    record = collect_records(states).get(DEPLOYMENT_KEY)
+    return record is not None and record.is_set
+
+
 def _build_ballot(start_states: States, version: Version) -> IntentRecord:
     keys = BALLOT_KEY, DEPLOYMENT_KEY
     return IntentRecord(BALLOT_KEY, raise_version(start_states, version, keys))
 
 
 def _find_unplanned_sites(states: States) -> Collection[int]:
-    sites = [site for site, state in states.items() if state.has_foreign_lease]
+    sites = [site for site, state in states.items() if state.has_foreign_lease or state.lacks_plan]
     return sites if 2 * len(sites) > len(states) else ()
 
 
@@ -152,6 +159,7 @@ def apply_migration_step(
     slices: Collection[int],
     controlled_slices: Collection[int] = (),
     incomplete_slices: Collection[int] = (),
+    is_forced: bool = False,
 ) -> Command[None]:
     """Apply ``step`` to ``slices``, or to all if it is empty, under an acquired ballot.
 
@@ -168,7 +176,11 @@ def apply_migration_step(
                 [each for each in controlled_slices if ballot.selections[each] == selection]
             )
             yield from ballot.write_step(tuple(selections))
-    if tuple(selections) != ballot.selections:
+    has_changed = tuple(selections) != ballot.selections
+    if step is Step.PREPARE and (has_changed or is_forced):
+        has_changed |= ballot.is_forced != is_forced
+        ballot.is_forced = is_forced
+    if has_changed:
         yield from ballot.write_step(tuple(selections))
     if step is Step.COMMIT:
         awaited_slices = set(controlled_slices).intersection(slices or controlled_slices)
@@ -178,9 +190,10 @@ def apply_migration_step(
 def complete_migration(
     ballot: Ballot, source_id: str, target_id: str, controlled_slices: Collection[int]
 ) -> Command[None]:
-    """Apply all remaining steps to every slice, under an acquired ballot."""
-    for step in Step.PREPARE, Step.COMMIT:
-        yield from apply_migration_step(ballot, step, source_id, target_id, (), controlled_slices)
+    """Commit and finish every slice of a prepared migration, under an acquired ballot."""
+    yield from apply_migration_step(
+        ballot, Step.COMMIT, source_id, target_id, (), controlled_slices
+    )
     yield from wait_for_routers(
         ballot.states.keys(),
         lambda state: not state.has_foreign_lease,

@@ -135,13 +135,15 @@ class OperatorClient:
 
     async def send_deployment(
         self, node: NodeId, deployment_id: str, added_routers: Inventory | None = None
-    ) -> None:
-        """Does nothing if ``node`` does not respond."""
-        directory = self.catalog.get_directory(deployment_id)
-        call = send_deployment(
-            self._get_channel(node), deployment_id, directory, self.timeout_s, added_routers
-        )
-        await _await_response(node, call)
+    ) -> bool:
+        """Return False if ``node`` does not respond."""
+
+        async def send_files() -> bool:
+            channel, directory = self._get_channel(node), self.catalog.get_directory(deployment_id)
+            await send_deployment(channel, deployment_id, directory, self.timeout_s, added_routers)
+            return True
+
+        return bool(await _await_response(node, send_files()))
 
     async def aclose(self) -> None:
         await asyncio.gather(*(channel.close() for channel in self._channels.values()))

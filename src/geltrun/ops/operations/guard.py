@@ -4,9 +4,12 @@ A command stores a *proposal* for each link and site that it reduces on a majori
 then reads the cluster's state, and keeps the proposal until its change is recorded. So of any
 concurrent commands, the last to read sees each other one's proposal, drain or deployment. It limits
 their joint loss: from the state at its own start, to the state after all of them.
+
+Shares and the segment depth have no proposal, and ``undrain`` can withdraw one. So a migration is
+checked again before its commit, when every later command sees the prepared deployment.
 """
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from functools import cached_property
 
@@ -31,7 +34,7 @@ class Change:
     links: frozenset[int] = frozenset()
     sites: frozenset[int] = frozenset()
     migration: tuple[Deployment, Deployment] | None = None
-    has_loss_limit: bool = True  # otherwise it is refused only if it cuts a site off
+    migrated_sites: frozenset[int] = frozenset()  # whose slices already run the target
 
     @cached_property
     def proposals(self) -> dict[IntentKey, int]:
@@ -51,10 +54,12 @@ class Change:
 
     @property
     def is_reduction(self) -> bool:
-        """Whether the change lowers a capacity or the segment depth."""
+        """Whether the change lowers a capacity, a share or the segment depth."""
         if self.migration:
             source, target = self.migration
             if target.network.max_segment_depth < source.network.max_segment_depth:
+                return True
+            if np.any(resize_with_zeros(target.share, source.share.shape[1]) < source.share):
                 return True
         return bool(self.proposals)
 
@@ -68,7 +73,9 @@ class Guard:
 
     @cached_property
     def model(self) -> ClusterModel:
-        """The cluster as it is, under the first loaded deployment."""
+        """The cluster as it is, under the migration's source or the first loaded deployment."""
+        if migration := self.change.migration:
+            return self.models[migration[0].deployment_id]
         return self.models[list_loaded_ids(self.states)[0]]
 
     @cached_property
@@ -76,11 +83,12 @@ class Guard:
         """What the result of ``check_change`` depends on, except for the offered traffic."""
         reactions = {site: headend.reaction for site, headend in self.model.headends.items()}
         cluster_state = self.model.link_state, self.model.settings.share_mode, reactions
-        return cluster_state, list_loaded_ids(self.states), self._concurrent_proposals
+        own_ids = (each.deployment_id for each in self.change.migration or ())
+        return cluster_state, {*list_loaded_ids(self.states), *own_ids}, self._concurrent_proposals
 
     def predict_loss(self) -> Loss:
         """Return the change's own loss, under the loaded deployment in which it is highest."""
-        losses = (Loss.from_models(before, after) for before, after in self._outcomes)
+        losses = (Loss.from_models(*each, self.change.migrated_sites) for each in self._outcomes)
         return max(losses, key=lambda loss: (loss.interactive_gbps, loss.total_gbps))
 
     def check_change(self) -> None:
@@ -97,7 +105,7 @@ class Guard:
             context = ""
             if len(self._outcomes) > 1:
                 context = f"in deployment {after.deployment.deployment_id} of the open migration, "
-            self._check_outcome(before, after, context)
+            _check_outcome(before, after, context, self.change.migrated_sites)
 
     @cached_property
     def headends(self) -> dict[int, Headend]:
@@ -121,6 +129,7 @@ class Guard:
             topologies = source.network.topology, target.network.topology
             ended = find_inherited_drains(self.states, *topologies)
             before, after = self.models[source.deployment_id], self.models[target.deployment_id]
+            after = after.start_routers(range(*(each.site_count for each in topologies)))
             return [(before, after.remove_drains(ended.drained_links, ended.drained_sites))]
         models = (self.models[each] for each in list_loaded_ids(self.states))
         return [(each, each.add_drains(change.links, change.sites)) for each in models]
@@ -129,20 +138,17 @@ class Guard:
     def _concurrent_proposals(self) -> dict[IntentKey, int]:
         """Those of other commands, including the drains that are newer than this command."""
         start, intent = collect_intent(self.start_states), collect_intent(self.states)
-        link_state = self.model.link_state
+        # A model has only the drains of its own deployment's links and sites.
+        link_states = [each.link_state for each in self.models.values()]
+        links = frozenset(link for each in link_states for link in each.drained_links)
+        sites = frozenset(site for each in link_states for site in each.drained_sites)
         proposals = {
             key: record.version.step
             for key, record in collect_records(self.states).items()
             if record.is_set and key.kind in (IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL)
         }
-        proposals |= Change(
-            intent.drained_links | link_state.drained_links,
-            intent.drained_sites | link_state.drained_sites,
-        ).proposals
-        earlier_drains = Change(
-            start.drained_links & link_state.drained_links,
-            start.drained_sites & link_state.drained_sites,
-        )
+        proposals |= Change(intent.drained_links | links, intent.drained_sites | sites).proposals
+        earlier_drains = Change(start.drained_links & links, start.drained_sites & sites)
         known_keys = {*self.change.proposals, *earlier_drains.proposals}
         return {key: proposals[key] for key in sorted(proposals.keys() - known_keys)}
 
@@ -162,17 +168,19 @@ class Guard:
             descriptions.append(f"migrating to deployment {before.deployment.deployment_id}")
             before = self.models[start_ids[0]]
         if descriptions:
-            self._check_outcome(
+            _check_outcome(
                 before.remove_drains(limits_gbps, sites),
                 after.limit_capacity(limits_gbps).add_drains((), sites),
                 f"another command is {', '.join(descriptions)} (if it was killed, "
                 "`geltrun undrain` withdraws its proposal); together with it, ",
             )
 
-    def _check_outcome(self, before: ClusterModel, after: ClusterModel, context: str) -> None:
-        try:
-            check_connectivity(before, after)
-            if self.change.has_loss_limit:
-                Loss.from_models(before, after).check_limits()
-        except InputError as error:
-            raise InputError(f"{context}{error}") from error
+
+def _check_outcome(
+    before: ClusterModel, after: ClusterModel, context: str, unchanged_sites: Collection[int] = ()
+) -> None:
+    try:
+        check_connectivity(before, after)
+        Loss.from_models(before, after, unchanged_sites).check_limits()
+    except InputError as error:
+        raise InputError(f"{context}{error}") from error

@@ -90,6 +90,13 @@ class ClusterModel:
         )
         return self if link_state == self.link_state else replace(self, link_state=link_state)
 
+    def start_routers(self, sites: Collection[int]) -> "ClusterModel":
+        """Take the links of ``sites`` as up. An added router starts only after its commit."""
+        topology, state = self.deployment.network.topology, self.link_state
+        has_site = np.isin([topology.link_source, topology.link_target], list(sites)).any(axis=0)
+        down_links = state.down_links.difference(np.flatnonzero(has_site).tolist())
+        return replace(self, link_state=replace(state, down_links=down_links)) if sites else self
+
     def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
         """Lower both directions of each link to at most ``limits_gbps[link]``."""
         network = self.deployment.network
@@ -101,7 +108,7 @@ class ClusterModel:
 
     @cached_property
     def delivered_gbps(self) -> FloatArray:
-        """The predicted traffic of each class."""
+        """The predicted traffic by ``[source, class]``."""
         drained_sites, share_mode = self.link_state.drained_sites, self.settings.share_mode
         demands = self._build_demands()
         predictor = Predictor(
@@ -113,7 +120,7 @@ class ClusterModel:
         for site, headend in self.headends.items():
             if headend.reaction is not Reaction.NEW_PLAN and site < len(delivered_gbps):
                 delivered_gbps[site] = self._fit_headend(site, routing.topology, routing.share)
-        return np.asarray(delivered_gbps.sum(axis=0))
+        return delivered_gbps
 
     def find_routed_pairs(self) -> BoolArray:
         """Return ``[source, target]``: whether the pair's traffic has a path."""
@@ -253,11 +260,20 @@ class Loss:
     interactive_gbps: float
 
     @classmethod
-    def from_models(cls, before: ClusterModel, after: ClusterModel) -> "Loss":
+    def from_models(
+        cls, before: ClusterModel, after: ClusterModel, unchanged_sites: Collection[int] = ()
+    ) -> "Loss":
+        """The routers of ``unchanged_sites`` already run ``after``, so they lose nothing more."""
         rates_gbps = (headend.offered_gbps.sum(axis=1) for headend in before.headends.values())
         offered_gbps = sum(rates_gbps, np.zeros(CLASS_COUNT))
-        loss_gbps = before.delivered_gbps - after.delivered_gbps
-        total_gbps, interactive_gbps = loss_gbps.sum(), loss_gbps[TrafficClass.INTERACTIVE]
+        site_count = max(len(before.delivered_gbps), len(after.delivered_gbps))
+        old_gbps, new_gbps = (
+            resize_with_zeros(each.delivered_gbps.T, site_count) for each in (before, after)
+        )
+        is_changed = ~np.isin(np.arange(site_count), list(unchanged_sites))
+        losses_gbps = old_gbps - new_gbps, (old_gbps - new_gbps) * is_changed
+        total_gbps = min(each.sum() for each in losses_gbps)
+        interactive_gbps = min(each[TrafficClass.INTERACTIVE].sum() for each in losses_gbps)
         tolerance_gbps = MIN_INTERACTIVE_LOSS_FRACTION * offered_gbps[TrafficClass.INTERACTIVE]
         interactive_gbps *= interactive_gbps > tolerance_gbps
         total_gbps *= total_gbps > MIN_LOSS_FRACTION * offered_gbps.sum()

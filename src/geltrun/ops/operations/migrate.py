@@ -3,8 +3,9 @@
 import asyncio
 import logging
 import statistics
-from collections.abc import Collection, Mapping
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from functools import partial
+from itertools import compress
 
 from geltrun.model.deployment import Deployment, Network
 from geltrun.model.errors import InputError, RunError
@@ -20,7 +21,13 @@ from geltrun.ops.operations.ballot import (
     complete_migration,
 )
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import Command, States, collect_intent, read_states
+from geltrun.ops.operations.commands import (
+    Command,
+    States,
+    collect_intent,
+    format_routers,
+    read_states,
+)
 from geltrun.ops.operations.drain import end_inherited_drains
 from geltrun.storage.deployment import read_network, write_deployment
 
@@ -51,8 +58,11 @@ def find_lagging_nodes(
 
 
 class Migration:
-    def __init__(self, client: OperatorClient, source_id: str, target: Deployment) -> None:
+    def __init__(
+        self, client: OperatorClient, source_id: str, target: Deployment, is_forced: bool = False
+    ) -> None:
         self._client = client
+        self._is_forced = is_forced
         self._source_id = source_id
         self._source = source = read_network(client.catalog.get_directory(source_id))
         self._target = target
@@ -81,13 +91,25 @@ class Migration:
         controlled_slices = await self._acquire_ballot(step, slices, inventory)
         ids = self._source_id, self._target.deployment_id
         await self._run_steps(
-            apply_migration_step(self._ballot, step, *ids, slices, controlled_slices, added_slices)
+            apply_migration_step(
+                self._ballot, step, *ids, slices, controlled_slices, added_slices, self._is_forced
+            )
         )
 
-    async def apply_all_steps(self) -> None:
+    async def apply_all_steps(self, repeat_check: Callable[[], Awaitable[None]]) -> None:
+        """If ``repeat_check`` raises ``InputError`` before the first commit, undo the prepare."""
         controlled_slices = await self._acquire_ballot(Step.PREPARE)
-        ids = self._source_id, self._target.deployment_id
-        await self._run_steps(complete_migration(self._ballot, *ids, controlled_slices))
+        ballot, ids = self._ballot, (self._source_id, self._target.deployment_id)
+        await self._run_steps(
+            apply_migration_step(ballot, Step.PREPARE, *ids, (), is_forced=self._is_forced)
+        )
+        if all(each.active_id != self._target.deployment_id for each in ballot.selections):
+            try:
+                await repeat_check()
+            except InputError:
+                await self._run_steps(apply_migration_step(ballot, Step.FINISH, *ids[::-1], ()))
+                raise
+        await self._run_steps(complete_migration(ballot, *ids, controlled_slices))
 
     async def _run_steps(self, command: Command[None]) -> None:
         try:
@@ -115,17 +137,41 @@ class Migration:
         if not client.catalog.get_directory(target_id).exists():
             write_deployment(self._target, client.catalog.get_directory(target_id))
         controllers = await client.fetch_controller_states()
-        running_nodes = {*controllers, *(NodeId(Role.ROUTER, site) for site in ballot.states)}
+        supplied_nodes = await self._supply_nodes(controllers, added_routers)
         routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
-        self.skipped_nodes = sorted({*client.list_controllers(), *routers} - running_nodes)
-        await asyncio.gather(*(self._send_files(node, added_routers) for node in running_nodes))
-        await client.run_command(ballot.acquire(client.version, target_id, client.start_states))
+        self.skipped_nodes = sorted({*client.list_controllers(), *routers} - supplied_nodes)
         if target_id not in list_loaded_ids(ballot.states):
             topologies = self._source.topology, self._target.network.topology
             await client.run_command(
                 end_inherited_drains(ballot.states, *topologies, client.version)
             )
         return sorted({node.index for node in controllers.keys() - self.skipped_nodes})
+
+    async def _supply_nodes(
+        self, controllers: Collection[NodeId], added_routers: Inventory | None
+    ) -> set[NodeId]:
+        """Send the files and acquire the ballot. Return the nodes that have the files."""
+
+        async def send_missing_files() -> set[NodeId]:
+            routers = (NodeId(Role.ROUTER, site) for site in ballot.states)
+            nodes = list({*controllers, *routers} - supplied_nodes)
+            results = await asyncio.gather(*(self._send_files(e, added_routers) for e in nodes))
+            return set(compress(nodes, results))
+
+        client, ballot, target_id = self._client, self._ballot, self._target.deployment_id
+        supplied_nodes: set[NodeId] = set()
+        supplied_nodes |= await send_missing_files()
+        while True:
+            try:
+                await client.run_command(
+                    ballot.acquire(client.version, target_id, client.start_states)
+                )
+                return supplied_nodes
+            except InputError:  # A router refuses the ballot if it was down during the transfer.
+                await client.run_command(ballot.read_states())
+                if not (returned_nodes := await send_missing_files()):
+                    raise
+                supplied_nodes |= returned_nodes
 
     def _store_added_routers(self, inventory: Inventory | None) -> Inventory | None:
         """Copy the added routers' entries to the cluster's inventory, and return them."""
@@ -153,17 +199,18 @@ class Migration:
         self._client.extend_inventory(Inventory(entries))
         return Inventory(entries)
 
-    async def _send_files(self, node: NodeId, added_routers: Inventory | None) -> None:
-        """A controller that cannot store them counts as one that is down."""
+    async def _send_files(self, node: NodeId, added_routers: Inventory | None) -> bool:
+        """Return False if ``node`` is down, or is a controller that cannot store them."""
+        send_deployment = partial(self._client.send_deployment, node)
+        is_added = node.role is Role.ROUTER and node.index in self._added_sites
         try:
-            await self._client.send_deployment(node, self._target.deployment_id, added_routers)
-            if node.role is Role.CONTROLLER or node.index not in self._added_sites:
-                await self._client.send_deployment(node, self._source_id)
+            has_target = await send_deployment(self._target.deployment_id, added_routers)
+            return has_target and (is_added or await send_deployment(self._source_id))
         except (InputError, RunError) as error:
             if node.role is Role.ROUTER:
                 raise
             logger.warning("%s", error)
-            self.skipped_nodes.append(node)
+            return False
 
     async def _check_removals(self, step: Step, slices: Collection[int]) -> None:
         source, target = self._source.topology, self._target.network.topology
@@ -179,11 +226,25 @@ class Migration:
                 f"the frozen plan of slice {min(frozen_slices)} may use links that deployment "
                 f"{self._target.deployment_id} lacks; unfreeze it first"
             )
-        removed_sites = range(target.site_count, source.site_count)
-        if states := await self._client.run_command(read_states(removed_sites)):
-            raise InputError(
-                f"router-{min(states)} is not in deployment {self._target.deployment_id}; "
-                "stop it first"
+        if removed_sites := frozenset(range(target.site_count, source.site_count)):
+            await self._client.run_command(self._check_stopped(removed_sites))
+
+    def _check_stopped(self, removed_sites: frozenset[int]) -> Command[None]:
+        """A router that does not respond may still forward, until its neighbours find it down."""
+
+        def find_pending_sites(states: States) -> Collection[int]:
+            sites = [site for site, each in states.items() if each.live_neighbours & removed_sites]
+            return sites if removed_sites.isdisjoint(states) else ()
+
+        states = yield from read_states({*self._ballot.states, *removed_sites}, find_pending_sites)
+        advice = f"is not in deployment {self._target.deployment_id}; stop it first"
+        if running_sites := removed_sites.intersection(states):
+            raise InputError(f"router-{min(running_sites)} {advice}")
+        if sites := find_pending_sites(states):
+            live_site = min(states[min(sites)].live_neighbours & removed_sites)
+            raise RunError(
+                f"router-{live_site} does not respond, but its links to {format_routers(sites)} "
+                f"are up. It {advice}"
             )
 
     async def _write_selections(self) -> None:

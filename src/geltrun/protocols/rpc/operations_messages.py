@@ -44,4 +44,5 @@ def decode_operational_state(message: operations_pb2.OperationalState) -> Operat
         frozenset(message.live_neighbours),
         decode_share_mode(message.share_mode),
         message.software_version,
+        message.lacks_plan,
     )

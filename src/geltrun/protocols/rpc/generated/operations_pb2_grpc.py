@@ -241,7 +241,8 @@ class DeploymentFilesServicer(object):
     """
 
     def StoreFile(self, request, context):
-        """Missing associated documentation comment in .proto file."""
+        """The name can also be inventory.json, with the addresses of the sites that the deployment adds.
+        """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')
         raise NotImplementedError('Method not implemented!')
@@ -249,6 +250,7 @@ class DeploymentFilesServicer(object):
     def ReadFile(self, request, context):
         """From a node that has missed a migration. The request has no content.
         The name can also be inventory.json, which has the addresses of added sites.
+        For the name active-id, the reply has only the ID of the deployment that the node runs.
         """
         context.set_code(grpc.StatusCode.UNIMPLEMENTED)
         context.set_details('Method not implemented!')

@@ -1,0 +1,86 @@
+"""The loss limits of migrations, on the cluster of ``test_routine_changes``."""
+
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import replace
+
+import pytest
+
+from geltrun.ops.formats.scenario import read_scenario, write_scenario
+from geltrun.ops.operations.circuits import set_capacity
+from geltrun.ops.operations.migrate import Migration
+from geltrun.storage.deployment import read_deployment, write_deployment
+from geltrun.storage.selection import DeploymentCatalog
+from tests.commands import run_command
+from tests.ops.operations import test_routine_changes
+
+cluster, run_operation = test_routine_changes.cluster, test_routine_changes.run_operation
+
+
+@pytest.fixture
+def catalog(cluster):
+    return DeploymentCatalog(cluster.directory / "deployment")
+
+
+@pytest.fixture
+def provision_target(cluster, catalog, tmp_path):
+    def provision_capacity(link, capacity_gbps):
+        topology = set_capacity(catalog.read_active_network().topology, link, capacity_gbps)
+        scenario = replace(read_scenario(cluster.root / "scenario"), topology=topology)
+        write_scenario(scenario, tmp_path / "export")
+        options = tmp_path / "target", "--from", cluster.directory
+        assert run_command("provision", tmp_path / "export", *options) == 0
+        return tmp_path / "target"
+
+    return provision_capacity
+
+
+def test_change_of_shares_alone_is_limited(catalog, run_operation, tmp_path):
+    run_operation("shares CLUSTER static")
+    source = read_deployment(catalog.find_active_directory())
+    target = replace(source, deployment_id="1" * 16, share=source.share / 1000)
+    write_deployment(target, tmp_path / "target")
+    command = f"migrate prepare CLUSTER --to {tmp_path / 'target'}"
+    assert "of all traffic" in run_operation(command, expected_status=2)
+
+
+def test_deployment_that_predates_a_resize_is_refused(provision_target, run_operation):
+    target = provision_target("0", 500)
+    run_operation("circuit resize CLUSTER 2 --capacity-gbps 100")
+    output = run_operation(f"migrate prepare CLUSTER --to {target}", expected_status=2)
+    assert "lacks the last change of link 2" in output
+
+
+def test_commit_and_going_back_are_limited_unless_prepare_was_forced(
+    cluster, catalog, provision_target, run_operation
+):
+    source, target = catalog.find_active_directory(), provision_target("5", 400)
+    run_operation(f"migrate prepare CLUSTER --to {target}")
+    run_operation(f"migrate commit CLUSTER --to {target}")
+    run_operation("drain CLUSTER --link 4 --force")
+    command = f"migrate prepare CLUSTER --to {source}"
+    assert "would lose 20.0" in run_operation(command, expected_status=2)
+    run_operation("undrain CLUSTER --link 4")
+    run_operation(command)
+    run_operation("drain CLUSTER --link 4 --force")
+    output = run_operation(f"migrate commit CLUSTER --to {source}", expected_status=2)
+    assert "would lose 20.0" in output
+    run_operation(f"{command} --force")
+    run_operation(f"migrate commit CLUSTER --to {source}")
+    run_operation("undrain CLUSTER --link 4")
+    cluster.wait_for_plans()
+    run_operation(f"migrate finish CLUSTER --to {source}")
+
+
+def test_retire_is_undone_if_an_undrain_has_hidden_it_from_a_drain(run_operation, monkeypatch):
+    async def drain_and_acquire(migration, *arguments):
+        monkeypatch.undo()
+        with ThreadPoolExecutor(1) as executor:
+            for command in "undrain CLUSTER --link 0", "drain CLUSTER --link 2":
+                executor.submit(run_operation, command).result()
+        return await migration._acquire_ballot(*arguments)
+
+    monkeypatch.setattr(Migration, "_acquire_ballot", drain_and_acquire)
+    output = run_operation("circuit retire CLUSTER 0", expected_status=2)
+    assert "another command is removing link 2" in output
+    assert "prepared" not in run_operation("migrate status CLUSTER")
+    run_operation("undrain CLUSTER --link 2")
