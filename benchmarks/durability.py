@@ -10,7 +10,6 @@ from collections.abc import Sequence
 from contextlib import closing, suppress
 from dataclasses import dataclass, field, replace
 from enum import StrEnum
-from multiprocessing.process import BaseProcess
 from pathlib import Path
 
 import grpc
@@ -19,7 +18,7 @@ from tabulate import tabulate
 from tqdm import trange
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.lab.supervisor.processes import ProcessGroup
+from geltrun.lab.supervisor.processes import NodeProcess, ProcessGroup
 from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import Deployment, RouterConfig
 from geltrun.model.errors import RunError
@@ -73,7 +72,7 @@ class PlanSender:
         self.install_times_s.append(time.perf_counter() - started_s)
 
     async def install_until_killed(
-        self, client: RouterClient, boot_nonce: int, process: BaseProcess
+        self, client: RouterClient, boot_nonce: int, process: NodeProcess
     ) -> None:
         async def install_plans() -> None:
             while True:
@@ -140,7 +139,7 @@ def measure_durability(
         # A restarted router responds only once its neighbours have.
         topology = deployment.network.topology
         for neighbour in topology.arc_head[topology.find_outgoing_arcs(site)]:
-            group.start_node(NodeOptions(directory, inventory, routers[neighbour]))
+            asyncio.run(group.start_node(NodeOptions(directory, inventory, routers[neighbour])))
         outcomes = asyncio.run(_run_kills(group, options, sender, kill_count))
     return outcomes, sender.install_times_s
 
@@ -156,7 +155,7 @@ async def _run_kills(
     outcomes: Counter[Outcome] = Counter()
     for start_index in trange(kill_count + 1, disable=None):
         log_path.unlink(missing_ok=True)
-        process = group.start_node(options)
+        process = await group.start_node(options)
         async with connector.open_channel(options.node) as channel:
             client = RouterClient(channel)
             status = (await client.send_request(fence, TIMEOUT_S)).status
@@ -165,6 +164,7 @@ async def _run_kills(
                 assert isinstance(started, RouterStarted)
                 outcomes[sender.classify_recovery(status.version, started.digest)] += 1
             await sender.install_until_killed(client, status.boot_nonce, process)
+        process.close()
     return outcomes
 
 

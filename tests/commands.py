@@ -4,7 +4,9 @@ import json
 import subprocess
 import sys
 import time
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
+
+import psutil
 
 from geltrun.cli.main import main
 from geltrun.storage.event_log import read_events
@@ -20,7 +22,18 @@ def start_command(*arguments):
         try:
             yield process
         finally:
-            process.kill()
+            if process.poll() is None:
+                kill_process_tree(process.pid)
+
+
+def kill_process_tree(process_id):
+    """The nodes of ``geltrun start`` survive their supervisor's SIGKILL."""
+    with suppress(psutil.NoSuchProcess):
+        root = psutil.Process(process_id)
+        root.suspend()
+        for process in [*root.children(recursive=True), root]:
+            with suppress(psutil.NoSuchProcess):
+                process.kill()
 
 
 def wait_until(condition, timeout_s=240):

@@ -11,6 +11,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.node.monitoring import logs
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.storage import event_log
+from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.event_log import read_events
 
 STALL_TIMEOUT_S = 30
@@ -79,3 +80,18 @@ def test_a_blocked_diagnostic_log_keeps_its_first_messages_and_counts_the_rest(m
             logging.warning("%d", index)
             assert is_called.wait(STALL_TIMEOUT_S)
     assert caplog.messages == ["0", "1", "2", "dropped 7 messages while the log was blocked"]
+
+
+def test_completion_flag_is_set_only_while_every_event_is_written(tmp_path, monkeypatch):
+    with closing(CompletionFlag()) as flag:
+        log = MonitoredEventLog(tmp_path / "router-0.events", completion_flag=flag)
+        assert not flag.is_set()  # The previous process may have lost events.
+        log.append(EVENTS[0])
+        log.close()
+        assert flag.is_set()
+        with stall_method(monkeypatch, Path, "open") as is_called:
+            log.append(EVENTS[1])
+            assert is_called.wait(STALL_TIMEOUT_S)
+            assert not flag.is_set()
+        log.close()
+        assert flag.is_set()

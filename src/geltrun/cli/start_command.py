@@ -2,18 +2,19 @@
 
 import argparse
 import asyncio
+import logging
 import socket
-from contextlib import ExitStack
+from collections.abc import Sequence
+from contextlib import suppress
 
 from geltrun.cli.node_command import add_node_arguments, build_node_options
 from geltrun.lab.supervisor.machine import supervise_nodes
 from geltrun.lab.supervisor.processes import raise_descriptor_limit
-from geltrun.node.entry import run_until_terminated
+from geltrun.model.errors import InputError
+from geltrun.node.entry import NodeOptions, run_until_terminated
 from geltrun.node.inventory import read_inventory
+from geltrun.node.monitoring.logs import log_in_background
 from geltrun.storage.run_directory import RunDirectory
-
-# In each node's data directory. It stays locked while the node restarts.
-SUPERVISOR_LOCK_NAME = "supervisor.lock"
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -25,16 +26,30 @@ def run_command(arguments: argparse.Namespace) -> None:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     nodes = inventory.find_host_nodes(arguments.host or socket.gethostname())
     node_options = [build_node_options(arguments, inventory, node) for node in nodes]
-    for options in node_options:
-        options.build_connector()  # A node without a key or a certificate would restart forever.
-        print(f"Starting {options.node} on {options.get_listen_address()}", flush=True)
+    _check_configuration(node_options)
+    with suppress(OSError):  # An unwritable standard output must not stop the nodes.
+        for options in node_options:
+            print(f"Starting {options.node} on {options.listen_entry.address}", flush=True)
 
     async def supervise_forever() -> None:
         async with supervise_nodes(node_options, f"supervisor-{nodes[0]}"):
             await asyncio.Future()
 
     raise_descriptor_limit()
-    with ExitStack() as stack:
-        for options in node_options:
-            stack.enter_context(options.lock_node(SUPERVISOR_LOCK_NAME))
+    logging.basicConfig(format="%(message)s")
+    with log_in_background():
         asyncio.run(run_until_terminated(supervise_forever()))
+
+
+def _check_configuration(node_options: Sequence[NodeOptions]) -> None:
+    """Raise the first node's error if no node has valid addresses, and a key or a certificate."""
+    errors = []
+    for options in node_options:
+        try:
+            options.get_listen_address()
+            options.build_connector()
+        except InputError as error:
+            errors.append(error)
+        else:
+            return
+    raise errors[0]

@@ -45,7 +45,7 @@ class Heartbeat(Event, frozen=True):
 
 
 class ProcessExited(Event, frozen=True):
-    """A supervisor appends this to the log of a node that exited, which thus lost no record."""
+    """A supervisor appends this to the log of a node that exited and lost no record."""
 
 
 class MigrationStepApplied(Event, frozen=True):

@@ -25,6 +25,7 @@ from geltrun.node.monitoring.endpoint import build_tls_context, collect_node_sam
 from geltrun.node.monitoring.event_metrics import MonitoredEventLog
 from geltrun.node.monitoring.logs import configure_logging, log_in_background
 from geltrun.node.transport import Connector, read_credentials
+from geltrun.storage.background_log import CompletionFlag
 from geltrun.storage.files import hold_lock
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB, Retention
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RunDirectory
@@ -99,6 +100,7 @@ def run_node(
     load_role: Callable[[NodeOptions], Serve],
     wait_for_start: Callable[[], None] = lambda: None,
     log_path: Path | None = None,
+    completion_flag: CompletionFlag | None = None,
 ) -> None:
     """Load the node, call ``wait_for_start``, and serve until SIGTERM or SIGINT."""
     options.get_listen_address()  # It checks the addresses before any file is written.
@@ -114,12 +116,11 @@ def run_node(
                 store.bind_owner(owner)
                 if options.node.role is Role.ROUTER:
                     check_lineage(store, owner, is_before_first_cycle(options.directory))
-        options.directory.log_directory.mkdir(exist_ok=True)
         serve = load_role(options)
         gc.freeze()
         wait_for_start()
         with log_in_background():
-            service = _serve_node(serve, options, connector, message_counts)
+            service = _serve_node(serve, options, connector, message_counts, completion_flag)
             asyncio.run(run_until_terminated(service))
 
 
@@ -130,7 +131,11 @@ def _limit_malloc_arenas() -> None:
 
 
 async def _serve_node(
-    serve: Serve, options: NodeOptions, connector: Connector, message_counts: Mapping[str, int]
+    serve: Serve,
+    options: NodeOptions,
+    connector: Connector,
+    message_counts: Mapping[str, int],
+    completion_flag: CompletionFlag | None,
 ) -> None:
     directory, entry, tls = options.directory, options.listen_entry, None
     manifest = directory.read_manifest()
@@ -141,7 +146,8 @@ async def _serve_node(
         sources.append(lambda: [Sample(Metric.CERTIFICATE_EXPIRY_TIMESTAMP_SECONDS, expiry_s)])
     last_expiry_s = manifest.settings.get_cycle_start(manifest.cycle_count + LEASE_CYCLES)
     retention = Retention(last_expiry_s, options.retained_log_mib << 20)
-    event_log = MonitoredEventLog(directory.get_event_log_path(options.node), retention)
+    log_path = directory.get_event_log_path(options.node)
+    event_log = MonitoredEventLog(log_path, retention, completion_flag)
     sources.append(event_log.collect_samples)
     context = NodeContext(
         options.node,

@@ -1,8 +1,11 @@
 """The event log of a node, whose event loop must never wait for a disk."""
 
+import os
+import select
 import threading
 import time
 from concurrent.futures import Future, ThreadPoolExecutor
+from contextlib import suppress
 from pathlib import Path
 
 from geltrun.model.events import Event, LogGap
@@ -15,14 +18,46 @@ MAX_QUEUED_BYTES = 32 << 20  # of the uncompressed events behind a write that ha
 UNMEASURED_EVENT_COUNT = 16  # A queue this short is not worth encoding its events twice.
 
 
+class CompletionFlag:
+    """Set while a node's log has all of its events. Its supervisor reads it after the node's exit.
+
+    It is an eventfd, which outlives the node's process and never waits for a disk.
+    """
+
+    def __init__(self, descriptor: int | None = None) -> None:
+        flags = os.EFD_NONBLOCK | os.EFD_CLOEXEC
+        self.descriptor = os.eventfd(0, flags) if descriptor is None else descriptor
+
+    def set(self) -> None:
+        os.eventfd_write(self.descriptor, 1)
+
+    def clear(self) -> None:
+        with suppress(BlockingIOError):  # It is clear.
+            os.eventfd_read(self.descriptor)
+
+    def is_set(self) -> bool:
+        poller = select.poll()
+        poller.register(self.descriptor, select.POLLIN)
+        return bool(poller.poll(0))
+
+    def close(self) -> None:
+        os.close(self.descriptor)
+
+
 class BackgroundEventLog(EventLogWriter):
     """A thread writes the events, in order. Those past the queue's bound become a ``LogGap``."""
 
-    def __init__(self, path: Path, retention: Retention | None = None) -> None:
+    def __init__(
+        self,
+        path: Path,
+        retention: Retention | None = None,
+        completion_flag: CompletionFlag | None = None,
+    ) -> None:
         super().__init__(path, retention)
+        self._completion_flag = completion_flag
         self._executor = ThreadPoolExecutor(1, "event-log")
         self._last_write: Future[None] | None = None
-        self._queue_lock = threading.Lock()  # never held during a system call
+        self._queue_lock = threading.Lock()  # never held during an access to the disk
         self._queue: list[Event] = []
         self._queued_byte_count = 0
         self._dropped_state = LoggedState()
@@ -34,6 +69,8 @@ class BackgroundEventLog(EventLogWriter):
             self._last_write.result()  # An error of the thread is the caller's.
         with self._queue_lock:
             if not self._queue:
+                if self._completion_flag:
+                    self._completion_flag.clear()
                 self._last_write = self._executor.submit(self._write_queue)
             if self._queued_byte_count >= MAX_QUEUED_BYTES:
                 self._drop_event(event)
@@ -62,3 +99,6 @@ class BackgroundEventLog(EventLogWriter):
             # Routers log only changes, so the state that changed inside a gap follows it.
             events += dropped_state.build_checkpoint(events[-1].time_s).list_events()
             self._write_events(events)
+            with self._queue_lock:
+                if self._completion_flag and not (self._queue or self._buffer or self._gap):
+                    self._completion_flag.set()

@@ -9,7 +9,7 @@ import tornado.platform.asyncio
 
 import geltrun.cli.main
 import geltrun.lab.dataplane.service
-import geltrun.lab.supervisor.processes
+import geltrun.lab.supervisor.fork_server
 import geltrun.router.role
 
 # A collection in a child would otherwise write to every inherited object and copy its page.

@@ -1,66 +1,191 @@
-"""Child processes that never outlive their supervisor.
-
-Nodes are forked from a server that has imported the router's modules, so they share that memory.
-They join the process group of a watchdog, which kills the group when the supervisor is gone. That
-also covers a supervisor ended by SIGKILL, and a node that is paused.
-"""
+"""A supervisor's handles to its nodes' processes, and to the fork server that creates them."""
 
 import asyncio
-import logging
 import multiprocessing
 import os
 import resource
-import signal
+import socket
+import subprocess
 import sys
-from collections.abc import Sequence
+import time
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack, suppress
 from multiprocessing.connection import Connection
-from multiprocessing.process import BaseProcess
+from pathlib import Path
 
-from geltrun.lab.supervisor.host_faults import HostFaults
+import psutil
+
+from geltrun.lab.supervisor.fork_server import NODE_LOG_NAME as NODE_LOG_NAME
+from geltrun.lab.supervisor.fork_server import NodeJob
 from geltrun.lab.supervisor.roles import RoleLoader, load_emulated_role
-from geltrun.model.errors import InputError, RunError
-from geltrun.model.node import Role
-from geltrun.model.scenario import Fault, FaultKind
-from geltrun.node.entry import NodeOptions, run_node
+from geltrun.model.errors import RunError
+from geltrun.model.scenario import Fault
+from geltrun.node.entry import NodeOptions
+from geltrun.storage.background_log import CompletionFlag
 
-NODE_LOG_NAME = "node.log"
-# At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
-ROUTER_NICENESS = 12
+# Its arguments are a descriptor and the module search path. Every node has this command line too.
+FORK_SERVER_CODE = (
+    "import sys; sys.path[:] = sys.argv[2:]; import geltrun.lab.supervisor.preload;"
+    " geltrun.lab.supervisor.fork_server.serve_fork_requests(int(sys.argv[1]))"
+)
+# It kills its process group at the end of its input, which also follows a supervisor's SIGKILL.
+WATCHDOG_SCRIPT = "trap '' HUP; read line; kill -KILL 0"
+FORK_TIMEOUT_S = 120.0  # includes the fork server's imports
+EXIT_POLL_INTERVAL_S = 0.005
+ADOPTED_POLL_INTERVAL_S = 0.1
 
-logger = logging.getLogger(__name__)
+
+class NodeProcess:
+    """An adopted process, which an earlier supervisor started, has no connection and no flag."""
+
+    def __init__(
+        self,
+        process: psutil.Process,
+        connection: Connection | None = None,
+        completion_flag: CompletionFlag | None = None,
+    ) -> None:
+        self.pid: int = process.pid
+        self.error: str | None = None  # with which the node failed
+        self._process = process
+        self._connection = connection
+        self._completion_flag = completion_flag
+
+    @property
+    def is_paused(self) -> bool:
+        return self._read_status() == psutil.STATUS_STOPPED
+
+    @property
+    def is_running(self) -> bool:
+        return self._read_status() not in (psutil.STATUS_DEAD, psutil.STATUS_ZOMBIE)
+
+    @property
+    def is_log_complete(self) -> bool:
+        return self._completion_flag is not None and self._completion_flag.is_set()
+
+    def allow_start(self) -> None:
+        if self._connection:
+            with suppress(OSError):
+                self._connection.send(None)
+
+    def set_paused(self, is_paused: bool) -> None:
+        with suppress(psutil.NoSuchProcess):
+            self._process.suspend() if is_paused else self._process.resume()
+
+    def kill(self) -> None:
+        with suppress(psutil.NoSuchProcess):
+            self._process.kill()
+
+    def join(self) -> None:
+        while self.is_running:
+            time.sleep(EXIT_POLL_INTERVAL_S)
+
+    async def wait_for_exit(self, on_loaded: Callable[[], None]) -> None:
+        if self._connection is None:
+            on_loaded()
+        with suppress(EOFError, OSError):
+            while self._connection:
+                await wait_until_readable(self._connection.fileno())
+                self.error = self._connection.recv()
+                if self.error is None:
+                    on_loaded()
+        while self.is_running:
+            await asyncio.sleep(
+                EXIT_POLL_INTERVAL_S if self._connection else ADOPTED_POLL_INTERVAL_S
+            )
+
+    def close(self) -> None:
+        for resource_to_close in (self._connection, self._completion_flag):
+            if resource_to_close:
+                resource_to_close.close()
+
+    def _read_status(self) -> str:
+        with suppress(psutil.NoSuchProcess):
+            if self._process.is_running():  # False if another process has its ID by now
+                return str(self._process.status())
+        return psutil.STATUS_DEAD
 
 
 class ProcessGroup:
-    def __init__(self, load_role: RoleLoader = load_emulated_role) -> None:
-        self._load_role = load_role
-        self._context = multiprocessing.get_context("forkserver")
-        self._context.set_forkserver_preload(["geltrun.lab.supervisor.preload"])
-        self._watchdog_pipe, child_pipe = self._context.Pipe()
-        self._context.Process(target=_run_watchdog, args=(child_pipe,)).start()
-        child_pipe.close()
-        self._group_id: int = self._watchdog_pipe.recv()
+    """With ``has_watchdog``, no node outlives this process, even if it is paused."""
 
-    def start_node(
-        self,
-        options: NodeOptions,
-        barrier: Connection | None = None,
-        faults: Sequence[Fault] = (),
-    ) -> BaseProcess:
-        """Once loaded, the node writes to ``barrier`` and waits for a reply before it serves."""
-        arguments = options, self._load_role, self._group_id, barrier, faults
-        process: BaseProcess = self._context.Process(target=_run_child, args=arguments)
-        try:
-            process.start()
-        except FileNotFoundError:  # The fork server's socket is in /tmp, which may be cleaned.
-            process = multiprocessing.get_context("spawn").Process(
-                target=_run_child, args=arguments
-            )
-            process.start()
-        return process
+    def __init__(
+        self, load_role: RoleLoader = load_emulated_role, has_watchdog: bool = True
+    ) -> None:
+        self._load_role = load_role
+        self._server: _ForkServer | None = None
+        self._fork_lock = asyncio.Lock()
+        self._watchdog = None
+        if has_watchdog:
+            command = ["/bin/sh", "-c", WATCHDOG_SCRIPT]
+            self._watchdog = subprocess.Popen(command, stdin=subprocess.PIPE, process_group=0)
+        self._group_id = self._watchdog.pid if self._watchdog else os.getpgrp()
+
+    async def start_node(
+        self, options: NodeOptions, faults: Sequence[Fault] = (), waits_for_start: bool = False
+    ) -> NodeProcess:
+        """If this fails or is cancelled, the child exits without running the node."""
+        async with self._fork_lock:
+            with ExitStack() as stack:
+                connection, child_connection = multiprocessing.Pipe()
+                stack.enter_context(connection)
+                stack.enter_context(child_connection)
+                stack.callback((flag := CompletionFlag()).close)
+                try:
+                    self._request_fork([child_connection.fileno(), flag.descriptor])
+                    child_connection.close()
+                    async with asyncio.timeout(FORK_TIMEOUT_S):
+                        await wait_until_readable(connection.fileno())
+                    process = psutil.Process(connection.recv())
+                    connection.send(NodeJob(options, self._load_role, faults, waits_for_start))
+                except (EOFError, OSError, psutil.Error) as error:
+                    self._stop_server()
+                    raise RunError(f"the fork server failed: {error!r}") from error
+                stack.pop_all()
+        return NodeProcess(process, connection, flag)
 
     def close(self) -> None:
-        """Kill every process of the group."""
-        self._watchdog_pipe.close()
+        """A watchdog kills every process of the group."""
+        self._stop_server()
+        if self._watchdog:
+            self._watchdog.communicate()
+
+    def _request_fork(self, descriptors: list[int]) -> None:
+        if self._server is None or self._server.process.poll() is not None:
+            self._stop_server()
+            self._server = _ForkServer()
+        socket.send_fds(self._server.requests, [b"%d" % self._group_id], descriptors)
+
+    def _stop_server(self) -> None:
+        if server := self._server:
+            self._server = None
+            server.requests.close()
+            server.process.kill()
+            server.process.wait()
+
+
+class _ForkServer:
+    def __init__(self) -> None:
+        self.requests, server_socket = socket.socketpair(type=socket.SOCK_SEQPACKET)
+        with server_socket:
+            descriptor = server_socket.fileno()
+            command = [sys.executable, "-c", FORK_SERVER_CODE, str(descriptor), *sys.path]
+            self.process = subprocess.Popen(
+                command, stdin=subprocess.DEVNULL, pass_fds=[descriptor]
+            )
+
+
+def find_orphaned_node(lock_path: Path) -> NodeProcess | None:
+    """Return the child of a fork server that has ``lock_path`` open, if there is one."""
+    target = lock_path.resolve()
+    for process in psutil.process_iter():
+        with suppress(psutil.Error, OSError):
+            if FORK_SERVER_CODE in process.cmdline():
+                # psutil's open_files would stat each file, and block on another node's disk.
+                for link in Path(f"/proc/{process.pid}/fd").iterdir():
+                    with suppress(FileNotFoundError):
+                        if link.readlink() == target:
+                            return NodeProcess(process)
+    return None
 
 
 def raise_descriptor_limit() -> None:
@@ -76,49 +201,3 @@ async def wait_until_readable(descriptor: int) -> None:
         await is_readable.wait()
     finally:
         loop.remove_reader(descriptor)
-
-
-def _run_watchdog(supervisor_pipe: Connection) -> None:
-    os.setpgid(0, 0)
-    # The kernel sends SIGHUP to an orphaned process group that has a paused member.
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
-    try:
-        supervisor_pipe.send(os.getpid())
-        supervisor_pipe.poll(None)
-    finally:
-        os.killpg(0, signal.SIGKILL)
-
-
-def _run_child(
-    options: NodeOptions,
-    load_role: RoleLoader,
-    group_id: int,
-    barrier: Connection | None,
-    faults: Sequence[Fault],
-) -> None:
-    os.setpgid(0, group_id)
-    if options.node.role is Role.ROUTER:
-        os.nice(ROUTER_NICENESS)
-    options.data_directory.mkdir(parents=True, exist_ok=True)
-
-    if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
-        HostFaults(options).intercept_system_calls()
-    rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
-
-    def wait_for_start() -> None:
-        if barrier is not None:
-            with barrier:
-                barrier.send(None)
-                barrier.recv()
-
-    try:
-        log_path = options.data_directory / NODE_LOG_NAME
-        run_node(
-            options, lambda options: load_role(options, rogue_faults), wait_for_start, log_path
-        )
-    except (InputError, RunError) as error:
-        logger.error("%s", error)
-        sys.exit(1)
-    except Exception:
-        logger.exception("the node failed")
-        sys.exit(1)

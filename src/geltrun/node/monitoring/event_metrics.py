@@ -14,13 +14,18 @@ from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.node.metrics import Metric, Sample, label_samples
 from geltrun.node.monitoring.logs import log_event
-from geltrun.storage.background_log import BackgroundEventLog
+from geltrun.storage.background_log import BackgroundEventLog, CompletionFlag
 from geltrun.storage.log_segments import Retention
 
 
 class MonitoredEventLog(BackgroundEventLog):
-    def __init__(self, path: Path, retention: Retention | None = None) -> None:
-        super().__init__(path, retention)
+    def __init__(
+        self,
+        path: Path,
+        retention: Retention | None = None,
+        completion_flag: CompletionFlag | None = None,
+    ) -> None:
+        super().__init__(path, retention, completion_flag)
         self._event_counts: Counter[str] = Counter()
         self._refusal_counts: Counter[Refusal] = Counter()
         self._estimated_gbps: float | None = None

@@ -1,0 +1,105 @@
+"""The process from which nodes are forked, so that they share the memory of its modules.
+
+``multiprocessing``'s fork server needs a temporary directory, a working directory and writable
+standard streams for each start, and reports its own exit as that of every child.
+
+A request is a process group ID and two descriptors: the child's connection to the supervisor, and
+its ``CompletionFlag``. On that connection the child sends its process ID, receives a ``NodeJob``,
+sends None once it has loaded, and sends the error's text if it fails.
+"""
+
+import logging
+import os
+import signal
+import socket
+from collections.abc import Sequence
+from contextlib import suppress
+from dataclasses import dataclass
+from multiprocessing.connection import Connection
+
+from geltrun.lab.supervisor.host_faults import HostFaults
+from geltrun.lab.supervisor.roles import RoleLoader
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import Role
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.node.entry import NodeOptions, run_node
+from geltrun.storage.background_log import CompletionFlag
+
+NODE_LOG_NAME = "node.log"
+# At equal priority, hundreds of busy routers would leave a controller a few percent of one core.
+ROUTER_NICENESS = 12
+MAX_REQUEST_BYTES = 32
+MAX_ERROR_LENGTH = 2000
+
+logger = logging.getLogger(__name__)
+
+
+@dataclass(frozen=True)
+class NodeJob:
+    options: NodeOptions
+    load_role: RoleLoader
+    faults: Sequence[Fault]
+    waits_for_start: bool  # Once loaded, the node serves only after another message.
+
+
+def serve_fork_requests(descriptor: int) -> None:
+    """Return when the supervisor has closed its end of the socket ``descriptor``."""
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps the children.
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    # The kernel sends SIGHUP to an orphaned process group that has a paused member.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    with socket.socket(fileno=descriptor) as requests:
+        while True:
+            group_id, descriptors, _, _ = socket.recv_fds(requests, MAX_REQUEST_BYTES, 2)
+            if not group_id:
+                return
+            if os.fork() == 0:
+                try:
+                    requests.close()
+                    os._exit(_run_child(int(group_id), *descriptors))
+                finally:
+                    os._exit(1)
+            for each in descriptors:
+                os.close(each)
+
+
+def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) -> int:
+    """Return the exit status."""
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    os.set_inheritable(connection_descriptor, False)
+    os.setpgid(0, group_id)  # before the supervisor knows the process, and could pause it
+    connection = Connection(connection_descriptor)
+    connection.send(os.getpid())
+    job: NodeJob = connection.recv()
+    try:
+        _run_job(job, connection, CompletionFlag(flag_descriptor))
+    except Exception as error:
+        is_expected = isinstance(error, InputError | RunError | OSError)
+        logger.error("the node failed: %s", error, exc_info=not is_expected)
+        connection.send((str(error) if is_expected else repr(error))[:MAX_ERROR_LENGTH])
+        return 1
+    return 0
+
+
+def _run_job(job: NodeJob, connection: Connection, completion_flag: CompletionFlag) -> None:
+    options, faults = job.options, job.faults
+    if options.node.role is Role.ROUTER:
+        os.nice(ROUTER_NICENESS)
+    if any(fault.kind in (FaultKind.CLOCK_STEP, FaultKind.ROUTER_POWER_LOSS) for fault in faults):
+        HostFaults(options).intercept_system_calls()
+    rogue_faults = [fault for fault in faults if fault.kind is FaultKind.CONTROLLER_ROGUE]
+
+    def wait_for_start() -> None:
+        with suppress(OSError):  # The node does not depend on its supervisor.
+            connection.send(None)
+        if job.waits_for_start:
+            connection.recv()
+
+    run_node(
+        options,
+        lambda options: job.load_role(options, rogue_faults),
+        wait_for_start,
+        options.data_directory / NODE_LOG_NAME,
+        completion_flag,
+    )

@@ -1,0 +1,192 @@
+"""No failure of one node, or of the supervisor, stops another node of the machine."""
+
+import asyncio
+import json
+import os
+import shutil
+import socket
+import subprocess
+import sys
+from contextlib import ExitStack, closing, suppress
+
+import psutil
+import pytest
+
+from geltrun.lab.supervisor.process_list import ProcessList
+from geltrun.lab.supervisor.processes import ProcessGroup
+from geltrun.model.events import FaultChanged, ProcessExited, RouterStarted
+from geltrun.model.node import NodeId, Role
+from geltrun.node.entry import NodeOptions
+from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
+from geltrun.storage.run_directory import RunDirectory
+from tests.commands import kill_process_tree, list_events, read_process_ids, wait_until
+from tests.lab.supervisor.test_machines import configure_cluster  # noqa: F401 (a fixture)
+
+HOST = "127.0.0.2"  # of the nodes with an even index
+SUPERVISOR = "supervisor-controller-0"
+ROUTERS = ["router-0", "router-2", "router-4"]
+
+
+@pytest.fixture
+def cluster(configure_cluster):  # noqa: F811 (the imported fixture)
+    return configure_cluster([HOST, "127.0.0.3"], start_delay_s=600)
+
+
+@pytest.fixture
+def start_machine(cluster):
+    def start_supervisor(prefix=(), **options):
+        command = [*prefix, sys.executable, "-m", "geltrun", "start", cluster, "--host", HOST]
+        process = stack.enter_context(subprocess.Popen(command, **options))
+        stack.callback(lambda: process.poll() is None and kill_process_tree(process.pid))
+        return process
+
+    with ExitStack() as stack:
+        yield start_supervisor
+
+
+def wait_for_routers(cluster, machine, routers=ROUTERS, start_count=1):
+    def have_started():
+        assert machine.poll() is None
+        counts = [len(list_events(cluster, name, RouterStarted)) for name in routers]
+        return min(counts) >= start_count and set(routers) <= set(read_process_ids(cluster))
+
+    wait_until(have_started)
+    return {name: psutil.Process(read_process_ids(cluster)[name]) for name in routers}
+
+
+def is_running(process):
+    with suppress(psutil.NoSuchProcess):
+        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+    return False
+
+
+def check_one_restart(cluster, machine, processes):
+    processes["router-0"].kill()
+    wait_for_routers(cluster, machine, ["router-0"], start_count=2)
+    assert [name for name in ROUTERS if is_running(processes[name])] == ROUTERS[1:]
+    faults = wait_until(lambda: list_events(cluster, SUPERVISOR, FaultChanged))
+    assert [fault.target for fault in faults if fault.is_active] == [0]
+
+
+def test_restart_needs_no_standard_streams_or_working_directory(cluster, start_machine, tmp_path):
+    (working_directory := tmp_path / "release").mkdir()
+    with open("/dev/full", "wb") as full:  # noqa: PTH123 (a device)
+        environment = {k: v for k, v in os.environ.items() if k != "PYTHONUNBUFFERED"}
+        machine = start_machine(stdout=full, stderr=full, cwd=working_directory, env=environment)
+    processes = wait_for_routers(cluster, machine)
+    working_directory.rmdir()
+    processes["router-0"].parent().kill()  # The next fork server starts without them too.
+    check_one_restart(cluster, machine, processes)
+
+
+def test_exit_of_the_fork_server_is_no_exit_of_a_node(cluster, start_machine):
+    machine = start_machine()
+    processes = wait_for_routers(cluster, machine)
+    processes["router-0"].parent().kill()
+    try:
+        check_one_restart(cluster, machine, processes)
+        machine.terminate()
+        assert machine.wait() == 0
+        assert not any(map(is_running, processes.values()))
+    finally:
+        for process in processes.values():
+            kill_process_tree(process.pid)
+
+
+def test_nodes_survive_their_supervisor_and_the_next_one_adopts_them(cluster, start_machine):
+    machine = start_machine()
+    processes = wait_for_routers(cluster, machine)
+    descendants = psutil.Process(machine.pid).children(recursive=True)
+    try:
+        machine.kill()
+        machine.wait()
+        (cluster / "processes.json").unlink()
+        machine = start_machine()
+        assert wait_for_routers(cluster, machine) == processes
+        check_one_restart(cluster, machine, processes)
+        machine.terminate()
+        assert machine.wait() == 0
+        wait_until(lambda: not any(map(is_running, descendants)))
+    finally:
+        for process in filter(is_running, descendants):
+            process.kill()
+
+
+@pytest.mark.parametrize("fault", ["unmounted", "port", "stalled"])
+def test_node_that_cannot_start_blocks_no_other(cluster, start_machine, tmp_path, fault):
+    entry = read_inventory(cluster / "inventory.json").entries["router-0"]
+    data_directory, volume = cluster / entry.data_directory, tmp_path / "volume"
+    data_directory.parent.mkdir(exist_ok=True)
+    data_directory.symlink_to(volume)
+    with ExitStack() as stack:
+        if fault == "unmounted":
+            stack.callback(volume.mkdir)
+        else:
+            volume.mkdir()
+        if fault == "port":
+            stack.enter_context(socket.create_server((entry.host, entry.port)))
+        if fault == "stalled":  # Opening a FIFO for writing blocks until it has a reader.
+            os.mkfifo(lock_path := volume / "supervisor.lock")
+            stack.callback(lambda: os.close(os.open(lock_path, os.O_RDWR)))
+        machine = start_machine()
+        wait_for_routers(cluster, machine, ROUTERS[1:])
+        assert not list_events(cluster, "router-0", RouterStarted)
+    wait_for_routers(cluster, machine)
+    assert not list_events(cluster, SUPERVISOR, FaultChanged)
+
+
+def test_node_starts_without_a_temporary_directory(cluster, monkeypatch):
+    async def load_router():
+        with closing(ProcessGroup()) as group, closing(await group.start_node(options)) as process:
+            await process.wait_for_exit(lambda: (loaded.append(True), process.kill()))
+
+    directory, loaded = RunDirectory(cluster), []
+    options = NodeOptions(
+        directory, read_inventory(directory.inventory_path), NodeId(Role.ROUTER, 0)
+    )
+    monkeypatch.setattr("tempfile.tempdir", str(cluster / "missing"))
+    asyncio.run(load_router())
+    assert loaded
+
+
+def test_node_that_is_paused_at_its_start_ends_with_a_local_run(cluster):
+    async def start_paused_router():
+        with closing(ProcessGroup()) as group, closing(await group.start_node(options)) as process:
+            process.set_paused(True)
+        return process
+
+    directory = RunDirectory(cluster)
+    options = NodeOptions(
+        directory, read_inventory(directory.inventory_path), NodeId(Role.ROUTER, 0)
+    )
+    process = asyncio.run(start_paused_router())
+    try:
+        wait_until(lambda: not process.is_running)
+    finally:
+        process.kill()
+
+
+def test_process_list_has_a_router_that_the_first_deployment_lacks(cluster):
+    entries = {f"router-{site}": InventoryEntry(HOST, site + 1, "data") for site in (0, 6)}
+    process_list = ProcessList(RunDirectory(cluster), Inventory(entries))
+    process_list.write_processes({NodeId(Role.ROUTER, 0): 10, NodeId(Role.ROUTER, 6): 16})
+    first, added = json.loads((cluster / "processes.json").read_text())
+    assert first["name"] != "router-0"
+    assert (added["name"], added["pid"]) == ("router-6", 16)
+
+
+def test_log_is_not_marked_complete_if_events_were_lost(cluster, start_machine):
+    """The log of router-0 refuses writes while it runs, so its events are only in memory."""
+    log_path = RunDirectory(cluster).get_event_log_path("router-0")
+    log_path.mkdir(parents=True)
+    machine = start_machine()
+    wait_for_routers(cluster, machine, ROUTERS[1:])
+    node_log = cluster / "data/router-0/node.log"
+    wait_until(lambda: node_log.exists() and "RouterStarted" in node_log.read_text())
+    process = psutil.Process(wait_until(lambda: read_process_ids(cluster).get("router-0")))
+    process.suspend()
+    wait_until(lambda: process.status() == psutil.STATUS_STOPPED)
+    shutil.rmtree(log_path)
+    process.kill()
+    wait_for_routers(cluster, machine, ["router-0"])
+    assert not list_events(cluster, "router-0", ProcessExited)
