@@ -1,12 +1,16 @@
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 
 from geltrun.lab.evaluation.forwarding import compute_deliveries
 from geltrun.lab.generator.presets import generate_scenario
+from geltrun.model.link_state import LinkState
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.ops.inspection.snapshot import Snapshot
 from geltrun.shadow import archive
-from geltrun.shadow.comparison import Comparison, Outcome, PeakLoad
+from geltrun.shadow.comparison import Comparison, Outcome, PeakLoad, compare_routings
 from geltrun.shadow.report import summarize_rows
 from geltrun.shadow.shortest_path import ShortestPathRouting
 from geltrun.solver.paths import find_shortest_paths
@@ -64,3 +68,35 @@ def test_the_archive_is_bounded_and_keeps_its_totals(tmp_path, monkeypatch):
     total = summarize_rows(rows, ClusterSettings())
     assert (total.sampled_s, total.geltrun.throughput_vs_offered) == (12, 0.5)
     assert total.geltrun.max_utilization == 1
+
+
+def test_forwarding_like_the_baseline_has_its_figures_after_drains():
+    """A sends 90 Gbps to D over a bundle with a drained member, and around the drained site B."""
+    topology = Topology(
+        tuple("ABCD"),
+        *np.zeros((2, 4)),
+        *np.int32([[0, 1, 0, 0, 2], [1, 3, 2, 2, 3]]),
+        np.array([100.0, 100, 100, 100, 400]),
+        np.array([1.0, 1, 5, 5, 5]),
+    )
+    load_gbps = np.zeros((1, topology.arc_count))
+    load_gbps[0, [topology.find_arc("A", "C"), topology.find_arc("C", "D")]] = 90
+    rate_gbps = np.array([0, 0, 0, 90.0])
+    router = SimpleNamespace(
+        offered_gbps=rate_gbps, admitted_gbps=rate_gbps, compute_arc_load=lambda _: load_gbps[0]
+    )
+    snapshot = Snapshot(
+        SimpleNamespace(network=SimpleNamespace(topology=topology, has_classes=False)),
+        0.0,
+        True,
+        {0: router},
+        LinkState(drained_links=frozenset([3]), drained_sites=frozenset([1])),
+        topology.compute_arc_capacity(),
+        np.ones_like(load_gbps),
+        load_gbps,
+        np.zeros_like(load_gbps),
+    )
+    row = archive.ArchiveRow(0, 0, compare_routings(snapshot, 1.0))
+    figures = summarize_rows([row], ClusterSettings())
+    for routing in figures.geltrun, figures.shortest_path:
+        assert (routing.max_utilization, routing.latency_stretch) == pytest.approx((0.9, 1))

@@ -8,7 +8,6 @@ from pathlib import Path
 from geltrun.cli.argument_types import parse_positive_number
 from geltrun.cli.import_options import build_mapping
 from geltrun.cli.parser import REPEATABLE, Options
-from geltrun.model.arrays import sum_by_index
 from geltrun.model.classes import TrafficClass
 from geltrun.model.errors import InputError
 from geltrun.model.segments import POLICY_COLORS
@@ -19,13 +18,12 @@ from geltrun.ops.formats.traffic_samples import index_class_labels
 from geltrun.shadow.prometheus.client import CounterQuery
 from geltrun.shadow.prometheus.matrix import LabelMapping
 from geltrun.shadow.prometheus.source import TrafficSource
+from geltrun.shadow.site_limits import compute_site_limits
 from geltrun.storage.identifiers import IdentifierTables
 
 DEFAULT_POLL_S = 30.0
 # A controller discards a read that follows another within a hundredth of a cycle.
 MAX_POLLS_PER_CYCLE = 60
-# An error in the time of a sample can make a site appear to send more than its links carry.
-MAX_SITE_UTILIZATION = 1.25
 
 
 def add_prometheus_options(parser: argparse.ArgumentParser) -> None:
@@ -74,8 +72,7 @@ def build_traffic_source(
         build_mapping(arguments.header),
         arguments.ca_file,
     )
-    arc_gbps = MAX_SITE_UTILIZATION * topology.compute_arc_capacity()
-    max_gbps = tuple(sum_by_index(topology.arc_tail, arc_gbps, topology.site_count).tolist())
+    max_gbps = tuple(compute_site_limits(topology).tolist())
     mapping = LabelMapping(*labels, topology.site_count, site_index, class_index, max_gbps)
     return TrafficSource(query, mapping, poll_s)
 

@@ -24,6 +24,7 @@ from geltrun.ops.formats.topology_import import import_topology
 from geltrun.shadow.cluster import create_cluster, run_cluster
 from geltrun.shadow.prometheus.matrix import Measurement
 from geltrun.shadow.prometheus.source import TrafficSource
+from geltrun.shadow.site_limits import SiteLimits
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.files import hold_lock, replace_file
 from geltrun.storage.identifiers import write_identifiers
@@ -95,10 +96,12 @@ def _build_settings(arguments: argparse.Namespace) -> ClusterSettings:
     return settings.replace_cycle(cycle_s)
 
 
-def _check_measurement(measurement: Measurement) -> None:
+def _check_measurement(measurement: Measurement, is_new_query: bool = True) -> None:
     """A running cluster only leaves out a bad series; at the start it means a wrong query."""
     if measurement.errors:
         raise InputError(measurement.errors[0])
+    if is_new_query and measurement.is_partial:
+        raise InputError(f"{measurement.warnings[0]}; the first result of --query must be complete")
     for warning in measurement.warnings:
         logger.warning("%s", warning)
     counts = measurement.series_counts
@@ -155,15 +158,16 @@ def _check_resumable(
 def _check_resumed_source(directory: RunDirectory, source: TrafficSource) -> None:
     """A source that has worked need not work now, so that a restart survives an outage."""
     stored = read_json(directory.traffic_source_path, TrafficSource)
-    if stored.format_version == 1 and stored.mapping.class_label:
-        raise InputError(
-            f"{directory.root} was created with --class-label by geltrun 0.4.0 or earlier, whose"
-            " forecast and comparisons with classes are wrong; choose another --output"
-        )
-    if source == stored:
+    stored.check_results(directory.root)
+    SiteLimits(source, directory.deployment_directory).update_source()
+    is_new_query = (source.query.url, source.query.selector) != (
+        stored.query.url,
+        stored.query.selector,
+    )
+    if not is_new_query:
         source.series_count = stored.series_count
     try:
-        _check_measurement(asyncio.run(source.measure_traffic()))
+        _check_measurement(asyncio.run(source.measure_traffic()), is_new_query)
     except (InputError, RunError) as error:
         if source != stored:
             raise

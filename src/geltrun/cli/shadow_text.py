@@ -12,8 +12,9 @@ from geltrun.model.formatting import format_number
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.shadow.archive import ArchiveRow, read_comparisons
+from geltrun.shadow.prometheus.source import TrafficSource
 from geltrun.shadow.report import PeriodFigures, RoutingFigures, summarize_rows
-from geltrun.storage.run_directory import RunDirectory, write_json
+from geltrun.storage.run_directory import RunDirectory, read_json, write_json
 
 
 class SamplePrinter:
@@ -42,6 +43,7 @@ def print_shadow_report(directory: RunDirectory, arguments: argparse.Namespace) 
     """Without a period, also write the report as JSON."""
     if arguments.trace or arguments.reference:
         raise InputError(f"{directory.root} is a shadow cluster, which has no trace or reference")
+    read_json(directory.traffic_source_path, TrafficSource).check_results(directory.root)
     settings, rows = directory.read_manifest().settings, read_comparisons(directory.comparison_path)
     if has_period := inspection_options.has_period(arguments):
         rows = _select_period(rows, directory, arguments)

@@ -1,6 +1,7 @@
 """Create, resume and run a shadow cluster on loopback."""
 
 import asyncio
+import math
 import random
 import secrets
 import time
@@ -14,11 +15,12 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import RunError
 from geltrun.model.node import Role
 from geltrun.model.settings import ClusterSettings
+from geltrun.model.shares import ShareMode
 from geltrun.node.authentication import write_cluster_key
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import list_nodes
-from geltrun.ops.inspection.polling import open_poller
-from geltrun.ops.inspection.snapshot import Cluster, Snapshot
+from geltrun.ops.inspection.polling import Poller, open_poller
+from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.shadow.archive import ArchiveRow, add_comparison
 from geltrun.shadow.comparison import compare_routings
 from geltrun.shadow.report import PeriodFigures, summarize_rows
@@ -33,6 +35,9 @@ from geltrun.storage.run_directory import (
 )
 
 SUPERVISOR_NAME = f"{RUN_SUPERVISOR_NAME}-shadow"
+START_POLL_S = 2.0
+# After every router and replayer has answered, a start takes at most this long.
+START_TIMEOUT_CYCLES = 2
 
 # Called with a cycle, and with a sample's figures or the reason why it does not count.
 OnSample = Callable[[int, PeriodFigures | str], None]
@@ -83,24 +88,54 @@ async def _sample_forever(cluster: Cluster, poll_s: float, on_sample: OnSample) 
     """Sample a random instant of each interval: a fixed phase would miss or favor rollouts."""
     settings = cluster.manifest.settings
     await asyncio.sleep(settings.epoch_s - time.time())
-    start_deadline_s = time.time() + settings.cycle_s
     async with open_poller(cluster, None) as poller:
+        await _wait_for_start(poller, settings, min(poll_s, START_POLL_S), on_sample)
         while True:
             interval_end_s = time.monotonic() + poll_s
             await asyncio.sleep(random.uniform(0, poll_s))
             snapshot = await poller.poll_snapshot()
-            if not snapshot.node_errors and all(r.has_lease for r in snapshot.routers.values()):
-                start_deadline_s = 0.0
-            if snapshot.time_s >= start_deadline_s:
-                on_sample(snapshot.cycle, await asyncio.to_thread(_record_sample, snapshot, poll_s))
+            on_sample(snapshot.cycle, await asyncio.to_thread(_record_sample, snapshot, poll_s))
             await asyncio.sleep(interval_end_s - time.monotonic())
 
 
-def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str:
+async def _wait_for_start(
+    poller: Poller, settings: ClusterSettings, interval_s: float, on_sample: OnSample
+) -> None:
+    """A deployment does not restart all its nodes at once, so that loss is not sampled."""
+    report_at_s, deadline_s = time.time() + settings.cycle_s, math.inf
+    was_ready = False  # Traffic takes a moment to follow the plans and grants.
+    while time.time() < deadline_s:
+        snapshot = await poller.poll_snapshot()
+        if error := _find_node_error(snapshot):
+            deadline_s = math.inf
+            if snapshot.time_s >= report_at_s:
+                on_sample(snapshot.cycle, error)
+        else:
+            deadline_s = min(deadline_s, snapshot.time_s + START_TIMEOUT_CYCLES * settings.cycle_s)
+        is_ready = not snapshot.node_errors and all(map(_is_ready, snapshot.routers.values()))
+        if is_ready and was_ready:
+            return
+        was_ready = is_ready
+        await asyncio.sleep(interval_s)
+
+
+def _is_ready(router: RouterSnapshot) -> bool:
+    """A resumed router has its stored lease at once, but only a floor of its shares."""
+    has_grants = router.granted_share is not None and not router.ungranted_arc_count
+    return router.has_lease and (has_grants or router.share_mode is not ShareMode.DYNAMIC)
+
+
+def _find_node_error(snapshot: Snapshot) -> str | None:
     """The traffic is unknown without a router or a replayer. A controller's failure counts."""
-    for node, reason in snapshot.node_errors.items():
-        if node.role is not Role.CONTROLLER:
-            return f"{node}: {reason}"
+    errors = snapshot.node_errors.items()
+    return next(
+        (f"{node}: {text}" for node, text in errors if node.role is not Role.CONTROLLER), None
+    )
+
+
+def _record_sample(snapshot: Snapshot, duration_s: float) -> PeriodFigures | str:
+    if node_error := _find_node_error(snapshot):
+        return node_error
     cluster, cycle = snapshot.cluster, snapshot.cycle
     comparison = compare_routings(snapshot, duration_s)
     try:

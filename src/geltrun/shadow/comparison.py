@@ -44,7 +44,7 @@ class Comparison:
 
     duration_s: float
     offered_gigabits: FloatArray  # [class]
-    # Admitted gigabits times milliseconds: on the routers' paths, and on those of lowest latency.
+    # Admitted gigabits times milliseconds: on the routers' paths, and on the baseline's.
     delay: FloatArray
     geltrun: Outcome
     shortest_path: Outcome
@@ -63,7 +63,7 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
     for site, router in snapshot.routers.items():
         offered_gbps[:, site], admitted_gbps[:, site] = router.offered_gbps, router.admitted_gbps
         delay[0] += router.compute_arc_load(network.topology.arc_count) @ routing.latency_ms
-    delay[1] = (admitted_gbps * np.nan_to_num(routing.lowest_latency_ms, posinf=0.0)).sum()
+    delay[1] = (admitted_gbps * routing.lowest_latency_ms).sum()
     # A policer does not count its drops by class.
     drop_fraction = min(snapshot.policer_drop_gbps.sum() / (admitted_gbps.sum() or 1.0), 1.0)
     delivered_gbps = admitted_gbps.sum(axis=(1, 2)) * (1 - drop_fraction)
@@ -77,10 +77,13 @@ def compare_routings(snapshot: Snapshot, duration_s: float) -> Comparison:
         is_overloaded = peak.utilization > 1 + UTILIZATION_TOLERANCE
         return Outcome(delivered_gbps * duration_s, duration_s * is_overloaded, peak)
 
+    # Traffic that has not left a fully drained link yet still has that link's capacity.
+    usable_gbps = snapshot.usable_capacity_gbps
+    capacity_gbps = np.where(usable_gbps > 0, usable_gbps, snapshot.capacity_gbps)
     return Comparison(
         duration_s,
         offered_gbps.sum(axis=(1, 2)) * duration_s,
         delay * duration_s,
-        build_outcome(snapshot.capacity_gbps, delivered_gbps, snapshot.slice_load_gbps.sum(axis=0)),
+        build_outcome(capacity_gbps, delivered_gbps, snapshot.slice_load_gbps.sum(axis=0)),
         build_outcome(routing.capacity_gbps, *routing.route_traffic(offered_gbps)),
     )

@@ -6,7 +6,8 @@ from dataclasses import replace
 
 import numpy as np
 
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.classes import TrafficClass
 from geltrun.model.flows import SiteConditions, TrafficReading
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import BYTES_PER_GIGABIT, CounterReads
@@ -46,9 +47,8 @@ class LiveTraffic:
         elapsed_s = (now_s - self.polled_at_s) * settings.interval_s / settings.cycle_s
         increment = np.minimum(self.offered_gbps * elapsed_s * BYTES_PER_GIGABIT, 2.0**63)
         self._byte_count += increment.astype(np.uint64)
-        # A held pair is a lost read. An idle pair's counter is read, and has not changed.
-        is_read = np.isfinite(self._measured_at_s) & ~self._is_held
-        self._append_read(np.where(is_read, self.offered_gbps, np.nan), now_s)
+        # A held pair's counter grows at its last rate, and an idle pair's does not change.
+        self._append_read(np.where(self._select_read_pairs(), self.offered_gbps, np.nan), now_s)
 
     def list_reads(self, cycle: int) -> list[CounterReads]:
         """Return the counters at the last two polls, as reads of ``cycle``."""
@@ -56,7 +56,7 @@ class LiveTraffic:
 
     def build_conditions(self, site: int) -> SiteConditions:
         """A router needs readings more often than polls arrive, so each poll is repeated."""
-        reading_gbps = np.where(self._is_held[site], np.nan, self.offered_gbps[site])
+        reading_gbps = self.offered_gbps[site]
         count = min(
             math.ceil(self._poll_s / self._settings.share_reading_interval_s), MAX_READINGS_PER_POLL
         )
@@ -65,6 +65,15 @@ class LiveTraffic:
             for index in range(count)
         )
         return SiteConditions(self.polled_at_s, self.offered_gbps[site], (), readings)
+
+    def _select_read_pairs(self) -> BoolArray:
+        """A site without any series gets one counter, or its forecast would stay in force."""
+        is_read: BoolArray = np.isfinite(self._measured_at_s)
+        site_count = len(is_read)
+        sites = np.flatnonzero(~is_read.reshape(site_count, -1).any(axis=1))
+        by_target = is_read[:, TrafficClass.DEFAULT] if is_read.ndim == 3 else is_read
+        by_target[sites, (sites + 1) % site_count] = True
+        return is_read
 
     def _append_read(self, rate_gbps: FloatArray, time_s: float) -> None:
         pairs, self.polled_at_s = build_demands(rate_gbps), time_s

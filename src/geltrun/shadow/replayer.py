@@ -25,8 +25,9 @@ from geltrun.protocols.rpc.telemetry_service import TelemetryService
 from geltrun.shadow.live_traffic import LiveTraffic
 from geltrun.shadow.prometheus.matrix import Measurement, build_demands
 from geltrun.shadow.prometheus.source import TrafficSource
+from geltrun.shadow.site_limits import SiteLimits
 from geltrun.storage.deployment import read_network
-from geltrun.storage.run_directory import read_json
+from geltrun.storage.run_directory import read_json, write_json
 
 # Traffic is stale after this many poll intervals, even if no query has timed out yet.
 STALE_POLL_COUNT = 3
@@ -51,6 +52,8 @@ class _LiveReplayer:
     def __init__(self, context: NodeContext, source: TrafficSource, sites: list[int]) -> None:
         self._context = context
         self._source = source
+        self._stored_series_count = source.series_count
+        self._site_limits = SiteLimits(source, context.deployment_directory)
         self._sites = sites
         self._traffic = LiveTraffic(source.mapping.shape, context.settings, source.poll_s)
         self._has_polled = asyncio.Condition()
@@ -63,7 +66,10 @@ class _LiveReplayer:
         while True:
             started_at_s = node_clock.read_time()
             try:
-                self._record_poll(await self._source.measure_traffic())
+                await asyncio.to_thread(self._site_limits.update_source)
+                measurement = await self._source.measure_traffic()
+                await asyncio.to_thread(self._store_series_count)
+                self._record_poll(measurement)
                 self._error = None
             except (InputError, RunError) as error:
                 logger.warning("%s", error)
@@ -120,6 +126,15 @@ class _LiveReplayer:
     async def _wait_for_poll(self, after_s: float) -> None:
         async with self._has_polled:
             await self._has_polled.wait_for(lambda: self._traffic.polled_at_s > after_s)
+
+    def _store_series_count(self) -> None:
+        """After a restart, a partial result is compared with the stored count."""
+        if self._source.series_count != self._stored_series_count:
+            try:
+                write_json(self._source, self._context.cluster_directory.traffic_source_path)
+                self._stored_series_count = self._source.series_count
+            except (OSError, RunError) as error:  # A full disk must not fail the poll.
+                logger.warning("cannot store the number of series: %s", error)
 
     def _record_poll(self, measurement: Measurement) -> None:
         warnings = measurement.warnings + measurement.errors

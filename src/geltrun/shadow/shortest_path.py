@@ -17,6 +17,7 @@ from geltrun.solver.paths import compute_distances
 METRIC_UNITS_PER_MS = 1000  # Whole numbers make equal costs compare equal.
 # Above the cost of any other path, so a drained site carries transit traffic only as a last resort.
 DRAINED_SITE_METRIC = 2.0**36
+DRAINED_SITE_LATENCY_MS = 2.0**26  # likewise
 
 
 class ShortestPathRouting:
@@ -28,12 +29,15 @@ class ShortestPathRouting:
         self.latency_ms = topology.compute_arc_latency(unused_links)
         latency_ms = np.where(self.capacity_gbps > 0, self.latency_ms, np.inf)
         metric = np.maximum(np.round(latency_ms * METRIC_UNITS_PER_MS), 1.0)
-        metric += DRAINED_SITE_METRIC * np.isin(tail, list(drained_sites))
+        is_drained = np.isin(tail, list(drained_sites))
+        metric += DRAINED_SITE_METRIC * is_drained
         source, target = np.indices((site_count, site_count)).reshape(2, -1)
-        self.lowest_latency_ms, cost = (  # [source, target]
+        path_ms, cost = (  # [source, target]
             compute_distances(topology, weight, source, target).reshape(site_count, -1)
-            for weight in (latency_ms, metric)
+            for weight in (latency_ms + DRAINED_SITE_LATENCY_MS * is_drained, metric)
         )
+        # Of the paths that this routing takes; 0 without one.
+        self.lowest_latency_ms = np.nan_to_num(path_ms, posinf=0.0) % DRAINED_SITE_LATENCY_MS
         is_hop = (metric[:, None] + cost[head] == cost[tail]) & np.isfinite(cost[tail])
         self._hop_arc, hop_target = np.nonzero(is_hop)
         self._hop_state = tail[self._hop_arc] * site_count + hop_target

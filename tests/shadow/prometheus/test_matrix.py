@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
+from geltrun.cli import shadow_command
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 from geltrun.shadow.prometheus.client import Series
@@ -190,3 +191,39 @@ def test_a_partial_result_is_no_sample_while_series_are_missing():
         with pytest.raises(InputError, match=r"1 series are missing.*remote_read"):
             asyncio.run(source.measure_traffic())
     assert asyncio.run(source.measure_traffic()).rate_gbps[0, 1] == pytest.approx(40)
+
+
+def test_replicas_that_differ_in_another_label_count_once():
+    assert_true_rate(build_series(instance="collector-1"), build_series(instance="collector-2"))
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a stopped counter counts for 7 more updates"
+)
+def test_a_stop_is_followed_as_soon_as_any_other_change():
+    stopped = build_series(lambda time_s: count_bytes(min(time_s, FAULT_TIME_S)))
+    reverse = build_series(**{"from": "B", "to": "A"})
+    assert measure_traffic([stopped, reverse], FAULT_TIME_S + 3).rate_gbps[0, 1] == 0
+
+
+def test_a_stop_and_a_stall_have_the_same_samples_until_the_stall_ends():
+    stopped = build_series(lambda time_s: count_bytes(min(time_s, FAULT_TIME_S)))
+    stalled = build_faulty_series(lambda _: count_bytes(FAULT_TIME_S), 7)
+    assert stopped.values[: FAULT_TIME_S + 7] == stalled.values[: FAULT_TIME_S + 7]
+    assert_true_rate(stalled, build_series(**{"from": "B", "to": "A"}))
+
+
+def test_two_scraped_routers_that_share_a_load_evenly_both_count():
+    second = build_series(lambda time_s: count_half(time_s) * 1.001 - 2.5e6 * time_s, instance="a2")
+    assert_true_rate(build_series(count_half, instance="a1"), second)
+
+
+def test_a_partial_first_result_is_refused():
+    source = build_source(lambda *_: [build_series()], warnings=["remote_read: refused"])
+    with pytest.raises(InputError, match=r"remote_read.*must be complete"):
+        shadow_command._load_deployment(SimpleNamespace(), None, source)
+
+
+def test_a_large_long_window_is_read_in_several_queries(monkeypatch):
+    monkeypatch.setattr("geltrun.shadow.prometheus.source.MAX_QUERY_SAMPLE_COUNT", 20)
+    assert_true_rate(build_series(lambda time_s: count_bytes(time_s // 15 * 15)))

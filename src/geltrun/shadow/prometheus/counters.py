@@ -1,13 +1,17 @@
-"""Rates from the samples of cumulative byte counters. See journal/counter-faults.md.
+"""The increments of one cumulative byte counter. See journal/counter-faults.md.
 
 A *run* is a maximal sequence of samples with one value. Its first sample stands for it, because a
-collector that has no new value repeats the old one.
+collector that has no new value repeats the old one. An unusually long run is a pause in the traffic
+or a stall of the collector, and only a stall ends with a jump that catches up. Unless the run is
+known to be a pause, one increment spans it, whose total is right in both cases.
 """
 
 import math
+from bisect import bisect_left
 from collections.abc import Sequence
 from itertools import pairwise
-from statistics import median_high
+from operator import attrgetter
+from statistics import fmean, median_high
 from typing import NamedTuple
 
 import msgspec
@@ -15,98 +19,190 @@ import msgspec
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
 
-# In multiples of a series' median run length: a stalled collector, and a counter without traffic.
-STALL_RUN_FACTOR, IDLE_RUN_FACTOR = 2, 8
-MAX_DECREASE_FRACTION = 0.2  # of a series' changes; about half of a gauge's are decreases
+# Durations in update intervals.
+LONG_RUN_UPDATES = 1.75  # a run with a missed update
+MIN_PAUSE_UPDATES = 2.5  # a shorter run may end with a late update, which does not catch up
+IDLE_RUN_UPDATES = 8  # an unfinished run of this length is a pause
+MAX_AGE_UPDATES = 12  # of the newest valid increment
+MIN_STEADY_RATIO = 0.8  # of the lower to the higher rate of successive divisible increments
+UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
+MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
+MIN_CATCH_UP_RATIO = 1.5  # of the increment after a stall to the next; at a constant rate, over 2
+MAX_STRAY_COUNT = 3  # successive samples of one wrong value
+CHECKED_STEP_COUNT = 24  # the newest steps, which decide whether a series is a byte counter
+MAX_DECREASE_FRACTION = 0.2  # of those steps; about half of a gauge's are decreases
 # The time of a repeated value is wrong by up to one scrape, which is 5% of this many.
 AVERAGED_SCRAPE_COUNT = 20
+
+Samples = Sequence[tuple[float, float]]  # (time, value), oldest first
 
 
 class Increment(msgspec.Struct, gc=False):
     start_s: float
     end_s: float
+    start_bytes: float
     rate_gbps: float
+    is_divisible: bool  # False if the rate may have changed inside it
 
 
 class ByteCounter(NamedTuple):
     increments: list[Increment]  # the valid ones, oldest first
-    start_s: float = math.inf  # of the last sample before its first change
-    min_span_s: float = 0.0  # above 0 if it repeats values
-    growth_gigabits: float = 0.0  # from the first sample to the last, unchecked
+    first_sample_s: float
+    last_change_s: float
+    update_s: float  # the interval of its collector
+    min_span_s: float  # above 0 if its collector repeats values
+    peak_gbps: float  # of its possible steps, confirmed or not
 
     @property
     def end_s(self) -> float:
-        return self.increments[-1].end_s
+        """Its rate is unknown after this time. It is 0 before the first sample."""
+        return self.increments[-1].end_s if self.increments else self.first_sample_s
 
-    def compute_rate(self, end_s: float, span_s: float) -> float:
-        """Return the mean Gbps of the newest increments before ``end_s`` that cover ``span_s``."""
-        increments = [each for each in self.increments if each.start_s < end_s]
-        gigabits = duration_s = 0.0
-        for each in reversed(increments or self.increments[:1]):
-            step_s = each.end_s - each.start_s
-            gigabits, duration_s = gigabits + each.rate_gbps * step_s, duration_s + step_s
-            if duration_s + step_s / 2 >= max(span_s, self.min_span_s):
-                break
-        return gigabits / duration_s
+    def find_increment(self, time_s: float) -> Increment | None:
+        """Return the increment with ``start_s < time_s <= end_s``."""
+        index = bisect_left(self.increments, time_s, key=attrgetter("end_s"))
+        is_found = index < len(self.increments) and self.increments[index].start_s < time_s
+        return self.increments[index] if is_found else None
 
 
-def parse_counter(samples: Sequence[tuple[float, float]], max_gbps: float) -> ByteCounter:
-    """Raise ``InputError`` if the (time, value) ``samples`` are not those of a byte counter."""
-    samples = [sample for sample in samples if 0 <= sample[1] < math.inf]
-    if len(samples) < 2:
-        return ByteCounter([])
-    times_s = [time_s for time_s, _ in samples]
-    values = [value for _, value in samples]
-    changes = [index for index in range(1, len(values)) if values[index] != values[index - 1]]
-    starts = [0, *changes]  # of the runs
-    run_length = median_high([end - start for start, end in pairwise(starts)] or [1])
-    kept = [
-        start for start, end in pairwise(changes) if end - start < STALL_RUN_FACTOR * run_length
+class Runs:
+    """The runs of one series. Run ``i`` has the samples from ``starts[i]`` to the next start."""
+
+    def __init__(self, samples: Samples) -> None:
+        samples = [sample for sample in samples if 0 <= sample[1] < math.inf]
+        starts = _find_run_starts(samples)
+        stray_indexes = {  # of a run between two runs of one value
+            index
+            for previous, start, end in zip(starts, starts[1:], starts[2:], strict=False)
+            if samples[previous][1] == samples[end][1] and end - start <= MAX_STRAY_COUNT
+            for index in range(start, end)
+        }
+        if stray_indexes:
+            samples = [each for index, each in enumerate(samples) if index not in stray_indexes]
+            starts = _find_run_starts(samples)
+        self.samples, self.starts = samples, starts
+        newest = samples[-AVERAGED_SCRAPE_COUNT:]
+        self.scrape_s = median_high([b[0] - a[0] for a, b in pairwise(newest)] or [0.0])
+        self.update_s = self._estimate_update_interval()  # 0 without a complete run
+
+    @property
+    def is_irregular(self) -> bool:
+        """Whether the series both changes and repeats values."""
+        return 1 < len(self.starts) < len(self.samples)
+
+    def follows_gap(self, index: int) -> bool:
+        elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
+        return elapsed_s > MAX_SCRAPE_JITTER * self.scrape_s
+
+    def _estimate_update_interval(self) -> float:
+        runs = list(pairwise(self.starts[1:][-UPDATE_SAMPLE_COUNT - 1 :]))
+        dated = [run for run in runs if not any(map(self.follows_gap, run))]
+        durations_s = [self.samples[b][0] - self.samples[a][0] for a, b in dated or runs]
+        if not durations_s:
+            return 0.0
+        limit_s = median_high(durations_s) + MAX_SCRAPE_JITTER * self.scrape_s
+        return fmean([each for each in durations_s if each <= limit_s])
+
+
+def parse_counter(
+    runs: Runs, max_gbps: float, default_update_s: float, max_age_s: float
+) -> ByteCounter:
+    """Raise ``InputError`` unless the two or more samples of ``runs`` are those of a byte counter.
+
+    ``default_update_s`` applies if they do not show their own update interval.
+    """
+    update_s = runs.update_s or max(default_update_s, runs.scrape_s)
+    newest_starts = runs.starts[1:][-AVERAGED_SCRAPE_COUNT - 1 :]
+    is_cached = update_s > MAX_SCRAPE_JITTER * runs.scrape_s or any(
+        end - start == 2 for start, end in pairwise(newest_starts)
+    )
+    steps = _list_steps(_select_points(runs, update_s, is_cached), update_s, is_cached)
+    is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
+    _check_steps(steps[-CHECKED_STEP_COUNT:], max_gbps)
+    # An increment is valid if it and both neighbours are possible. So the first and the last are
+    # not: their outer sample could be an outlier. A pause consists of many equal samples.
+    increments = [
+        step
+        for index, step in enumerate(steps)
+        if not step.rate_gbps
+        or (0 < index < len(steps) - 1 and all(is_possible[index - 1 : index + 2]))
     ]
-    steps = [
-        Increment(start_s, end_s, (end - start) / (end_s - start_s) / BYTES_PER_GIGABIT)
-        for (start_s, start), (end_s, end) in pairwise(samples[i] for i in [0, *kept, starts[-1]])
-        if end_s > start_s
-    ]
-    increments = _select_valid_increments(steps, values, max_gbps)
-    if len(values) - starts[-1] >= IDLE_RUN_FACTOR * run_length:
-        increments = [Increment(times_s[starts[-1]], times_s[-1], 0.0)]
-    scrape_s = (times_s[-1] - times_s[0]) / (len(samples) - 1)
+    oldest_s = runs.samples[-1][0] - max(max_age_s, MAX_AGE_UPDATES * update_s)
     return ByteCounter(
-        increments,
-        times_s[changes[0] - 1 if changes else 0],
-        AVERAGED_SCRAPE_COUNT * scrape_s if len(starts) < len(samples) else 0.0,
-        abs(values[-1] - values[0]) / BYTES_PER_GIGABIT,
+        increments if increments and increments[-1].end_s > oldest_s else [],
+        runs.samples[0][0],
+        runs.samples[runs.starts[-1]][0] if len(runs.starts) > 1 else -math.inf,
+        update_s,
+        AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached else 0.0,
+        max((step.rate_gbps for step in steps if step.rate_gbps <= max_gbps), default=0.0),
     )
 
 
-def sum_rates(counters: Sequence[ByteCounter], span_s: float) -> float:
-    """Return the total Gbps at the latest time at which each of ``counters`` has a rate.
-
-    At their own latest times, traffic that has moved from one series to another would count twice.
-    """
-    end_s = min(counter.end_s for counter in counters)
-    return sum(each.compute_rate(end_s, span_s) for each in counters if each.start_s < end_s)
+def _find_run_starts(samples: Samples) -> list[int]:
+    return [i for i, (_, value) in enumerate(samples) if not i or value != samples[i - 1][1]]
 
 
-def _select_valid_increments(
-    steps: list[Increment], values: list[float], max_gbps: float
-) -> list[Increment]:
-    """An increment is valid if it and both neighbours have rates from 0 to ``max_gbps``.
+def _select_points(runs: Runs, update_s: float, is_cached: bool) -> Samples:
+    """Return the samples whose times are right to one scrape, and both ends of each pause."""
+    samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
+    if len(starts) == len(samples):
+        return samples
+    points, previous_s = [], math.inf
+    for run, (start, end) in enumerate(pairwise([*starts, len(samples)])):
+        (start_s, value), last_s = samples[start], samples[end - 1][0]
+        duration_s = last_s - start_s + scrape_s
+        is_pause = duration_s + scrape_s / 2 >= IDLE_RUN_UPDATES * update_s
+        if duration_s >= MIN_PAUSE_UPDATES * update_s and run + 2 < len(starts):
+            (exit_s, exit_value), (next_s, next_value) = samples[end], samples[starts[run + 2]]
+            usual_bytes = (next_value - exit_value) / max((next_s - exit_s) / update_s, 1.0)
+            is_pause = 0 < exit_value - value <= MIN_CATCH_UP_RATIO * usual_bytes
+        is_late = is_cached and (
+            runs.follows_gap(start)
+            or start_s - previous_s > update_s + MAX_SCRAPE_JITTER * scrape_s
+        )
+        previous_s = start_s
+        if is_pause:
+            end_s = samples[end][0] - update_s if is_cached and end < len(samples) else last_s
+            points += [(start_s, value), (end_s, value)]
+            previous_s = end_s
+        elif run in (0, len(starts) - 1) or not (
+            is_late or duration_s >= LONG_RUN_UPDATES * update_s
+        ):
+            points.append((start_s, value))
+    return points
 
-    So the first and the last are never valid: their outer sample could be an outlier.
-    """
+
+def _list_steps(points: Samples, update_s: float, is_cached: bool) -> list[Increment]:
+    steps = [
+        Increment(
+            start_s,
+            end_s,
+            start,
+            (end - start) / (end_s - start_s) / BYTES_PER_GIGABIT,
+            end == start or end_s - start_s < LONG_RUN_UPDATES * update_s,
+        )
+        for (start_s, start), (end_s, end) in pairwise(points)
+        if end_s > start_s
+    ]
+    # The rates of a cached counter's steps vary with the errors of their times.
+    min_ratio = 0.0 if is_cached else MIN_STEADY_RATIO
+    for earlier, later in pairwise(steps):
+        first, second = earlier.rate_gbps, later.rate_gbps
+        if first <= min_ratio * second or second <= min_ratio * first:
+            earlier.is_divisible, later.is_divisible = not first, not second
+    return steps
+
+
+def _check_steps(steps: list[Increment], max_gbps: float) -> None:
+    """One decrease may be a reset."""
     decrease_count = sum(step.rate_gbps < 0 for step in steps)
-    if len(steps) < 3 or decrease_count / len(steps) >= MAX_DECREASE_FRACTION:
-        if decrease_count < 2:  # It may be a reset.
-            return []
+    if decrease_count > 1 and decrease_count / len(steps) >= MAX_DECREASE_FRACTION:
+        values = [step.start_bytes for step in steps]
         is_wrapping = min(values) + 2**30 < max(values) < 2**32
         cause = "a 32-bit counter that wraps" if is_wrapping else "a gauge of a rate"
         raise InputError(f"it often decreases, like {cause}; expected a 64-bit byte counter")
-    is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
-    if not any(is_possible):
+    if len(steps) > 2 and not any(0 <= step.rate_gbps <= max_gbps for step in steps):
         raise InputError(
             "it grows faster than the links of its source can send;"
             " expected a count of bytes, and all of those links in the topology"
         )
-    return [step for index, step in enumerate(steps[1:-1]) if all(is_possible[index : index + 3])]

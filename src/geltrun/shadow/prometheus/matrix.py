@@ -1,10 +1,11 @@
 """Convert the samples of byte counters to one traffic matrix."""
 
+import math
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass, field
 from functools import cache
-from operator import attrgetter
+from typing import NamedTuple
 
 import numpy as np
 
@@ -15,10 +16,12 @@ from geltrun.model.traffic import Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
-from geltrun.shadow.prometheus.counters import ByteCounter, parse_counter, sum_rates
+from geltrun.shadow.prometheus.counters import MAX_AGE_UPDATES, Increment, Runs, parse_counter
+from geltrun.shadow.prometheus.pair_rate import sum_rates
+from geltrun.shadow.prometheus.replicas import LabelledCounter, select_replicas
 
-# Counters that repeat values are negligible if they grow by less, in polls of the total traffic.
-MIN_SLOW_GROWTH_POLLS = 0.01
+# The window of each poll, in poll intervals. A series without a sample in it has been removed.
+WINDOW_POLL_COUNT = 12
 
 
 @dataclass(frozen=True)
@@ -44,35 +47,38 @@ class Measurement:
     series_counts: dict[str, int]  # by state
     warnings: list[str]
     errors: list[str]  # one example of each reason why traffic between two sites is left out
-    has_slow_counters: bool
+    # The series of each pair whose next rates depend on samples from before the window.
+    irregular_series: list[Series]
+    is_partial: bool = False  # a store did not respond, as the first warning says
 
     @property
     def is_empty(self) -> bool:
         return not (self.rate_gbps > 0).any()
 
 
+class _Window(NamedTuple):
+    end_s: float
+    duration_s: float
+
+
 def measure_matrix(
-    all_series: Iterable[Series], mapping: LabelMapping, span_s: float
+    all_series: Sequence[Series], mapping: LabelMapping, span_s: float
 ) -> Measurement:
     """Return each pair's rate over ``span_s``: the sum over its series, without their replicas."""
     counts = dict.fromkeys(("used", "no_rate", "local", "unknown_site"), 0)
     pair_series, warnings = _group_by_pair(all_series, mapping, counts)
-    rate_gbps, errors, slow_gigabits = np.full(mapping.shape, np.nan), dict[str, str](), 0.0
+    rate_gbps, errors, irregular_series = np.full(mapping.shape, np.nan), dict[str, str](), []
+    window = _Window(find_last_sample_time(all_series), WINDOW_POLL_COUNT * span_s)
     for pair, members in pair_series.items():
-        replicas = defaultdict[object, list[ByteCounter]](list)
-        for series in members:
-            try:
-                counter = parse_counter(series.values, mapping.max_gbps[pair[0]])
-            except InputError as error:
-                errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
-                counter = ByteCounter([])
-            counts["used" if counter.increments else "no_rate"] += 1
-            slow_gigabits += counter.growth_gigabits if counter.min_span_s else 0.0
-            if counter.increments:
-                labels = (label for label in series.metric.items() if "replica" not in label[0])
-                replicas[frozenset(labels)].append(counter)
-        if newest := [max(each, key=attrgetter("end_s")) for each in replicas.values()]:
-            rate_gbps[pair] = sum_rates(newest, span_s)
+        all_runs = [Runs(series.values) for series in members]
+        if any(runs.is_irregular for runs in all_runs):
+            irregular_series += members
+        counters = _parse_pair(members, all_runs, mapping.max_gbps[pair[0]], window, errors)
+        used_count = sum(bool(each.increments) and each.end_s < math.inf for _, each in counters)
+        counts["used"] += used_count
+        counts["no_rate"] += len(members) - used_count
+        if used_count:
+            rate_gbps[pair] = sum_rates(select_replicas(counters), span_s)
     site_gbps = np.nansum(rate_gbps.reshape(mapping.site_count, -1), axis=1)
     if (is_impossible := site_gbps > mapping.max_gbps).any():
         rate_gbps[is_impossible] = np.nan
@@ -81,8 +87,45 @@ def measure_matrix(
             f"the series from {format_names(names)} sum to more than their site's links can send;"
             " expected --query to select each counter once"
         )
-    has_slow_counters = slow_gigabits > MIN_SLOW_GROWTH_POLLS * span_s * site_gbps.sum()
-    return Measurement(rate_gbps, counts, warnings, list(errors.values()), has_slow_counters)
+    return Measurement(rate_gbps, counts, warnings, list(errors.values()), irregular_series)
+
+
+def find_last_sample_time(all_series: Iterable[Series]) -> float:
+    return max((series.values[-1][0] for series in all_series if series.values), default=-math.inf)
+
+
+def _parse_pair(
+    members: list[Series],
+    all_runs: list[Runs],
+    max_gbps: float,
+    window: _Window,
+    errors: dict[str, str],
+) -> list[LabelledCounter]:
+    """Return the counters that have a rate, or are too new for one. Add to ``errors``."""
+    update_s = max(runs.update_s for runs in all_runs)
+    starts_s = [runs.samples[0][0] for runs in all_runs if runs.samples]
+    counters = []
+    for series, runs in zip(members, all_runs, strict=True):
+        if len(runs.samples) < 2:
+            continue
+        time_s, value = runs.samples[-1]
+        is_removed = time_s <= window.end_s - window.duration_s
+        try:
+            counter = parse_counter(runs, max_gbps, update_s, window.duration_s)
+        except InputError as error:
+            if not is_removed:
+                errors.setdefault(str(error), f"cannot use series {series.metric}: {error}")
+            continue
+        if is_removed and counter.increments:
+            # It counts in a span before its removal. Its rate is unknown until a successor starts.
+            time_s = max(time_s, *(t for t in starts_s if t < time_s + window.duration_s))
+            counter.increments.append(Increment(time_s, math.inf, value, 0.0, is_divisible=True))
+        is_new = counter.first_sample_s > max(
+            min(starts_s) + counter.update_s, time_s - MAX_AGE_UPDATES * counter.update_s
+        )
+        if counter.increments or (is_new and not is_removed):
+            counters.append((series.metric, counter))
+    return counters
 
 
 def _group_by_pair(

@@ -1,0 +1,58 @@
+"""Select one of the series that several collectors export for the same counter."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterable
+from itertools import islice
+
+from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.shadow.prometheus.counters import ByteCounter
+
+# Prometheus sets this label to the scraped address, which may be a collector's or a router's.
+TARGET_LABEL = "instance"
+# Two routers that share a load evenly have counters that differ by more than this fraction.
+MAX_REPLICA_DIFFERENCE = 1e-4
+MAX_VALUE_AGE_UPDATES = 1.5  # the largest delay of one replica's values behind another's
+COMPARED_INCREMENT_COUNT = 9
+
+LabelledCounter = tuple[dict[str, str], ByteCounter]
+
+
+def select_replicas(members: Iterable[LabelledCounter]) -> list[ByteCounter]:
+    """Of each set of replicas, return the one that changed last, because another may be stalled."""
+    groups = defaultdict[object, list[tuple[str | None, ByteCounter]]](list)
+    for labels, counter in sorted(members, key=_rank_replica, reverse=True):
+        names = (name for name in labels if "replica" not in name and name != TARGET_LABEL)
+        group = groups[frozenset((name, labels[name]) for name in names)]
+        target = labels.get(TARGET_LABEL)
+        for index, (kept_target, kept) in enumerate(group):
+            if target == kept_target or _has_same_value(counter, kept):
+                first_sample_s = min(kept.first_sample_s, counter.first_sample_s)
+                group[index] = kept_target, kept._replace(first_sample_s=first_sample_s)
+                break
+        else:
+            group.append((target, counter))
+    return [counter for group in groups.values() for _, counter in group]
+
+
+def _rank_replica(member: LabelledCounter) -> tuple[bool, bool, float]:
+    """A removed series has an infinite ``end_s``."""
+    _, counter = member
+    return bool(counter.increments), counter.end_s < math.inf, counter.last_change_s
+
+
+def _has_same_value(first: ByteCounter, second: ByteCounter) -> bool:
+    """Return whether most of the newest increments in which both grew have about equal values."""
+    pairs = (
+        (own, other)
+        for own in reversed(first.increments)
+        if own.rate_gbps and (other := second.find_increment(own.end_s)) and other.rate_gbps
+    )
+    max_age_s = MAX_VALUE_AGE_UPDATES * max(first.update_s, second.update_s)
+    is_equal = []
+    for own, other in islice(pairs, COMPARED_INCREMENT_COUNT):
+        bytes_per_s = other.rate_gbps * BYTES_PER_GIGABIT
+        error = other.start_bytes + bytes_per_s * (own.start_s - other.start_s) - own.start_bytes
+        max_error = min(bytes_per_s * max_age_s, MAX_REPLICA_DIFFERENCE * own.start_bytes)
+        is_equal.append(abs(error) <= max_error)
+    return 2 * sum(is_equal) > len(is_equal)

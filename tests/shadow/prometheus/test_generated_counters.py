@@ -1,0 +1,133 @@
+"""Successive live polls of generated counters, whose pair always has ``RATE_GBPS`` in total."""
+
+import asyncio
+import math
+import random
+from bisect import bisect_right
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+
+from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.shadow.prometheus.client import Series
+from geltrun.shadow.prometheus.source import TrafficSource
+from tests.shadow.prometheus.test_matrix import MAPPING, build_series, count_bytes
+
+RATE_GBPS = 70
+FAULTS = "failover", "stall", "reset", "gap", "stray", "relabel", "replica", "instance"
+
+
+def poll_rates(all_series, times_s):
+    """Return the rate from A to B at each of ``times_s``. B always sends to A."""
+    all_series = [
+        *all_series,
+        build_series(times_s=range(times_s[-1] + 1), **{"from": "B", "to": "A"}),
+    ]
+
+    async def fetch_series(window_s, time_s):
+        end_s = now_s if time_s is None else time_s
+        selected = []
+        for series in all_series:
+            first, last = (
+                bisect_right(series.values, (t, math.inf)) for t in (end_s - window_s, end_s)
+            )
+            if first < last:
+                selected.append(Series(series.metric, series.values[first:last]))
+        return selected, []
+
+    async def poll_source():
+        nonlocal now_s
+        source = TrafficSource(SimpleNamespace(fetch_series=fetch_series, selector="m"), MAPPING, 1)
+        rates_gbps = []
+        for time_s in times_s:
+            now_s = time_s
+            rates_gbps.append((await source.measure_traffic()).rate_gbps[0, 1])
+        return np.array(rates_gbps)
+
+    now_s = None
+    return asyncio.run(poll_source())
+
+
+def generate_series(generator, faults, update_s, end_s):
+    """Two routers share the traffic. Each of ``faults`` starts from 60 s to 4 updates later."""
+    start_s = {fault: 60 + generator.uniform(0, 4 * update_s) for fault in faults}
+    start_s = dict.fromkeys(FAULTS, math.inf) | start_s
+    fraction = generator.choice([1.0, 0.5] if "failover" in faults else [1.0, 0.7, 0.5])
+    failover_s = generator.choice([generator.uniform(2, 12) * update_s, math.inf])
+    stall_s, gap_s = generator.uniform(2, 5.9) * update_s, generator.uniform(1, 7)
+
+    def count_gigabits(router, time_s):
+        moved_s = min(max(time_s - start_s["failover"], 0), failover_s)
+        first_gigabits = RATE_GBPS * fraction * (time_s - moved_s)
+        return RATE_GBPS * time_s - first_gigabits if router else first_gigabits
+
+    def build_samples(router, frozen_at_s=math.inf):
+        scrape_phase_s, update_phase_s = generator.random(), generator.uniform(0, update_s)
+        samples = []
+        for time_s in (scrape_phase_s + index for index in range(end_s)):
+            read_at_s = min(time_s, frozen_at_s)
+            if not router and 0 <= read_at_s - start_s["stall"] < stall_s:
+                read_at_s = start_s["stall"]
+            if update_s > 1:
+                read_at_s -= (read_at_s - update_phase_s) % update_s
+            gigabits = 1e7 * (1 + router) + count_gigabits(router, read_at_s)
+            if not router and read_at_s > start_s["reset"]:
+                gigabits -= 1e7 + count_gigabits(router, start_s["reset"])
+            if not router and 0 <= time_s - start_s["stray"] < 1:
+                gigabits = 0
+            if router or not 0 <= time_s - start_s["gap"] < gap_s:
+                samples.append((time_s, round(gigabits * BYTES_PER_GIGABIT)))
+        return samples
+
+    all_series = []
+    for router in range(2):
+        labels, samples = {"from": "A", "to": "B", "router": str(router)}, build_samples(router)
+        split = bisect_right(samples, (start_s["relabel"] if not router else math.inf, 0))
+        all_series += [
+            Series(labels, samples[:split]),
+            Series(labels | {"a": "b"}, samples[split:]),
+        ]
+        for label in {"replica", "instance"} & set(faults):
+            all_series.append(Series(labels | {label: "1"}, build_samples(router, start_s[label])))
+    return all_series
+
+
+def find_largest_error(seed, faults, update_s):
+    """A pair without a rate keeps its last one, by default for 30 polls."""
+    end_s = 90 + round(20 * update_s)
+    all_series = generate_series(random.Random(seed), faults, update_s, end_s)
+    rates_gbps = poll_rates(all_series, range(50, end_s))
+    assert "1" * 30 not in "".join(map(str, np.isnan(rates_gbps).astype(int)))
+    return np.nanmax(np.abs(rates_gbps / RATE_GBPS - 1))
+
+
+@pytest.mark.parametrize("update_s", [1, 2.7, 8, 10])
+@pytest.mark.parametrize("fault", FAULTS)
+def test_no_fault_changes_the_rate(fault, update_s):
+    """The time of a slow collector's value is wrong by up to one scrape."""
+    for seed in range(3):
+        assert find_largest_error(seed, [fault], update_s) < (0.12 if update_s > 1 else 1e-6), seed
+
+
+def test_a_removed_series_stays_removed_when_another_repeats_a_value():
+    removed = build_series(lambda time_s: count_bytes(time_s, 70), range(60), policy="old")
+    other = build_series(
+        lambda time_s: count_bytes(time_s - (time_s == 85)), to="A", **{"from": "B"}, policy="b"
+    )
+    rates_gbps = poll_rates([removed, build_series(times_s=range(60, 130)), other], range(50, 130))
+    assert rates_gbps[23:] == pytest.approx(40)
+
+
+@pytest.mark.parametrize("missed_count", [2, 6])
+def test_a_slow_counter_keeps_its_rate_while_it_misses_updates(missed_count):
+    def get_value(time_s):
+        return count_bytes(60 if 6 < time_s // 10 <= 6 + missed_count else time_s // 10 * 10)
+
+    assert poll_rates([build_series(get_value, range(200))], range(50, 200)) == pytest.approx(40)
+
+
+@pytest.mark.parametrize("pause_s", [3, 30, 200])
+def test_traffic_has_its_rate_soon_after_a_pause(pause_s):
+    series = build_series(lambda t: count_bytes(t - min(max(t - 60, 0), pause_s)), range(300))
+    assert poll_rates([series], range(50, 300))[pause_s + 12 :] == pytest.approx(40)
