@@ -24,14 +24,27 @@ The rejected options were reasoned about, except where a result is given.
 | Question | Chosen | Rejected |
 | --- | --- | --- |
 | The newest sample may be an outlier, or the start of a stall | Wait for the next sample. The traffic is one scrape late, for geltrun and the baseline alike. | The physical limit alone passes 172 Gbps at a site of 200. The median of three increments removes true bursts, so it underestimates skewed traffic. |
-| A pair's traffic moves to another series | Sum all series at the latest time at which each has a rate. | Each series' own latest rate counts the traffic twice. Giving the pair no rate lets one sporadic series hide a large one indefinitely. |
-| Counters that are updated more slowly than they are polled | Query 12 polls, and 48 if such counters hold a noticeable part of the traffic. | Always querying 48 quadruples the cost. Keeping samples between polls does not help the start or the history. |
 | A partial result | Compare its number of series with the last usable poll. | Failing every such poll was built first. A cluster then could not start while a remote store that held none of its series was down. |
+
+## One common span
+
+Separate guesses about each series (slow, stalled, idle or removed) gave eight kinds of wrong rate. Now a pair's rate is the bytes of all its
+series over one span, which starts and ends only where every series' value is known. A stall and a pause have the same total, so a span that
+contains the whole run needs no guess.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| A pair's traffic moves to another series | One span for all of them. A series below 1% of the largest has its own, so a sporadic one delays nothing. | Aligning only the ends of the spans read 70 Gbps as 123 after a failback. |
+| Counters that are updated more slowly than they are polled | Read 48 polls at a start, and retain 144 polls of each pair that repeats values. | A second query in each poll, chosen by growth, missed a slow counter that was stalled. Always querying 144 polls is 12 times the load. |
+
+`tests/shadow/prometheus/test_generated_counters.py` polls generated counters of a constant total. It found five more causes in the first
+version of the rule: late updates, a stray value inside a run, a successor series that is too new for a rate, the gap before that successor, and
+interpolation across a change of rate.
 
 ## Costs and limits
 
-- Converting one poll of 30,000 series takes 0.78 to 1.31 s of CPU, against 0.17 to 0.29 s before (three alternating runs on a busy
-  machine). The window has 24 samples instead of 10.
+- Converting one poll of 30,000 series takes about 3 s of CPU, against 1.3 s with separate spans (one run each on a busy machine).
+- Retained samples take 16 bytes each, or 140 MB per replayer if all 30,000 series are slow and scraped twice per poll.
+- Two faults of one series within a few updates can still give a wrong rate for a while, in about 2% of the generated runs.
 - A counter that stops looks like a stalled collector at first, so its traffic is counted for 7 more updates.
-- Equal values do not prove that two series are one counter, because two routers can share a load equally. Only labels identify replicas.
-- A store that is already down at the first start hides its series. Only the warning shows that.
+- Equal values do not prove that two series are one counter, because two routers can share a load equally. They count only with `instance`.

@@ -65,6 +65,11 @@ def _generate_blocks(
     counters: Sequence[ByteCounter], end_s: float, divides_all: bool
 ) -> Iterator[_Block]:
     """Yield the valid blocks up to ``end_s``, newest first. A counter is 0 before it exists."""
+    if len(counters) == 1:  # The usual case needs no merge.
+        for each in reversed(counters[0].increments):
+            duration_s = each.end_s - each.start_s
+            yield _Block(each.end_s, duration_s, each.rate_gbps * duration_s)
+        return
     times_s = {counter.first_sample_s for counter in counters}
     for counter in counters:
         times_s.update(*((each.start_s, each.end_s) for each in counter.increments))
