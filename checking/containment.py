@@ -5,7 +5,8 @@ containment  A router that admits traffic continues to, whatever happens to mess
 
 It applies while the router has a time source and a set clock, one of its bundles has been up for
 ``STABLE_S``, and no other part of the network is split off. It does not apply when a router returns
-with a generation that all others have forgotten: that revocation must still take effect.
+with a generation that all others have forgotten, if that had not ended when the plan's cycle began:
+its members may hold the allowance, so that revocation must still take effect.
 """
 
 import math
@@ -14,6 +15,7 @@ from checking.invariants import CheckedCluster, InvariantError
 from checking.random_environment import RandomEnvironment
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import ClockState
+from geltrun.model.messages import Generation
 
 STABLE_S = 5.0
 
@@ -55,7 +57,7 @@ class ContainmentChecker:
             generations = (each.generations.get(router.slice_index) for each in databases)
             is_unset = router.synchronizer.clocks.state is ClockState.UNSET
             if (
-                not all(map(router.core._record.is_member, generations))
+                any(self._is_revoked(router, each) for each in generations)
                 or len(component) < len(linked_sites)
                 or cluster.clock_tolerances_s.get(site) == math.inf
                 or (is_unset and router not in self._protected_routers)
@@ -63,6 +65,13 @@ class ContainmentChecker:
                 self._exempt_until_s[site] = now_s + STABLE_S
             is_exempt = now_s <= self._exempt_until_s.get(site, 0.0)
             self._check_router(router, site in stable_sites and not is_exempt)
+
+    def _is_revoked(self, router: RouterProcess, generation: Generation | None) -> bool:
+        if generation is None or router.core._record.is_member(generation):
+            return False
+        settings, plan = self._cluster.settings, router.core.forwarding.get_leased_plan()
+        cycle = plan.cycle if plan else settings.get_cycle(router.core._now_s)
+        return generation.until_s > settings.get_cycle_start(cycle)
 
     def _check_router(self, router: RouterProcess, is_stable: bool) -> None:
         if not is_stable:

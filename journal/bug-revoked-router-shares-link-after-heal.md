@@ -6,7 +6,7 @@
 
 **Cause.** The argument for [revocation](revocation-and-takeover.md) orders the messages at the revoked router only. A member nearer to the healed bundle hears first.
 
-**Fix.** While a generation is in force, a member has no allowance on the links of newly reachable sites for one flooding time. One case stays open, and was not attempted: a revoked router that never heard that the bundle was down can cross it as soon as it is up.
+**Fix.** While a generation is in force, a member has no allowance on the links of newly reachable sites for one flooding time. A revoked router that never heard of the cut is [another bug](bug-revocation-during-a-heal.md).
 
 **Cost.** For a lease after a revocation, that slice uses a returning site for transit 1 s later.
 

@@ -170,7 +170,8 @@ class Controller:
             self._monitor.record_push(status)
         self._scheduler.set_granted_units(status.site, status.granted_units, now_s)
         session = self._sessions[status.site]
-        if session.status:  # Otherwise a successor's generation would start a campaign.
+        # A successor's generation would start a campaign, and an earlier start's may be forgotten.
+        if session.status and session.status.boot_nonce == status.boot_nonce:
             self._election.record_generation(status)
         if self.is_standby or (session.status and status.election_id > self._election.election_id):
             self._election.inspect_status(status, now_s)
@@ -208,8 +209,9 @@ class Controller:
         polls = monitor.advance(self._election.election_id, self._has_telemetry(now_s), now_s)
         if self._link_state.set_answering_sites(monitor.answering_sites):
             self._apply_link_state(now_s)
-        if self._election.disconnected_sites != monitor.disconnected_sites:
-            self._election.disconnected_sites, self._timer_at_s = monitor.disconnected_sites, now_s
+        election, cut = self._election, (monitor.disconnected_sites, monitor.revocable_at_s)
+        if (election.disconnected_sites, election.revocable_at_s) != cut:
+            (election.disconnected_sites, election.revocable_at_s), self._timer_at_s = cut, now_s
         is_due = now_s >= min(self._batch_at_s, self._timer_at_s)
         return [*polls, *(self._advance_sessions(now_s) if is_due else ())]
 
@@ -236,6 +238,7 @@ class Controller:
         self._update_unresponsive_sites(now_s)
         next_cycle_s = self._settings.get_cycle_start(self._settings.get_cycle(now_s) + 1)
         deadlines_s = [math.inf, next_cycle_s, self._election.campaign_timeout_at_s]
+        deadlines_s.append(self._election.revocable_at_s)
         for session in self._sessions.values():
             deadlines_s += session.list_deadlines()
         self._timer_at_s = min(each for each in deadlines_s if each > now_s)

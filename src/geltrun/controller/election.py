@@ -36,6 +36,8 @@ from geltrun.model.settings import ClusterSettings
 
 # An election ID is a round number followed by this many bits of the instance's nonce.
 NONCE_BITS = 24
+# Above the usual rate of campaigns, so that a new generation's ID exceeds those of forgotten ones.
+ROUNDS_PER_CYCLE = 16
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
 # A generation can revoke healthy routers, so it is announced only on reports this recent.
@@ -78,6 +80,7 @@ class Election:
         self._forgotten_at_s = -math.inf
         self._announced = Stamp()  # when this instance last announced one
         self.disconnected_sites: frozenset[int] = frozenset()  # see ``controller.monitor``
+        self.revocable_at_s = -math.inf  # likewise
         self._revoking_sites: set[int] = set()
         self._revoked_sites: set[int] = set()  # in this election, and disconnected since
 
@@ -175,7 +178,9 @@ class Election:
     def _start_campaign(self, now_s: float) -> None:
         # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
         self._campaign_cycle = self._settings.get_cycle(now_s)
-        next_round = max(self._highest_id >> NONCE_BITS, self._campaign_cycle) + 1
+        next_round = (
+            max(self._highest_id >> NONCE_BITS, ROUNDS_PER_CYCLE * self._campaign_cycle) + 1
+        )
         self.state = ElectionState.CAMPAIGNING
         self.election_id = self._highest_id = next_round << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
@@ -238,7 +243,7 @@ class Election:
         sites, generation = self._revoking_sites, self._generation
         members = {site: each for site, each in self.sessions.items() if site not in sites}
         if generation.generation_id != self.election_id:
-            if all(each.is_fenced for each in members.values()):
+            if now_s >= self.revocable_at_s and all(each.is_fenced for each in members.values()):
                 until_s = self._settings.compute_lease_bound(now_s)
                 generation = Generation(self._config.slice_index, self.election_id, until_s)
                 self._generation = self._reported_generation = generation

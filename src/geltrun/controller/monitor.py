@@ -27,6 +27,9 @@ MIN_CORRECTION_FRACTION = 0.125  # of the tolerated difference of two clocks
 # By instance: each has time to see an earlier one's takeover. Further ones use the last value.
 TAKEOVER_DELAYS_S = (1.0, 1.75, 2.5, 3.25)
 RECONNECTION_DELAY_S = 1.5  # added while the leader runs, so that it can reach a restarted router
+# One flooding time. The routers behind a cut have then heard of it, and so has this instance of
+# every bundle that returned together with the one that changed its view.
+CUT_SETTLING_TIME_S = 1.0
 
 
 @dataclass
@@ -51,6 +54,8 @@ class RouterMonitor:
         self._contacts = {site: _Contact() for site in sorted(config.safe_allowances)}
         self.answering_sites = set(self._contacts)
         self.takeover_at_s = math.inf
+        self.revocable_at_s = -math.inf  # when the disconnected routers may be revoked
+        self._cut: object = None
         self.clocks = PeerClocks(settings.clock_error_s)
         self._is_live_arc = config.network.topology.compute_arc_capacity() > 0
         self.set_down_links(frozenset())
@@ -107,6 +112,9 @@ class RouterMonitor:
         if answering_sites != self.answering_sites:
             self.answering_sites = answering_sites
             self._update_connectivity()
+        has_cut = not self.disconnected_sites.isdisjoint(self._linked_sites)
+        if (cut := has_cut and self.is_connected.tobytes()) != self._cut:
+            self._cut, self.revocable_at_s = cut, now_s + CUT_SETTLING_TIME_S * has_cut
         can_lead = can_plan and self.is_quorum(self._reached_sites)
         if can_lead and not election_id and self._reaches_more_than_leader():
             has_leader = any(self._contacts[site].has_heartbeats for site in self._reached_sites)

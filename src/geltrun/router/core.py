@@ -252,7 +252,7 @@ class Router:
         if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
         self._recovery.record_response(neighbour, self._database.topology)
-        self.receive_advertisements(response.advertisements, now_s)
+        self.receive_advertisements(self.synchronizer.select_accepted(neighbour, response), now_s)
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:
         """The clock was corrected by ``step_s``, and now reads ``now_s``."""
@@ -288,7 +288,9 @@ class Router:
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
         settings, save_at_s = self.settings, self._recovery.save_at_s
+        next_cycle_s = settings.get_cycle_start(settings.get_cycle(self._now_s) + 1)
         return min(
+            next_cycle_s if self._recovery.has_future_generation else math.inf,
             save_at_s if save_at_s > self._now_s else math.inf,
             settings.epoch_s - 2 * settings.clock_error_s if self._may_be_late_start else math.inf,
             self.forwarding.next_deadline_s,
@@ -472,7 +474,11 @@ class Router:
             self._log(events.LinkStatusChanged(now_s, link, link in down_links))
         if was_starting and not synchronizer.is_starting:
             self._recovery.start_quarantine(now_s)
-        self._recovery.follow_generation(self._generation)
+        max_until_s = self.settings.compute_lease_bound(now_s + self.settings.cycle_s)
+        if synchronizer.clocks.is_provisional or synchronizer.clocks.correction_s:
+            max_until_s = math.inf
+        self._recovery.follow_generation(self._generation, max_until_s)
+        self._recovery.limit_quarantine(max_until_s, now_s)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
         is_member = self._record.is_member(self._generation) and not was_starting
         self._reconnection.advance(is_revoking and is_member and self.admits_traffic, now_s)

@@ -23,7 +23,7 @@ from geltrun.model.settings import ClusterSettings
 from geltrun.router.validation import RefusalError
 
 # One faulty request must not exhaust the int64 range and lock out every later controller.
-MAX_INCREMENT = 2**48
+MAX_INCREMENT = 2**52
 MAX_PROPOSAL_COUNT = 8  # of unannounced generations that a router remembers
 
 

@@ -69,6 +69,8 @@ class Recovery:
         self.state = _INITIAL_STATES[marker]
         self.save_at_s = math.inf  # when to save a change that a restart must not undo
         self.has_failed_write = False  # the last one
+        self.has_future_generation = False  # see ``follow_generation``
+        self._joined_until_s = math.inf  # of the last generation that the router was a member of
         self._max_lost_sequence = 0
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
@@ -132,13 +134,38 @@ class Recovery:
                 self.schedule_save()  # to end a saved quarantine
             self.state, self.record = StoreState.VERIFIED, self.saved_record
 
-    def follow_generation(self, generation: Generation | None) -> None:
-        """Take the highest generation of the router's slice."""
-        record, plan = self.record, self.record.leased_plan
-        if generation and not record.is_member(generation):
-            until_s = max(generation.until_s, plan.safe_at_s if plan else -math.inf)
-            if until_s > record.quarantined_until_s:
-                self.record = replace(record, quarantined_until_s=until_s)
+    def follow_generation(self, generation: Generation | None, max_until_s: float) -> None:
+        """Take the highest generation of the router's slice.
+
+        One that ends after ``max_until_s`` dates from a clock that was ahead. So do the plans of
+        its members, which are void until ``max_until_s`` has reached its end.
+        """
+        record, plan, self.has_future_generation = self.record, self.record.leased_plan, False
+        if generation is None or record.is_member(generation):
+            self._joined_until_s = generation.until_s if generation else -math.inf
+            return
+        planned_at_s = self._settings.get_cycle_start(plan.cycle) if plan else -math.inf
+        if planned_at_s >= max(generation.until_s, self._joined_until_s):
+            # The plan relies on a majority that has outlasted both generations.
+            generation_ids = *record.generation_ids, generation.generation_id
+            self.record = replace(record, generation_ids=generation_ids)
+            return
+        until_s = plan.safe_at_s if plan else -math.inf
+        self.has_future_generation = generation.until_s > max_until_s
+        if not self.has_future_generation:
+            until_s = max(until_s, generation.until_s)
+        if until_s > record.quarantined_until_s:
+            self.record = replace(record, quarantined_until_s=until_s)
+
+    def limit_quarantine(self, max_until_s: float, now_s: float) -> None:
+        """Count one lease from ``now_s``, if the quarantine dates from a clock that was ahead."""
+        if self.record.admits_at_s > max_until_s:
+            until_s = self._settings.compute_lease_bound(now_s)
+            empty_until_s = self.record.empty_until_s and until_s
+            self.record = replace(
+                self.record, quarantined_until_s=until_s, empty_until_s=empty_until_s
+            )
+            self.schedule_save()
 
     def begin_write(
         self, record: RouterRecord, witnessed_sequence: int, now_s: float

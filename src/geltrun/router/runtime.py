@@ -158,7 +158,7 @@ class RouterRuntime:
 
     def receive_link_state(self, neighbour: int, update: LinkStateUpdate) -> None:
         confirmed_sequence = self._synchronizer.witnesses.confirmed_sequences.get(neighbour)
-        self._throttle.add_advertisements(update.advertisements)
+        self._throttle.add_advertisements(self._synchronizer.select_accepted(neighbour, update))
         # The timer task merges them, so that those which arrive together cost one repair.
         self._timer.limit_deadline(self._throttle.get_next_deadline())
         if update.witnessed_sequence == confirmed_sequence:
@@ -177,7 +177,9 @@ class RouterRuntime:
         """Repair first, unthrottled: the neighbour then accepts this router's flows."""
         now_s = self._read_clock()
         self._synchronizer.record_update(neighbour, update, now_s)
-        self._core.receive_advertisements(update.advertisements, now_s)
+        self._core.receive_advertisements(
+            self._synchronizer.select_accepted(neighbour, update), now_s
+        )
         self._publish_changes(now_s)
         return self._synchronizer.build_update(neighbour, self._read_clock())
 

@@ -31,7 +31,7 @@ import numpy as np
 
 from geltrun.model.clock import ClockState, ClockVoting
 from geltrun.model.link_state import LinkStateDatabase, select_own_links
-from geltrun.model.messages import Advertisement, LinkAdvertisement, LinkStateUpdate
+from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement, LinkStateUpdate
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.damping import FlapDamper
@@ -149,6 +149,16 @@ class Synchronizer:
     def merge_advertisements(self, advertisements: Iterable[Advertisement]) -> None:
         for advertisement in self.database.merge_advertisements(advertisements):
             self._unflooded[advertisement.key] = advertisement
+
+    def select_accepted(self, neighbour: int, update: LinkStateUpdate) -> list[Advertisement]:
+        """Return the advertisements to merge. No generation crosses between two times.
+
+        Each side would revoke the other's routers again and again, although they share no link.
+        The response that brings the bundle up has the generations too.
+        """
+        is_up = self._adjacencies.get(neighbour) is AdjacencyState.UP
+        has_same_time = is_up or self.clocks.agrees_with(neighbour)
+        return [e for e in update.advertisements if has_same_time or not isinstance(e, Generation)]
 
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""

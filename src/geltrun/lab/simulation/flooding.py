@@ -249,9 +249,10 @@ class TransitSpeaker:
             may_send = update.needs_confirmation or not is_throttled
             may_send |= update.is_clock_provisional or self.synchronizer.clocks.is_provisional
             self.synchronizer.record_update(neighbour, update, now_s)
+            advertisements = self.synchronizer.select_accepted(neighbour, update)
             if not is_throttled:
-                self.synchronizer.merge_advertisements(update.advertisements)
-            self._throttle.add_advertisements(update.advertisements)
+                self.synchronizer.merge_advertisements(advertisements)
+            self._throttle.add_advertisements(advertisements)
             merge_at_s = self._throttle.get_next_deadline()
             if merge_at_s <= now_s or may_send:
                 self._send_updates()
@@ -263,7 +264,8 @@ class TransitSpeaker:
     def receive_response(self, neighbour: int, response: LinkStateUpdate, sent_at_s: float) -> None:
         def apply_response(now_s: float) -> None:
             self.synchronizer.record_response(neighbour, response, now_s - sent_at_s, now_s)
-            self.synchronizer.merge_advertisements(response.advertisements)
+            advertisements = self.synchronizer.select_accepted(neighbour, response)
+            self.synchronizer.merge_advertisements(advertisements)
             self._send_updates()
 
         self.run_step(apply_response)

@@ -167,10 +167,11 @@ class RouterProcess(Process):
     def receive_update(self, neighbour: int, update: LinkStateUpdate, is_throttled: bool) -> None:
         def apply_update(now_s: float) -> None:
             self.synchronizer.record_update(neighbour, update, now_s)
+            advertisements = self.synchronizer.select_accepted(neighbour, update)
             if is_throttled:
-                self._throttle.add_advertisements(update.advertisements)
+                self._throttle.add_advertisements(advertisements)
             else:
-                self.core.receive_advertisements(update.advertisements, now_s)
+                self.core.receive_advertisements(advertisements, now_s)
 
         self.run_step(apply_update)
 

@@ -1,0 +1,16 @@
+# A forgotten generation stopped healthy routers
+
+**Found by.** The random fault schedules, on 0.4.0.
+
+| Seeds | Cause | Fix |
+| --- | --- | --- |
+| 9007172, 41000340 | A delayed status from a router's earlier start made the controller adopt a generation that it had just forgotten, and announce it. | Only a status of the start that last replied reports a generation. |
+| 9007537, 9017650 | A paused router returned with a generation that had ended cycles ago. Its ID was above the current one, because campaigns had outpaced the one round per cycle. | Rounds grow by 16 per cycle. A generation does not revoke a plan whose cycle began after both it and the router's own generation had ended. |
+
+Ordering generations by their end would need no rate, but one from a clock that was ahead would then outrank all later ones.
+
+**Still open.** A forgotten generation that has not ended still revokes, and must: its members may hold the allowance. The exemption in `checking/containment.py` now covers only that case.
+
+**Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 accepts the new IDs for 2²⁰ cycles.
+
+**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and `test_router_that_returns_with_an_expired_generation_stops_no_other` in `tests/controller/test_generations.py`.

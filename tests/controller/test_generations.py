@@ -1,0 +1,162 @@
+"""A generation stops only the routers whose allowances its controller has given away."""
+
+from dataclasses import replace
+from functools import partial
+
+import pytest
+
+from geltrun.model.events import RoutersRevoked
+from geltrun.model.messages import Generation
+from geltrun.model.node import NodeId, Role
+from geltrun.model.settings import LEASE_CYCLES
+from tests.controller.scripted_cluster import (
+    CONTROLLER,
+    LAST_ROUTER,
+    list_events,
+    restart_router_without_store,
+    run_cycles,
+    run_seconds,
+    start_cluster,
+)
+from tests.controller.test_revocation import (
+    compute_used_share,
+    get_link,
+    list_kinds,
+    require_admission,
+    set_links_failed,
+)
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+def forget_generation(cluster, sites):
+    """``sites`` lose their disks while the hubs restart."""
+    for site in 0, 1, *sites:
+        cluster.stop_router(site)
+    for site in sites:
+        cluster.start_router(site)
+        restart_router_without_store(cluster, site)
+    for site in 0, 1:
+        cluster.start_router(site)
+    run_seconds(cluster, 5)
+
+
+def test_router_whose_links_return_a_moment_after_those_of_a_member_is_not_revoked():
+    """The controller reaches only router 2, which depends on hub 1. Router 3 has hub 0 too."""
+    cluster = start_cluster(2)
+    cluster.environment.delays_s[NodeId(Role.ROUTER, 3)] = None
+    set_links_failed(cluster, [get_link(2, 0)], True)
+    cluster.stop_router(1)
+    run_seconds(cluster, 10)
+    require_admission(cluster, [3])
+    for site in 0, 3:
+        cluster.link_layer._delay_s |= {(site, 1): 0.1, (1, site): 0.1}
+    cluster.start_router(1)
+    run_seconds(cluster, 10)
+    assert list_kinds(cluster, [3]) == ["plan"]
+
+
+def test_router_behind_a_cut_hears_of_the_cut_before_its_allowance_is_given_away():
+    """Flooding from hub 1 to router 4 takes 0.9 s, and the cut between the hubs lasts 0.7 s."""
+    cluster = start_cluster()
+    set_links_failed(cluster, [get_link(2, 1), get_link(3, 1), get_link(4, 0)], True)
+    run_seconds(cluster, 5)
+    cluster.environment.delays_s[LAST_ROUTER] = None
+    run_cycles(cluster, 0.4)
+    cluster.link_layer._delay_s[1, 4] = 0.9
+    cluster.extra_checks.append(partial(cluster._check_share, 0))
+    for is_failed, duration_s in (True, 0.7), (False, 5):
+        set_links_failed(cluster, [0, 1], is_failed)
+        run_seconds(cluster, duration_s)
+    assert not list_events(cluster, RoutersRevoked)
+
+
+def test_delayed_status_of_an_earlier_start_revives_no_generation():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.start_router(4)
+    run_seconds(cluster, 5)
+    controller, status = cluster.find_controller(CONTROLLER), cluster.routers[2].status
+    forget_generation(cluster, [2, 3, 4])
+    require_admission(cluster, [2, 3, 4])
+    for _ in range(3):
+        controller.run_step(partial(controller.core.receive_status, status))
+        run_seconds(cluster, 1)
+    assert not cluster.routers[2].status.find_generation(0).generation_id
+
+
+@pytest.mark.parametrize("is_reachable", [False, True])
+def test_router_that_returns_with_an_expired_generation_stops_no_other(is_reachable):
+    """Only router 4 remembers it. If it was down, the others have a later one."""
+    cluster = start_cluster()
+    for _ in range(12):
+        cluster.stop_router(2)
+        run_seconds(cluster, 2)
+        cluster.start_router(2)
+        run_seconds(cluster, 2)
+    generation = cluster.routers[4].status.find_generation(0)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.stop_router(4)
+    forget_generation(cluster, [2, 3])
+    if is_reachable:
+        cluster.start_router(4)
+        restart_router_without_store(cluster, 4)
+        forget_generation(cluster, [2, 3, 4])
+    cluster.start_controller(cluster.machines[CONTROLLER])
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    require_admission(cluster, [2, 3])
+    cluster.link_layer.speakers[0].originate_advertisements([generation])
+    if not is_reachable:
+        cluster.start_router(4)
+    run_cycles(cluster, 1)
+    assert compute_used_share(cluster, [2, 3, 4]) == pytest.approx(1)
+
+
+def test_generation_from_a_time_in_the_future_stops_no_router_beyond_its_lease():
+    cluster = start_cluster()
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.link_layer.speakers[0].originate_advertisements([Generation(0, 2**30, 6000.0)])
+    run_cycles(cluster, LEASE_CYCLES)
+    assert list_kinds(cluster, [2, 3, 4]) == ["safe"] * 3
+    cluster.run_until(5000.0)  # Its members' plans are valid from now on.
+    assert list_kinds(cluster, [2, 3, 4]) == ["empty"] * 3
+
+
+@pytest.mark.parametrize("field", ["quarantined_until_s", "empty_until_s"])
+def test_quarantine_from_a_time_in_the_future_ends_after_one_lease(field):
+    cluster = start_cluster()
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    router = cluster.routers[4]
+    router.core._recovery.record = replace(router.core._record, **{field: 1e6})
+    router.originate_advertisements([])
+    run_cycles(cluster, LEASE_CYCLES)
+    assert list_kinds(cluster, [4]) == ["safe"]
+
+
+def test_generation_of_routers_with_another_time_stops_no_router():
+    """Hub 1 keeps a wrong time, so its bundles are down although they have a signal."""
+    cluster = start_cluster()
+    hub = cluster.link_layer.speakers[1]
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    hub.read_clock = lambda: cluster.scheduler.now_s + 1000
+    hub.originate_advertisements([Generation(1, 1, 1200.0)])
+    run_seconds(cluster, 1)
+    hub.originate_advertisements([Generation(0, 2**30, 2400.0)])
+    run_seconds(cluster, 5)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan"] * 3
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="without a controller, a revoked router admits nothing until its slice's leases end",
+)
+def test_revoked_router_that_returns_without_a_controller_admits_traffic():
+    cluster = start_cluster()
+    cluster.stop_router(4)
+    run_seconds(cluster, 5)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.start_router(4)
+    run_seconds(cluster, 10)
+    assert cluster.routers[4].core.admits_traffic
