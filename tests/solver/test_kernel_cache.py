@@ -56,3 +56,8 @@ def test_a_change_of_an_inlined_module_invalidates_the_cache(run_kernel, tmp_pat
 
 def test_a_kernel_runs_if_the_cache_cannot_be_written(run_kernel):
     assert run_kernel("import resource as r; r.setrlimit(r.RLIMIT_FSIZE, (64, 64))") == (2, 0)
+
+
+def test_kernels_run_without_a_writable_cache_directory(run_kernel):
+    setup = "import os, tempfile; tempfile.TemporaryFile = lambda **_: os.mkdir('/')"
+    assert [run_kernel(setup), run_kernel(setup)] == [(2, 0), (2, 0)]

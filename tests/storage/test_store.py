@@ -77,6 +77,30 @@ def test_newer_format_is_refused_and_kept(path):
     assert path.read_bytes() == content
 
 
+NEXT_FORMAT_BUG = pytest.mark.xfail(
+    reason="Damage that gives the next format's number is refused.", raises=InputError, strict=True
+)
+
+
+@pytest.mark.parametrize("version", [0, 1, pytest.param(3, marks=NEXT_FORMAT_BUG), 6, 130, 258])
+def test_store_with_a_damaged_format_number_counts_as_lost(path, version):
+    with path.open("r+b") as file:
+        file.seek(60)
+        file.write(version.to_bytes(4, "big"))
+    with closing(SqliteStore(path)) as store:
+        assert store.load() is None
+        store.save(b"next plan")
+    assert load_record(path) == b"next plan"
+    assert len(list(path.parent.glob("*.corrupt-*"))) == 1
+
+
+def test_later_format_that_repeats_its_number_is_refused(path):
+    with closing(sqlite3.connect(path)) as connection:
+        connection.executescript("PRAGMA user_version = 6; PRAGMA application_id = 6")
+    with pytest.raises(InputError, match="has format 6"):
+        SqliteStore(path)
+
+
 def test_full_disk_raises_and_keeps_the_previous_record(path):
     with closing(SqliteStore(path)) as store:
         store._connection.execute("PRAGMA max_page_count = 4")

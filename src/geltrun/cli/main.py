@@ -48,6 +48,12 @@ COMMAND_SUMMARIES = {
     "verify": "check the five promises from the nodes' logs",
 }
 INVALID_PATH_ERRNOS = {errno.EEXIST, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR}
+# Faults of the machine, after which the same input may succeed.
+TRANSIENT_ERRNOS = {
+    *(errno.EAGAIN, errno.EBADMSG, errno.EBUSY, errno.EDQUOT, errno.EIO, errno.EMFILE),
+    *(errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.ENOTCONN, errno.ESTALE, errno.ETIMEDOUT),
+    *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.EUCLEAN),
+}
 
 
 def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
@@ -62,6 +68,16 @@ def build_parser(selected_command: str | None) -> argparse.ArgumentParser:
             subparser.set_defaults(command=name, run_command=module.run_command)
             module.add_arguments(subparser)
     return parser
+
+
+def _is_bad_input(error: Exception) -> bool:
+    """The systemd units do not retry after bad input, so no fault of the machine counts as such."""
+    cause: BaseException | None = error
+    while cause is not None:
+        if isinstance(cause, OSError) and cause.errno in TRANSIENT_ERRNOS:
+            return False
+        cause = cause.__cause__
+    return isinstance(error, InputError) or getattr(error, "errno", None) in INVALID_PATH_ERRNOS
 
 
 def main(argv: Sequence[str] | None = None) -> int:
@@ -82,7 +98,7 @@ def main(argv: Sequence[str] | None = None) -> int:
         os.dup2(os.open(os.devnull, os.O_WRONLY), sys.stdout.fileno())
         return ExitStatus.BROKEN_PIPE
     except (InputError, RunError, OSError) as error:
-        if isinstance(error, InputError) or getattr(error, "errno", None) in INVALID_PATH_ERRNOS:
+        if _is_bad_input(error):
             print(f"geltrun: error: {error}", file=sys.stderr)
             return ExitStatus.BAD_INPUT
         print(f"geltrun: failed: {error}", file=sys.stderr)

@@ -6,10 +6,11 @@ from functools import partial
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count
+from geltrun.cli.exit_status import ExitStatus
 from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError
 from geltrun.model.node import NodeId, Role
-from geltrun.node.entry import NodeOptions, Serve, run_node
+from geltrun.node.entry import NodeCrashError, NodeOptions, Serve, run_node
 from geltrun.node.inventory import Inventory, read_inventory
 from geltrun.storage.log_segments import DEFAULT_RETAINED_MIB
 from geltrun.storage.run_directory import RunDirectory
@@ -28,10 +29,14 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
     )
 
 
-def run_command(arguments: argparse.Namespace) -> None:
+def run_command(arguments: argparse.Namespace) -> ExitStatus:
     inventory = read_inventory(RunDirectory(arguments.cluster_directory).inventory_path)
     options = build_node_options(arguments, inventory, NodeId.from_name(arguments.node))
-    run_node(options, partial(_load_role, data_plane_name=arguments.data_plane))
+    try:
+        run_node(options, partial(_load_role, data_plane_name=arguments.data_plane))
+    except NodeCrashError:  # Standard error is the node's log, which has only JSON lines.
+        return ExitStatus.RUN_FAILED
+    return ExitStatus.SUCCESS
 
 
 def _load_role(options: NodeOptions, data_plane_name: str) -> Serve:

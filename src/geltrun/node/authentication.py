@@ -1,10 +1,12 @@
 """Binds each call to its cluster, and names the caller in a cluster without certificates.
 
 A token is the HMAC of the caller's and the callee's names under the cluster key, which only the
-owner of the cluster directory can read. See journal/authentication.md.
+owner of the cluster directory can read. Whoever listens on a stopped node's port receives tokens,
+so on loopback a token counts only from the user who computed it. See journal/authentication.md.
 """
 
 import hmac
+import os
 import secrets
 from collections.abc import Callable, Iterable, Mapping
 from dataclasses import dataclass, field
@@ -26,6 +28,7 @@ OPERATOR = "operator"
 CLUSTER_METADATA_KEY = "geltrun-cluster"
 CALLER_METADATA_KEY = "geltrun-caller"
 TOKEN_METADATA_KEY = "geltrun-token"
+USER_TOKEN_METADATA_KEY = "geltrun-user-token"
 MIN_KEY_BYTES = 32
 MAX_KEY_BYTES = 1024
 
@@ -56,6 +59,9 @@ class Authenticator:
         if self.key:
             metadata[CALLER_METADATA_KEY] = self.name
             metadata[TOKEN_METADATA_KEY] = _compute_token(self.key, self.name, str(callee))
+            metadata[USER_TOKEN_METADATA_KEY] = _compute_token(
+                self.key, self.name, str(callee), f"uid={os.geteuid()}"
+            )
         return tuple(metadata.items())
 
     def check_cluster(self, metadata: Mapping[str, str]) -> None:
@@ -77,6 +83,19 @@ class Authenticator:
             raise InputError(f"the token of {caller[:40]!r} does not match this cluster's key")
         return caller
 
+    def check_user(self, metadata: Mapping[str, str], user_id: int | None) -> None:
+        """Raise ``InputError`` if ``user_id``, who has the connection, may be replaying a token."""
+        if user_id in (0, os.geteuid()):  # They can read the key.
+            return
+        caller = metadata.get(CALLER_METADATA_KEY, "")
+        expected_token = _compute_token(self.key, caller, self.name, f"uid={user_id}")
+        token = metadata.get(USER_TOKEN_METADATA_KEY, "")
+        if not hmac.compare_digest(token.encode(), expected_token.encode()):
+            raise InputError(
+                f"the call of {caller[:40]!r} is from user {user_id}, and has no"
+                f" {USER_TOKEN_METADATA_KEY} for that user"
+            )
+
 
 def _read_cluster_key(path: Path) -> bytes:
     if not path.exists():
@@ -90,8 +109,8 @@ def _read_cluster_key(path: Path) -> bytes:
     return key
 
 
-def _compute_token(key: bytes, caller: str, callee: str) -> str:
-    return hmac.digest(key, f"{caller} {callee}".encode(), "sha256").hex()
+def _compute_token(key: bytes, *fields: str) -> str:
+    return hmac.digest(key, " ".join(fields).encode(), "sha256").hex()
 
 
 class MetadataChannel:

@@ -1,10 +1,11 @@
 """What a node's service receives from the process that hosts it."""
 
+from collections import Counter
 from collections.abc import AsyncIterator, Callable, Collection
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field, replace
 from pathlib import Path
-from typing import Any
+from typing import Any, cast
 
 import grpc
 
@@ -12,15 +13,19 @@ from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import NodeId, strip_instance
 from geltrun.model.settings import ClusterSettings
 from geltrun.node.call_errors import ErrorInterceptor
-from geltrun.node.inventory import Inventory, read_inventory
+from geltrun.node.inventory import Inventory, is_loopback_host, read_inventory
 from geltrun.node.metrics import SampleSource
-from geltrun.node.transport import SERVER_OPTIONS, Connector
+from geltrun.node.socket_owner import can_find_peer_user, find_peer_user
+from geltrun.node.transport import OBSERVER, OPERATOR, SERVER_OPTIONS, Connector
 from geltrun.storage.event_log import EventLogWriter
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
 STORE_FILE_NAME = "store.sqlite"
 MAX_CONCURRENT_RPCS = 4096
+# No caller may use up the calls of the others. Many programs can share a client's name.
+MAX_CALLS_PER_NODE = 128
+MAX_CALLS_PER_CLIENT = 1024
 
 Call = grpc.aio.ServicerContext[Any, Any]
 
@@ -36,6 +41,7 @@ class NodeContext:
     listen_address: str
     sample_sources: list[SampleSource] = field(default_factory=list)  # called at each scrape
     unix_peers: frozenset[NodeId] = frozenset()  # see protocols.rpc.unix_streams
+    call_counts: Counter[str] = field(default_factory=Counter)  # of the open calls, by caller
 
     @property
     def store_path(self) -> Path:
@@ -44,6 +50,10 @@ class NodeContext:
     @property
     def cluster_directory(self) -> RunDirectory:
         return RunDirectory(self.deployment_directory.parent)
+
+    @property
+    def _is_on_loopback(self) -> bool:
+        return is_loopback_host(self.listen_address.rpartition(":")[0].strip("[]"))
 
     def reload_inventory(self) -> "NodeContext":
         """Return this context with the inventory file's entries for the routers of added sites."""
@@ -58,6 +68,7 @@ class NodeContext:
             name: entry
             for name, entry in read_inventory(path).entries.items()
             if name not in entries or catalog.is_added_router(NodeId.from_name(name))
+            if entry.is_loopback or not self.connector.is_loopback_only
         }
         return replace(self, connector=replace(self.connector, inventory=Inventory(entries)))
 
@@ -72,6 +83,7 @@ class NodeContext:
             for name, entry in inventory.entries.items()
             if catalog.is_added_router(NodeId.from_name(name))
         }
+        self.connector.check_addresses(Inventory(added))
         known = read_inventory(path).entries if added else {}
         entries = known | added if replaces_entries else added | known
         if entries != known:
@@ -116,6 +128,12 @@ class NodeContext:
         if strip_instance(caller) not in map(str, allowed):
             detail = f"{caller!r} may not make this call on {self.node}"
             await call.abort(grpc.StatusCode.PERMISSION_DENIED, detail)
+        limit = MAX_CALLS_PER_CLIENT if caller in (OBSERVER, OPERATOR) else MAX_CALLS_PER_NODE
+        if self.call_counts[caller] >= limit:
+            detail = f"{caller!r} has the maximum of {limit} open calls on {self.node}"
+            await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, detail)
+        self.call_counts[caller] += 1
+        call.add_done_callback(cast(Any, lambda _: self.call_counts.subtract([caller])))
 
     def _identify_caller(self, call: Call) -> str:
         authenticator = self.connector.authenticator
@@ -124,7 +142,10 @@ class NodeContext:
         peer_name = b",".join(call.auth_context().get("x509_common_name", ())).decode()
         if peer_name or self.connector.credentials:
             return peer_name
-        return authenticator.identify_caller(metadata)
+        caller = authenticator.identify_caller(metadata)
+        if caller != OBSERVER and self._is_on_loopback and can_find_peer_user():
+            authenticator.check_user(metadata, find_peer_user(call.peer(), self.listen_address))
+        return caller
 
     def _add_port(self, server: grpc.aio.Server) -> None:
         credentials = self.connector.credentials

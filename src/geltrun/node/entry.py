@@ -4,10 +4,11 @@ import asyncio
 import ctypes
 import errno
 import gc
+import logging
 import signal
 import socket
 from collections.abc import Callable, Coroutine, Iterator, Mapping
-from contextlib import closing, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from dataclasses import dataclass, replace
 from functools import partial
 from pathlib import Path
@@ -34,8 +35,16 @@ from geltrun.storage.store import SqliteStore, StoreError
 from geltrun.storage.store_lineage import check_lineage
 
 M_ARENA_MAX = -8  # a parameter of glibc's mallopt
+# What installers write to /etc/hosts for a machine's own name. Other machines resolve it otherwise.
+OWN_NAME_ADDRESSES = {"127.0.0.1", "127.0.1.1", "::1"}
 
 Serve = Callable[[NodeContext], Coroutine[None, None, None]]
+
+logger = logging.getLogger(__name__)
+
+
+class NodeCrashError(RunError):
+    """The node has logged the cause."""
 
 
 @dataclass(frozen=True)
@@ -60,28 +69,42 @@ class NodeOptions:
     def get_listen_address(self) -> str:
         """Raise ``InputError`` if the node would use plain text beyond loopback unasked."""
         if not self.is_insecure and not self.directory.certificate_directory.exists():
-            for peer in (self.listen_entry, *self.inventory.entries.values()):
-                if not peer.is_loopback:
-                    raise InputError(
-                        f"{peer.address} is beyond loopback and {self.directory.root} has no"
-                        " certificates; run `geltrun certify`, or pass --insecure"
-                    )
+            Inventory({str(self.node): self.listen_entry}).check_loopback()
+            self.inventory.check_loopback()
         return self.listen_entry.address
+
+    def resolve_listen_entry(self) -> InventoryEntry:
+        """Use every address if the host's name stands for loopback only on this machine."""
+        entry = self.listen_entry
+        if self.listen_host or entry.is_loopback:
+            return entry
+        with suppress(socket.gaierror):
+            addresses = {info[4][0] for info in socket.getaddrinfo(entry.host, entry.port)}
+            if addresses <= OWN_NAME_ADDRESSES:
+                return replace(entry, host="0.0.0.0")
+        return entry
 
     def build_connector(self) -> Connector:
         """Raise ``InputError`` if the node has neither a certificate nor the cluster key."""
         name = str(self.node)
         credentials = read_credentials(self.directory.certificate_directory, name)
         return Connector(
-            self.inventory, credentials, Authenticator.from_directory(self.directory, name)
+            self.inventory,
+            credentials,
+            Authenticator.from_directory(self.directory, name),
+            is_loopback_only=credentials is None and not self.is_insecure,
         )
 
     @contextmanager
     def lock_node(self, lock_name: str) -> Iterator[None]:
         """Raise ``RunError`` if the node runs already, from this directory or from another."""
-        entry = self.listen_entry
+        entry = self.resolve_listen_entry()
         family = socket.AF_INET6 if ":" in entry.host else socket.AF_INET
-        with hold_lock(self.data_directory / lock_name):
+        with ExitStack() as stack:
+            try:
+                stack.enter_context(hold_lock(self.data_directory / lock_name))
+            except OSError as error:  # Its volume may not be mounted yet.
+                raise RunError(f"{self.node} cannot use its data_directory: {error}") from error
             try:
                 with socket.socket(family) as probe:
                     probe.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
@@ -116,12 +139,26 @@ def run_node(
                 store.bind_owner(owner)
                 if options.node.role is Role.ROUTER:
                     check_lineage(store, owner, is_before_first_cycle(options.directory))
-        serve = load_role(options)
+        with _log_crash(expected_errors=(InputError, RunError)):
+            serve = load_role(options)
         gc.freeze()
         wait_for_start()
-        with log_in_background():
+        with _log_crash(), log_in_background():
             service = _serve_node(serve, options, connector, message_counts, completion_flag)
             asyncio.run(run_until_terminated(service))
+
+
+@contextmanager
+def _log_crash(expected_errors: tuple[type[Exception], ...] = ()) -> Iterator[None]:
+    """Even an ``InputError`` of a node that has loaded is a crash, which a restart may cure."""
+    try:
+        yield
+    except expected_errors:
+        raise
+    except Exception as error:
+        logger.exception("the node failed")
+        is_reported = isinstance(error, InputError | RunError)
+        raise NodeCrashError(str(error) if is_reported else repr(error)) from error
 
 
 def _limit_malloc_arenas() -> None:
@@ -137,7 +174,7 @@ async def _serve_node(
     message_counts: Mapping[str, int],
     completion_flag: CompletionFlag | None,
 ) -> None:
-    directory, entry, tls = options.directory, options.listen_entry, None
+    directory, entry, tls = options.directory, options.resolve_listen_entry(), None
     manifest = directory.read_manifest()
     sources: list[SampleSource] = [partial(collect_node_samples, manifest.settings, message_counts)]
     if connector.credentials:

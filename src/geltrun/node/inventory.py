@@ -25,10 +25,7 @@ class InventoryEntry:
 
     @property
     def is_loopback(self) -> bool:
-        try:
-            return ipaddress.ip_address(self.host).is_loopback
-        except ValueError:
-            return self.host == "localhost"
+        return is_loopback_host(self.host)
 
 
 @dataclass(frozen=True)
@@ -44,6 +41,15 @@ class Inventory:
         """Raise ``InputError`` unless the router of each site has an entry."""
         for site in sites:
             self.get_entry(NodeId(Role.ROUTER, site))
+
+    def check_loopback(self) -> None:
+        """Raise ``InputError`` if tokens to some node would leave the machine in plain text."""
+        for name, entry in self.entries.items():
+            if not entry.is_loopback:
+                raise InputError(
+                    f"{entry.address} of {name} is beyond loopback and the cluster has no"
+                    " certificates; run `geltrun certify`, or start every node with --insecure"
+                )
 
     def find_host_nodes(self, host: str) -> list[NodeId]:
         names = [name for name, entry in self.entries.items() if entry.host == host.lower()]
@@ -61,6 +67,13 @@ class Inventory:
         """Return the nodes that ``network`` needs, and the further controllers of its slices."""
         nodes = list_nodes(network, MAX_CONTROLLERS_PER_SLICE)
         return [node for node in nodes if not node.instance or str(node) in self.entries]
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"
 
 
 def list_nodes(network: Network, controllers_per_slice: int = 1) -> list[NodeId]:

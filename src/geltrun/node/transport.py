@@ -76,6 +76,7 @@ class Connector:
     credentials: Credentials | None
     authenticator: Authenticator
     interceptors: tuple[grpc.aio.ClientInterceptor, ...] = ()
+    is_loopback_only: bool = False  # for a node with neither certificates nor --insecure
 
     @classmethod
     def from_directory(cls, directory: RunDirectory, name: str) -> "Connector":
@@ -85,13 +86,20 @@ class Connector:
             Authenticator.from_directory(directory, name),
         )
 
+    def check_addresses(self, inventory: Inventory) -> None:
+        """Raise ``InputError`` if ``inventory`` has an address that this connector may not call."""
+        if self.is_loopback_only:
+            inventory.check_loopback()
+
     def open_channel(self, node: NodeId) -> grpc.aio.Channel:
         """Return a channel that connects on first use and reconnects until it is closed."""
         metadata = self.authenticator.build_metadata(node)
         return cast(grpc.aio.Channel, MetadataChannel(self._create_channel(node), metadata))
 
     def _create_channel(self, node: NodeId) -> grpc.aio.Channel:
-        address = self.inventory.get_entry(node).address
+        entry = self.inventory.get_entry(node)
+        self.check_addresses(Inventory({str(node): entry}))
+        address = entry.address
         options: list[tuple[str, int | str]] = list(CHANNEL_OPTIONS.items())
         if self.credentials is None:
             return grpc.aio.insecure_channel(address, options, interceptors=self.interceptors)

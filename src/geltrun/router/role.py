@@ -11,6 +11,7 @@ from geltrun.node.context import NodeContext
 from geltrun.node.entry import NodeOptions, Serve, initialize_store
 from geltrun.node.inventory import get_node_slice
 from geltrun.protocols.rpc.deployment_files import fetch_active_id, fetch_deployment
+from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 from geltrun.router.core import build_initial_record
 from geltrun.router.service import RouterService, read_usable_config
 from geltrun.storage.deployment import read_network
@@ -28,9 +29,11 @@ def load_router(
         await build_service(context.reload_inventory(), locked_at_monotonic_s).run_forever()
 
     catalog, node = DeploymentCatalog(options.directory.deployment_directory), options.node
-    if not catalog.is_added_router(node):
-        config = catalog.read_start_config(node, partial(catalog.read_router_config, node.index))
-        initialize_store(options, build_initial_record(config))
+    with repair_first_deployment(options):
+        if not catalog.is_added_router(node):
+            read_config = partial(catalog.read_router_config, node.index)
+            config = catalog.read_start_config(node, read_config)
+            initialize_store(options, build_initial_record(config))
     locked_at_monotonic_s = time.monotonic()
     return serve_router
 

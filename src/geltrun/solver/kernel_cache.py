@@ -57,7 +57,11 @@ class _KernelCache(FunctionCache):  # type: ignore[misc]  # numba has no type in
 
 def enable_cache(dispatcher: Any) -> Any:
     """Do what ``cache=True`` does, and return ``dispatcher``."""
-    function_cache = _KernelCache(dispatcher.py_func)
+    try:
+        function_cache = _KernelCache(dispatcher.py_func)
+    except RuntimeError:  # numba found no directory in which it could create a file.
+        _warn_of_missing_cache()
+        return dispatcher
     packages = "geltrun.solver", dispatcher.py_func.__module__.rpartition(".")[0]
     digests = [_hash_sources(package) for package in packages if package]
     function_cache._cache_file = _CheckedCacheFile(
@@ -67,6 +71,11 @@ def enable_cache(dispatcher: Any) -> Any:
     )
     dispatcher._cache = function_cache
     return dispatcher
+
+
+@cache
+def _warn_of_missing_cache() -> None:
+    logger.warning("compiling the kernels without a cache; set NUMBA_CACHE_DIR to a writable path")
 
 
 @cache

@@ -125,8 +125,32 @@ class DeploymentCatalog:
                     _check_manifest(staging_directory, deployment_id)
         return _find_missing_file(directory, node, name)
 
+    def find_damaged_first_file(self, node: NodeId) -> str:
+        """Return a file of the first deployment that ``node`` needs and lacks, or ""."""
+        directory = self._first_directory
+        for name in MANIFEST_NAME, f"network{PART_SUFFIX}":
+            if _is_missing(directory, name):
+                return name
+        names = [] if self.is_added_router(node) else list_node_files(read_network(directory), node)
+        return next((name for name in names if _is_missing(directory, name)), "")
+
+    def restore_first_file(self, name: str, content: bytes) -> None:
+        """Raise ``InputError`` unless ``content`` is valid. Leave an intact file as it is."""
+        directory = self._first_directory
+        if not _is_missing(directory, name):
+            return
+        with stage_files(directory) as staging_directory:
+            (staging_directory / name).write_bytes(content)
+            if name == MANIFEST_NAME:
+                _check_manifest(staging_directory, read_manifest(staging_directory).deployment_id)
+            elif not _has_checksum(
+                staging_directory / name, self._first_manifest.file_sha256[name]
+            ):
+                raise InputError(f"{name} does not match its checksum in the first deployment")
+
     def read_file(self, deployment_id: str, name: str) -> bytes:
-        directory = self.get_directory(deployment_id)
+        """An empty ``deployment_id`` stands for the first deployment."""
+        directory = self.get_directory(deployment_id or self._first_id)
         if name != MANIFEST_NAME and name not in read_manifest(directory).file_sha256:
             raise InputError(f"deployment {deployment_id} has no file {name[:40]!r}")
         return read_file(directory / name)
@@ -172,7 +196,10 @@ def _is_missing(directory: Path, name: str) -> bool:
 
 
 def _has_checksum(path: Path, sha256: str) -> bool:
-    return path.exists() and hashlib.sha256(read_file(path)).hexdigest() == sha256
+    try:
+        return hashlib.sha256(read_file(path)).hexdigest() == sha256
+    except InputError:  # It is absent or unreadable.
+        return False
 
 
 def _find_missing_file(directory: Path, node: NodeId, previous_name: str) -> str:

@@ -15,7 +15,9 @@ from geltrun.storage.marker_files import MarkerFile
 from geltrun.storage.store_upgrade import delete_old_markers, upgrade_record
 
 FORMAT_VERSION = 2
-MAX_FORMAT_VERSION = 255  # of any release; a higher one is a damaged header
+# No checksum covers the format number. Each format after this one must repeat its number in
+# ``PRAGMA application_id``, and any other number is a damaged header.
+LAST_UNREPEATED_FORMAT = 3
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
@@ -252,12 +254,16 @@ class SqliteStore:
         (version,) = execute("PRAGMA user_version").fetchone()
         if execute("PRAGMA quick_check").fetchone() != ("ok",):
             raise _CorruptionError("the file fails SQLite's integrity check")
-        if not 0 <= version <= MAX_FORMAT_VERSION:
+        (repeated_version,) = execute("PRAGMA application_id").fetchone()
+        if version < 0 or (version > LAST_UNREPEATED_FORMAT and version != repeated_version):
             raise _CorruptionError(f"it has format {version}")
         if version > FORMAT_VERSION:
             raise InputError(
                 f"store {self.path} has format {version}; expected at most {FORMAT_VERSION}"
             )
+        column_names = [column[1] for column in execute("PRAGMA table_info(state)")]
+        if version == 1 and "marker_time_ns" in column_names:
+            raise _CorruptionError("it has format 1, but a column of format 2")
         query = f"SELECT checksum, record, id, {'marker_time_ns' if version > 1 else 0} FROM state"
         row = execute(query).fetchone() if version else None
         checksum, record, write_count, marker_time_ns = row or (0, None, 0, 0)

@@ -141,3 +141,25 @@ def test_a_router_reading_is_noisy_lossy_and_one_second_late():
     assert np.nanmean(error[0] * error[1]) == pytest.approx(0.042**2, rel=0.15)
     assert np.isnan(error).mean() == pytest.approx(0.2, abs=0.02)
     np.testing.assert_equal(readings.read_site(5, 40), RouterReadings(scenario).read_site(5, 40))
+
+
+def test_reads_of_an_old_cluster_recompute_no_history(monkeypatch):
+    monkeypatch.delattr(TelemetryFeed, "_advance_counters")
+    feed, restarted = (build_feeds(peak_read_loss=0)[0] for _ in range(2))
+    feed.read(10**6, 10**6, 100.0)
+    reads = feed.read(10**6, 10**6 + 36)
+    np.testing.assert_equal(
+        restarted.read(10**6 + 36, 10**6 + 36)[0].byte_count, reads[-1].byte_count
+    )
+    error = np.log(compute_raw_rates(reads) / 2)
+    assert error.mean() == pytest.approx(0, abs=0.005)
+    assert error.std() == pytest.approx(0.042 * np.sqrt(2), rel=0.05)
+
+
+def test_the_change_to_steady_counters_is_no_plausible_increment():
+    feed = build_feeds(peak_read_loss=0)[0]
+    before, across, after = compute_raw_rates(
+        feed.read(feed.steady_cycle - 2, feed.steady_cycle + 1)
+    )
+    assert [before.mean(), after.mean()] == pytest.approx([2, 2], rel=0.01)
+    assert across.min() > 1e8

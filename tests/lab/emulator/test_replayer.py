@@ -49,3 +49,15 @@ def test_conditions_change_at_each_row_and_fault_and_carry_the_readings():
     reading = conditions[1].get_reading(103)
     assert reading.arrives_at_s == 100 + 81 / 30
     np.testing.assert_equal(reading.rate_gbps, RouterReadings(scenario).read_site(0, 8))
+
+
+def test_readings_of_an_old_cluster_recompute_no_history(monkeypatch):
+    traffic = TrafficSeries(np.int32([0]), np.int32([1]), np.array([[2.0]]), 0, 300)
+    scenario = Scenario(build_topology([(0, 1, 100, 1)]), traffic, traffic)
+    running, restarted, cycles = RouterReadings(scenario), RouterReadings(scenario), []
+    for cycle in range(0, 2001, 100):
+        expected_gbps = running.read_pairs(index := running.get_index(cycle * 300 + 100))
+    draw = restarted._draw_innovation
+    monkeypatch.setattr(restarted, "_draw_innovation", lambda c: cycles.append(c) or draw(c))
+    np.testing.assert_allclose(restarted.read_pairs(index), expected_gbps, rtol=1e-12)
+    assert min(cycles) > 1000

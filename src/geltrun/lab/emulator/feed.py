@@ -2,8 +2,12 @@
 
 Every random draw is keyed by (seed, stream, slice, time). Each increment between two reads has its
 own noise, so the counters also depend on the reads inside earlier cycles, which the feed records.
+
+A cluster outlives its scenario, at constant traffic. From ``steady_cycle`` on, the counters are a
+function of time alone, so that a restart does not recompute the cluster's whole age.
 """
 
+import math
 from collections import defaultdict, deque
 from collections.abc import Iterable
 from dataclasses import dataclass
@@ -11,6 +15,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from geltrun.lab.emulator.observation import (
+    BIAS_CORRELATION_CYCLES,
     FIRST_CYCLE,
     LOG_ERROR_DEVIATION,
     Stream,
@@ -32,6 +37,10 @@ from geltrun.model.traffic import (
 
 # A 64-bit counter takes years to wrap, so this fraction of them starts just below 2**64.
 _WRAPPING_FRACTION = 0.1
+STEADY_DELAY_CYCLES = 128  # from the scenario's end
+# The counters jump by this at the steady cycle. No rate explains it, so a controller discards that
+# increment, as after a reset. It would accept the smaller jump between two kinds of noise.
+_STEADY_JUMP_BYTES = np.uint64(2**63)
 
 
 @dataclass(frozen=True, eq=False)
@@ -50,6 +59,7 @@ class TelemetryFeed:
         earlier_reads: Iterable[tuple[int, float]] = (),
     ) -> None:
         """``earlier_reads`` has the (cycle, offset_s) of a previous instance's reads."""
+        self.steady_cycle = scenario.cycle_count + STEADY_DELAY_CYCLES
         self._scenario = scenario
         self._traffic = scenario.traffic
         self._slice_index = slice_index
@@ -76,6 +86,8 @@ class TelemetryFeed:
 
     def _admit_read(self, cycle: int, offset_s: float) -> float:
         """Return the offset of the read that serves a request for ``offset_s``."""
+        if cycle >= self.steady_cycle:
+            return offset_s
         self._latest_cycle = max(self._latest_cycle, cycle)
         offsets_s = self._read_offsets_s[cycle]
         spacing_s = min(offset_s - max(offsets_s, default=0.0), self._scenario.cycle_s - offset_s)
@@ -127,6 +139,8 @@ class TelemetryFeed:
         )
 
     def _find_state(self, cycle: int, offset_s: float) -> _CounterState:
+        if cycle >= self.steady_cycle:
+            return _CounterState(cycle, offset_s, self._compute_steady_counts(cycle, offset_s))
         for state in self._cycle_states:
             if (state.cycle, state.offset_s) == (cycle, offset_s):
                 return state
@@ -135,6 +149,30 @@ class TelemetryFeed:
         while (self._state.cycle, self._state.offset_s) < (cycle, offset_s):
             self._advance_counters()
         return self._state
+
+    def _compute_steady_counts(self, cycle: int, offset_s: float) -> IntArray:
+        """Each counter runs at the true rate, on a clock with a slow and a fast error."""
+        cycle_s = self._scenario.cycle_s
+        elapsed_s = (cycle - FIRST_CYCLE) * cycle_s + offset_s
+        counted_s = (
+            elapsed_s
+            + self._draw_time_error(
+                Stream.STEADY_BIAS, elapsed_s, BIAS_CORRELATION_CYCLES * cycle_s
+            )
+            + self._draw_time_error(Stream.STEADY_NOISE, elapsed_s, cycle_s)
+        )
+        byte_count = self._traffic.rate_gbps[-1] * counted_s * BYTES_PER_GIGABIT % 2.0**64
+        return np.asarray(byte_count, np.uint64) + self._initial_byte_count + _STEADY_JUMP_BYTES
+
+    def _draw_time_error(self, stream: Stream, elapsed_s: float, interval_s: float) -> FloatArray:
+        """Interpolate one draw per ``interval_s``. The slope's deviation is that of a rate."""
+        index, remainder_s = divmod(elapsed_s, interval_s)
+        deviation_s = LOG_ERROR_DEVIATION * interval_s / math.sqrt(2)
+        before, after = (
+            self._create_generator(stream, each, 0.0).normal(0, deviation_s, len(self._is_own_pair))
+            for each in (int(index), int(index) + 1)
+        )
+        return before + (after - before) * (remainder_s / interval_s)
 
     def _initialize_counters(self) -> None:
         generator = self._create_generator(Stream.INITIAL_STATE, FIRST_CYCLE, 0.0)
@@ -145,6 +183,7 @@ class TelemetryFeed:
             ~_count_bytes(self._traffic.rate_gbps[0] * cycles_to_wrap, scenario.cycle_s),
             generator.integers(2**64, size=pair_count, dtype=np.uint64),
         )
+        self._initial_byte_count = byte_count
         self._state = _CounterState(FIRST_CYCLE, 0.0, byte_count)  # the newest
         self._bias: FloatArray = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
         self._cycle_states = deque([self._state], maxlen=1 - FIRST_CYCLE)  # at cycles' starts

@@ -12,7 +12,10 @@ from geltrun.model.scenario import Scenario
 FIRST_CYCLE = -16
 
 LOG_ERROR_DEVIATION = 0.042  # of the bias, and of the noise
-_BIAS_CORRELATION = math.exp(-1 / 12)  # between consecutive cycles
+BIAS_CORRELATION_CYCLES = 12
+_BIAS_CORRELATION = math.exp(-1 / BIAS_CORRELATION_CYCLES)  # between consecutive cycles
+# After this many cycles, an innovation's weight in the bias is below the precision of a float.
+BIAS_MEMORY_CYCLES = 40 * BIAS_CORRELATION_CYCLES
 
 
 class Stream(IntEnum):
@@ -23,6 +26,8 @@ class Stream(IntEnum):
     VIEW_EXTREMES = 4
     ROUTER_BIAS = 5
     ROUTER_READING = 6
+    STEADY_BIAS = 7
+    STEADY_NOISE = 8
 
 
 def create_generator(

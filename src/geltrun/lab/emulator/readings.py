@@ -10,6 +10,7 @@ import math
 import numpy as np
 
 from geltrun.lab.emulator.observation import (
+    BIAS_MEMORY_CYCLES,
     FIRST_CYCLE,
     LOG_ERROR_DEVIATION,
     Stream,
@@ -62,8 +63,9 @@ class RouterReadings:
         return np.where(is_lost, np.nan, rate_gbps * np.exp(self._compute_bias(cycle) + noise))
 
     def _compute_bias(self, cycle: int) -> FloatArray:
-        if cycle < self._bias_cycle:
-            self._bias_cycle, self._bias = FIRST_CYCLE, self._draw_innovation(FIRST_CYCLE)
+        first_cycle = max(cycle - BIAS_MEMORY_CYCLES, FIRST_CYCLE)
+        if not first_cycle <= self._bias_cycle <= cycle:
+            self._bias_cycle, self._bias = first_cycle, self._draw_innovation(first_cycle)
         while self._bias_cycle < cycle:
             self._bias_cycle += 1
             self._bias = advance_bias(self._bias, self._draw_innovation(self._bias_cycle))

@@ -34,7 +34,7 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         settings = context.settings
         # The last sample is prepared early, which keeps it off the cycle's critical path.
         await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
-        if offset_s:
+        if offset_s and cycle < feed.steady_cycle:
             # Not awaited: a full or stalled disk costs one wrong increment after a restart.
             record = _READ_RECORD.pack(settings.epoch_s, cycle, offset_s)
             write_executor.submit(read_log.write, record)

@@ -126,7 +126,7 @@ class ArcLoads:
 
 @compile_inline
 def _compute_excess(gbps: float, share: float, arc: Record) -> float:
-    excess_gbps: float = gbps - max(share, arc.is_share_unknown) * arc.capacity
+    excess_gbps: float = gbps - max(share, 1.0 * arc.is_share_unknown) * arc.capacity
     return excess_gbps if excess_gbps > POLICER_TOLERANCE * arc.capacity > 0 else 0.0
 
 

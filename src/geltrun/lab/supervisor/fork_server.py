@@ -22,7 +22,7 @@ from geltrun.lab.supervisor.roles import RoleLoader
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault, FaultKind
-from geltrun.node.entry import NodeOptions, run_node
+from geltrun.node.entry import NodeCrashError, NodeOptions, run_node
 from geltrun.storage.background_log import CompletionFlag
 
 NODE_LOG_NAME = "node.log"
@@ -76,7 +76,8 @@ def _run_child(group_id: int, connection_descriptor: int, flag_descriptor: int) 
         _run_job(job, connection, CompletionFlag(flag_descriptor))
     except Exception as error:
         is_expected = isinstance(error, InputError | RunError | OSError)
-        logger.error("the node failed: %s", error, exc_info=not is_expected)
+        if not isinstance(error, NodeCrashError):
+            logger.error("the node failed: %s", error, exc_info=not is_expected)
         connection.send((str(error) if is_expected else repr(error))[:MAX_ERROR_LENGTH])
         return 1
     return 0

@@ -7,6 +7,7 @@ from geltrun.lab.dataplane.causal_context import add_context_interceptor
 from geltrun.model.node import Role
 from geltrun.model.scenario import Fault
 from geltrun.node.entry import NodeOptions, Serve
+from geltrun.protocols.rpc.deployment_repair import repair_first_deployment
 
 # Called in the node's process with its options and its controller_rogue faults.
 RoleLoader = Callable[[NodeOptions, Sequence[Fault]], Serve]
@@ -32,5 +33,6 @@ def load_emulated_role(options: NodeOptions, rogue_faults: Sequence[Fault] = ())
             from geltrun.lab.emulator.replayer import serve_replayer
             from geltrun.ops.formats.scenario import read_scenario
 
-            scenario = read_scenario(options.directory.scenario_directory)
+            with repair_first_deployment(options):
+                scenario = read_scenario(options.directory.scenario_directory)
             return partial(serve_replayer, scenario=scenario)

@@ -84,6 +84,9 @@ class OperatorClient:
 
     def extend_inventory(self, inventory: Inventory) -> None:
         """Add or replace entries of the cluster's inventory."""
+        is_local = all(entry.is_loopback for entry in self.inventory.entries.values())
+        if is_local and self._connector.credentials is None:  # Its nodes need no --insecure.
+            inventory.check_loopback()
         inventory = Inventory(self.inventory.entries | inventory.entries)
         write_json(inventory, self._inventory_path)
         self._connector = replace(self._connector, inventory=inventory)

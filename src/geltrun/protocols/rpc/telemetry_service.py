@@ -36,7 +36,8 @@ class TelemetryService:
                 f"first_cycle {request.first_cycle} and last_cycle {request.last_cycle} "
                 f"must span 1 to {MAX_CYCLES_PER_READ} cycles"
             )
-        if not 0 <= request.offset_s < (interval_s := self.context.settings.interval_s):
+        interval_s = self.context.settings.interval_s
+        if not 0 <= request.offset_s < interval_s:
             raise InputError(f"offset_s is {request.offset_s}; expected 0 to below {interval_s:g}")
         cycles = request.first_cycle, request.last_cycle
         for sample in await self.read_samples(*cycles, request.offset_s):

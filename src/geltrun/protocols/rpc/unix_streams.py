@@ -7,6 +7,7 @@ A stream is a sequence of length-prefixed frames: the method's name, the sender'
 """
 
 import asyncio
+import hashlib
 import logging
 import os
 import socket
@@ -24,6 +25,7 @@ from geltrun.node.context import NodeContext
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver, Value, ValueSource
 
+MAX_SOCKET_PATH_BYTES = 107
 FRAME_LENGTH = struct.Struct("<I")
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
 
@@ -32,7 +34,10 @@ logger = logging.getLogger(__name__)
 
 def get_socket_path(address: str) -> str:
     """Return a name in Linux's abstract namespace, which is released when its process exits."""
-    return f"\0geltrun/{address}"
+    path = f"\0geltrun/{address}"
+    if len(path.encode()) > MAX_SOCKET_PATH_BYTES:
+        return f"\0geltrun/{hashlib.sha256(address.encode()).hexdigest()}"
+    return path
 
 
 def build_forwarding_client(

@@ -1,0 +1,78 @@
+"""Replaces a starting node's damaged files of the first deployment with other nodes' copies.
+
+That deployment has no mirrors, because each machine needs only its own parts. Any node may hold a
+copy, so all are asked.
+"""
+
+import asyncio
+import logging
+import random
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+
+import grpc
+
+from geltrun.model.errors import InputError, RunError
+from geltrun.model.node import NodeId, Role
+from geltrun.node.entry import NodeOptions
+from geltrun.node.transport import Connector
+from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
+from geltrun.storage.deployment import MANIFEST_NAME, read_manifest
+from geltrun.storage.selection import DeploymentCatalog
+
+# The node may not need the file, if it runs a later deployment.
+REPAIR_TIMEOUT_S = 10.0
+CALL_TIMEOUT_S = 3.0
+CONCURRENT_PEER_COUNT = 16
+
+logger = logging.getLogger(__name__)
+
+
+@contextmanager
+def repair_first_deployment(options: NodeOptions) -> Iterator[None]:
+    """If a file stays damaged, the block's ``InputError`` becomes a ``RunError``: retries help."""
+    catalog = DeploymentCatalog(options.directory.deployment_directory)
+    if name := catalog.find_damaged_first_file(options.node):
+        logger.warning("%s of the first deployment is missing or damaged; fetching it", name)
+        with suppress(TimeoutError):
+            asyncio.run(asyncio.wait_for(_fetch_files(options, catalog), REPAIR_TIMEOUT_S))
+        name = catalog.find_damaged_first_file(options.node)
+    try:
+        yield
+    except InputError as error:
+        if not name:
+            raise
+        raise RunError(f"{error}; no responding node has a valid {name}") from error
+
+
+async def _fetch_files(options: NodeOptions, catalog: DeploymentCatalog) -> None:
+    async def ask_peers() -> None:
+        while peers and catalog.find_damaged_first_file(options.node):
+            peer = peers.pop()
+            try:
+                await _copy_files(options, connector, catalog, peer)
+            except (grpc.aio.AioRpcError, InputError, OSError) as error:
+                logger.debug("cannot fetch the first deployment from %s: %s", peer, error)
+
+    connector = options.build_connector()
+    nodes = map(NodeId.from_name, options.inventory.entries)
+    peers = [node for node in nodes if node != options.node and node.role is not Role.REPLAYER]
+    random.shuffle(peers)  # Each start may have time for only some.
+    peers.sort(key=lambda node: node.role is options.node.role)
+    await asyncio.gather(*(ask_peers() for _ in range(CONCURRENT_PEER_COUNT)))
+
+
+async def _copy_files(
+    options: NodeOptions, connector: Connector, catalog: DeploymentCatalog, peer: NodeId
+) -> None:
+    async with connector.open_channel(peer) as channel:
+        stub = operations_pb2_grpc.DeploymentFilesStub(channel)
+        while name := catalog.find_damaged_first_file(options.node):
+            request = operations_pb2.DeploymentFile(name=name)  # No ID names the first deployment.
+            if name != MANIFEST_NAME:
+                manifest = read_manifest(options.directory.deployment_directory)
+                request.deployment_id = manifest.deployment_id
+            elif peer.role is not Role.ROUTER:  # No checksum protects it from a faulty controller.
+                return
+            reply = await stub.ReadFile(request, timeout=CALL_TIMEOUT_S)
+            catalog.restore_first_file(name, reply.content)

@@ -1,0 +1,142 @@
+"""A node's start with unusual host names, damaged files and a failing disk."""
+
+import errno
+import json
+import shutil
+import socket
+from contextlib import ExitStack
+from dataclasses import replace
+from pathlib import Path
+
+import pytest
+
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
+from geltrun.model.errors import InputError
+from geltrun.model.events import ControllerStarted, RouterStarted
+from geltrun.model.node import NodeId
+from geltrun.node.entry import NodeOptions
+from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
+from geltrun.ops.operations.client import OperatorClient
+from geltrun.protocols.rpc.unix_streams import get_socket_path
+from geltrun.storage.run_directory import RunDirectory
+from tests.bottleneck_network import NODES, write_bottleneck_scenario
+from tests.commands import list_events, run_command, start_command, wait_until
+
+ROUTER = NodeId.from_name("router-0")
+FAILING_DRIVER = """
+from geltrun.router.data_plane import DataPlane
+
+class Device(DataPlane):
+    async def run(self, listener):
+        raise ConnectionResetError("the device closed the session")
+"""
+
+
+@pytest.fixture
+def cluster(tmp_path):
+    with reserve_loopback_ports(NODES) as inventory:
+        rows = [f"{node},{e.host},{e.port},{node}\n" for node, e in inventory.entries.items()]
+        (path := tmp_path / "inventory.csv").write_text(
+            "node,host,port,data_directory\n" + "".join(rows)
+        )
+        scenario = write_bottleneck_scenario(tmp_path / "scenario", 4)
+        options = "--inventory", path, "--start-delay", 0.001, "--output", tmp_path / "cluster"
+        assert run_command("configure", scenario, *options) == 0
+        yield tmp_path / "cluster"
+
+
+def test_only_a_node_without_insecure_is_restricted_to_loopback(cluster):
+    options = NodeOptions(RunDirectory(cluster), read_inventory(cluster / "inventory.json"), ROUTER)
+    assert options.build_connector().is_loopback_only
+    assert not replace(options, is_insecure=True).build_connector().is_loopback_only
+
+
+def test_operator_adds_no_address_beyond_loopback_without_certificates(cluster):
+    content = (cluster / "inventory.json").read_bytes()
+    added = Inventory({"router-4": InventoryEntry("192.0.2.1", 7000, "data")})
+    with pytest.raises(InputError, match="beyond loopback"):
+        OperatorClient(RunDirectory(cluster), 1.0).extend_inventory(added)
+    assert (cluster / "inventory.json").read_bytes() == content
+
+
+@pytest.mark.parametrize(
+    ("address", "listen_host", "expected"),
+    [
+        ("127.0.1.1", None, "0.0.0.0"),
+        ("127.0.1.1", "127.0.0.5", "127.0.0.5"),
+        ("127.0.0.7", None, "fra"),
+        ("192.0.2.1", None, "fra"),
+    ],
+)
+def test_own_host_name_is_no_reason_to_listen_on_loopback(
+    tmp_path, monkeypatch, address, listen_host, expected
+):
+    monkeypatch.setattr(socket, "getaddrinfo", lambda _, port: [(0, 0, 0, "", (address, port))])
+    inventory = Inventory({"router-0": InventoryEntry("fra", 7000, "data")})
+    options = NodeOptions(RunDirectory(tmp_path), inventory, ROUTER, listen_host)
+    assert options.resolve_listen_entry().host == expected
+
+
+def test_longest_host_name_gives_distinct_unix_sockets(tmp_path):
+    with ExitStack() as stack:
+        for port in 7000, 7001:
+            address = f"{str(tmp_path).ljust(253, 'a')}:{port}"
+            stack.enter_context(socket.socket(socket.AF_UNIX)).bind(get_socket_path(address))
+
+
+@pytest.mark.parametrize("name", ["inventory.json", "run.json", "cluster.key"])
+def test_read_error_is_no_bad_input(cluster, monkeypatch, name):
+    def open_or_fail(path, *arguments, **options):
+        if path.name == name:
+            raise OSError(errno.EIO, "Input/output error")
+        return open_path(path, *arguments, **options)
+
+    open_path = Path.open
+    monkeypatch.setattr(Path, "open", open_or_fail)
+    assert run_command("node", cluster, ROUTER) == 3
+
+
+def test_unmounted_data_directory_is_no_bad_input(cluster):
+    (cluster / "router-0").symlink_to(cluster / "volume/router-0")
+    assert run_command("node", cluster, ROUTER) == 3
+
+
+def test_crash_is_logged_as_json(cluster, tmp_path, monkeypatch):
+    (tmp_path / "device.py").write_text(FAILING_DRIVER)
+    monkeypatch.chdir(tmp_path)  # which ``python -m`` searches for modules
+    with start_command("node", cluster, ROUTER, "--data-plane", "device:Device") as process:
+        records = [json.loads(line) for line in process.stdout]
+        assert process.wait() == 3
+    assert "the device closed the session" in records[-1]["exception"]
+
+
+@pytest.mark.parametrize(
+    ("node", "start_event", "names"),
+    [
+        (
+            "router-0",
+            RouterStarted,
+            ["manifest.json", "network.msgpack.zst", "router-0.msgpack.zst"],
+        ),
+        ("controller-0", ControllerStarted, ["share-0.msgpack.zst"]),
+    ],
+)
+def test_damaged_files_of_the_first_deployment_are_fetched(cluster, node, start_event, names):
+    machine = shutil.copytree(cluster, cluster.with_name("machine"))
+    for name in names:
+        (machine / "deployment" / name).write_bytes(b"damaged")
+    with start_command("node", machine, node) as process:
+        assert process.wait() == 3  # A retry can succeed.
+    with start_command("node", cluster, "router-1"):
+        wait_until(lambda: list_events(cluster, "router-1", RouterStarted))
+
+        def start_node():
+            with start_command("node", machine, node) as process:
+                wait_until(lambda: list_events(machine, node, start_event) or process.poll())
+                assert process.poll() in (None, 3)
+                return process.poll() is None
+
+        wait_until(start_node)
+    for name in names:
+        paths = machine / "deployment" / name, cluster / "deployment" / name
+        assert paths[0].read_bytes() == paths[1].read_bytes()
