@@ -43,7 +43,7 @@ interpolation across a change of rate.
 
 ## Costs and limits
 
-- Converting one poll of 30,000 series takes about 3 s of CPU, against 1.3 s with separate spans (one run each on a busy machine).
+- Converting one poll of 30,000 series takes 1.8 s of CPU, against 1.3 s with separate spans (one run each on a busy machine).
 - Retained samples take 16 bytes each, or 140 MB per replayer if all 30,000 series are slow and scraped twice per poll.
 - Two faults of one series within a few updates can still give a wrong rate for a while, in about 2% of the generated runs.
 - A counter that stops looks like a stalled collector at first, so its traffic is counted for 7 more updates.

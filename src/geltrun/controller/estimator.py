@@ -127,7 +127,7 @@ class Estimator:
         read_index = np.full(len(self._key), -1)
         read_index[pairs] = np.flatnonzero(is_valid)
         has_reported = np.zeros(site_count, bool)
-        has_reported[key >> 32] = True
+        has_reported[key >> 32] = has_reported[list(reads.empty_sites)] = True
         measured_gbps, innovation = np.full((2, len(self._key)), np.nan)
         score_sums = np.zeros((2, site_count))
         _measure_rates(

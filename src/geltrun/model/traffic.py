@@ -162,6 +162,7 @@ class CounterReads(Pairs):
     byte_count: IntArray  # [pair], uint64, cumulative; wraps, and resets when the router restarts
     read_time_s: FloatArray  # [pair], scenario seconds since the start of cycle 0
     traffic_class: ClassArray = NO_CLASSES  # [pair]
+    empty_sites: tuple[int, ...] = ()  # whose routers answered without any counter; only over gNMI
 
 
 @dataclass(frozen=True, eq=False)

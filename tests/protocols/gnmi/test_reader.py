@@ -207,3 +207,32 @@ def test_the_counters_of_classes_replace_the_total_of_their_site():
 def test_a_baseline_still_gives_a_rate_after_a_lost_read(estimate_rates):
     rate_gbps = estimate_rates(lambda time_s: None if 0.4 < time_s < 5 else build_response(time_s))
     assert np.allclose(rate_gbps[1:], EXPECTED_GBPS)
+
+
+@pytest.mark.parametrize("cache_s", [35, 60, 120, 280])
+@pytest.mark.parametrize("first_age_s", [0.3, -20])
+@pytest.mark.parametrize("has_cache_timestamp", [False, True])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_long_lived_cache_is_not_idle(estimate_rates, cache_s, first_age_s, has_cache_timestamp):
+    """Without its timestamp, a cache looks like an idle pair until it has changed once."""
+
+    def get_response(time_s):
+        cached_at_s = time_s - (time_s + first_age_s) % cache_s
+        timestamp_s = cached_at_s if has_cache_timestamp else time_s
+        return build_response(timestamp_s, count_bytes(cached_at_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    is_forecast = rate_gbps == OFFERED_GBPS
+    is_unknown = (rate_gbps == 0) & (first_age_s > 0 and not has_cache_timestamp)
+    assert np.allclose(rate_gbps[~is_forecast & ~is_unknown], 20, 0.05)
+    assert not (is_forecast | is_unknown)[len(rate_gbps) // 2 :].any()
+
+
+def test_a_router_without_counters_loses_its_forecast(estimate_rates):
+    rate_gbps = estimate_rates(lambda time_s: build_response(time_s, {2: 0, 3: 0}))
+    assert rate_gbps[0].any() and not rate_gbps[-1].any()
+
+
+def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
+    rate_gbps = estimate_rates(lambda time_s: build_response(time_s, count_bytes(time_s) | {4: 7}))
+    assert np.allclose(rate_gbps, EXPECTED_GBPS, 1e-4)

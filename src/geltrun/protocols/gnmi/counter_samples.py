@@ -42,10 +42,14 @@ class CounterSample:
     time_s: float
     key: IntArray  # [counter], int32, ascending: target * CLASS_COUNT + class
     byte_count: FloatArray  # [counter]
+    has_old_timestamp: bool = False  # the router gave it the time of its previous sample
 
 
 def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> CounterSample:
-    """Raise ``ValueError`` if ``response`` is malformed. The time is on the router's clock."""
+    """Raise ``ValueError`` if ``response`` is malformed. The time is on the router's clock.
+
+    Sites from ``site_count`` on are omitted: a router can learn of an added site first.
+    """
     if response is None or not response.notification:
         raise ValueError("the message is not a GetResponse with a notification")
     try:
@@ -60,8 +64,11 @@ def decode_sample(response: gnmi_pb2.GetResponse | None, site_count: int) -> Cou
         raise ValueError(str(error)) from error
     order = np.argsort(key)
     order = order[byte_count[order] > 0]
-    if (np.diff(key[order], prepend=-1, append=site_count * CLASS_COUNT) <= 0).any():
-        raise ValueError(f"the sites are not distinct indexes below {site_count}")
+    if (np.diff(key[order], prepend=-1) <= 0).any():
+        raise ValueError("the sites are not distinct, non-negative indexes")
+    if len(order) and key[order[0]] >= site_count * CLASS_COUNT:
+        raise ValueError(f"no site has an index below {site_count}")
+    order = order[key[order] < site_count * CLASS_COUNT]
     time_s = max(notification.timestamp for notification in response.notification) / 1e9
     return CounterSample(time_s, key[order], byte_count[order].astype(np.float64))
 

@@ -20,8 +20,9 @@ MAX_READS_PER_BURST = 10
 MAX_RATE_GROWTH = 2.0
 # Over this window, values that are up to 10 s old give an error of at most 5%.
 CACHED_WINDOW_S = 200.0
-# A counter that is unchanged for this long is idle, not cached.
-IDLE_TIME_S = 30.0
+# A counter is idle, not cached, once it is unchanged for this long and two lifetimes of its cache.
+IDLE_TIME_S, IDLE_CACHE_COUNT = 30.0, 2
+MAX_CACHE_S = 300.0  # also assumed after a first change, and while a router repeats a timestamp
 
 _POINT = np.dtype([("byte_count", np.float64), ("time_s", np.float64)])
 _COUNTER = np.dtype(
@@ -31,6 +32,7 @@ _COUNTER = np.dtype(
         ("last_change", _POINT),
         ("bytes_per_s", np.float64),  # the last accepted rate
         ("suspect_bytes_per_s", np.float64),
+        ("cache_s", np.float64),  # between its last two changes; 0 if live, NaN before any
         ("is_live", np.bool_),
     ]
 )
@@ -47,7 +49,7 @@ class RateMeter:
         self.is_listed = np.zeros(0, bool)  # [counter]
         self.anomalies: list[str] = []
         self._counters = np.zeros(0, _COUNTER)
-        self._last_time_s = np.nan
+        self._last_start_s = self._last_time_s = np.nan  # of the previous samples
         self._reads_since_burst = 0
 
     def needs_burst(self, sample: CounterSample) -> bool:
@@ -75,10 +77,11 @@ class RateMeter:
             self._counters["is_live"] = _is_live(points["byte_count"], self._counters["is_live"])
             burst_rate = np.fmax(_compute_rates(points[:-1], points[1:], 0.0).min(axis=0), 0.0)
         median_index = np.argsort(points["byte_count"], axis=0, kind="stable")[len(samples) // 2]
-        self._measure_rates(points[median_index, np.arange(len(self.key))], burst_rate)
+        point = points[median_index, np.arange(len(self.key))]
+        self._measure_rates(point, burst_rate, all(each.has_old_timestamp for each in samples))
         if (np.diff(points["byte_count"], axis=0) < 0).any():
             self.anomalies.append("a stray value was discarded")
-        self._last_time_s = samples[-1].time_s
+        self._last_start_s, self._last_time_s = samples[0].time_s, samples[-1].time_s
 
     def _register_counters(self, key: IntArray) -> None:
         """A counter that was never listed was 0 at the previous read."""
@@ -86,7 +89,7 @@ class RateMeter:
             return
         new_key = np.setdiff1d(key, self.key, assume_unique=True)
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
-        new_counter = np.array((zero, (np.nan, np.nan), zero, 0.0, 0.0, False), _COUNTER)
+        new_counter = np.array((zero, (np.nan, np.nan), zero, 0.0, 0.0, np.nan, False), _COUNTER)
         self.key = np.insert(self.key, position, new_key)
         self._counters = np.insert(self._counters, position, new_counter)
 
@@ -96,11 +99,22 @@ class RateMeter:
         points["time_s"] = sample.time_s
         return points
 
-    def _measure_rates(self, point: _Points, burst_rate: FloatArray) -> None:
+    def _measure_cache_lifetimes(self, point: _Points, is_cached: BoolArray) -> None:
+        """``is_cached`` marks the counters that have changed at ``point`` without being live."""
+        counters = self._counters
+        cache_s, changed_at_s = counters["cache_s"], counters["last_change"]["time_s"]
+        lifetime_s = np.minimum(point["time_s"] - changed_at_s, MAX_CACHE_S)
+        # Reads that are further apart than a cache's lifetime do not show it.
+        lifetime_s[changed_at_s >= self._last_start_s] = 0.0
+        np.copyto(cache_s, np.where(np.isnan(cache_s), MAX_CACHE_S, lifetime_s), where=is_cached)
+        cache_s[counters["is_live"]] = 0.0
+
+    def _measure_rates(self, point: _Points, burst_rate: FloatArray, is_old: bool) -> None:
         counters, is_listed = self._counters, point["byte_count"] > 0
         is_live, last_change = counters["is_live"], counters["last_change"]
         has_changed = is_listed & (point["byte_count"] != last_change["byte_count"])
         is_cached = has_changed & ~is_live & (last_change["byte_count"] > 0)
+        self._measure_cache_lifetimes(point, is_cached)
         np.copyto(last_change, point, where=has_changed)
 
         window_s = np.where(is_live, 0.0, CACHED_WINDOW_S)
@@ -109,10 +123,16 @@ class RateMeter:
         expected_rate = np.maximum(counters["bytes_per_s"], burst_rate)
         max_rate = MAX_RATE_GROWTH * np.fmax(expected_rate, counters["suspect_bytes_per_s"])
         error = np.where(candidates <= max_rate, np.abs(candidates - expected_rate), np.inf)
-        is_due = is_listed & ~(point["time_s"] - earlier["time_s"] <= window_s).any(axis=0)
+        # A repeated value may be a whole lifetime of the cache old.
+        is_current = has_changed | is_live
+        is_due = (
+            is_current & is_listed & ~(point["time_s"] - earlier["time_s"] <= window_s).any(axis=0)
+        )
         rate = np.where(error[0] <= error[1], candidates[0], candidates[1])
         rate[~is_due | np.isinf(error).all(axis=0)] = np.nan
-        rate[is_listed & (point["time_s"] - last_change["time_s"] > IDLE_TIME_S)] = 0.0
+        cache_s = MAX_CACHE_S if is_old else counters["cache_s"]
+        idle_time_s = np.fmax(IDLE_CACHE_COUNT * cache_s, IDLE_TIME_S)
+        rate[is_listed & (point["time_s"] - last_change["time_s"] > idle_time_s)] = 0.0
 
         is_trusted = ~np.isnan(rate) | (is_listed & np.isnan(earlier["time_s"][0]))
         is_suspect = is_due & ~is_trusted

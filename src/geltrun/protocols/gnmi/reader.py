@@ -50,6 +50,7 @@ class _Router:
         self._site_count = site_count
         self._clock_offset_s = time.monotonic() - node_clock.read_time()
         self._totals = np.zeros(0, _TOTAL)
+        self._last_timestamp_s = 0.0
 
     async def measure_rates(self, timeout_s: float) -> None:
         self.clock_change_s = 0.0
@@ -90,7 +91,9 @@ class _Router:
         time_s = min(max(claimed_time_s, sent_at_s), time.monotonic())
         self._clock_offset_s += time_s - claimed_time_s
         self.clock_change_s = max(self.clock_change_s, abs(time_s - claimed_time_s))
-        return replace(sample, time_s=time_s)
+        has_old_timestamp = 0 < sample.time_s == self._last_timestamp_s
+        self._last_timestamp_s = sample.time_s
+        return replace(sample, time_s=time_s, has_old_timestamp=has_old_timestamp)
 
 
 class GnmiReader:
@@ -123,9 +126,11 @@ class GnmiReader:
         time_s = settings.to_scenario_seconds(node_clock.read_time())
         routers = await self._read_routers(timeout_s)
         results = [router.integrate_rates(time_s, settings.interval_s) for router in routers]
+        reads = _merge_totals(last_cycle, [totals for _, totals in results])
+        empty_sites = tuple(router.site for router in routers if not router.meter.is_listed.any())
         return [
             _merge_totals(last_cycle, [zeros for zeros, _ in results]),
-            _merge_totals(last_cycle, [totals for _, totals in results]),
+            replace(reads, empty_sites=empty_sites),
         ]
 
     async def _read_routers(self, timeout_s: float) -> list[_Router]:
