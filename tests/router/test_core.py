@@ -8,6 +8,7 @@ from checking.contended_network import build_contended_network
 from geltrun.clock import _BootClock
 from geltrun.model.clock import NodeClock
 from geltrun.model.codec import compute_digest, encode_value
+from geltrun.model.events import PlanRefused
 from geltrun.model.intent import SHARE_MODE_KEY, IntentKind, IntentRecord, Version
 from geltrun.model.link_state import MAX_SEQUENCE
 from geltrun.model.messages import Fence, Generation, LinkAdvertisement, LinkStateUpdate, Refusal
@@ -167,6 +168,14 @@ def test_retry_is_acknowledged_and_failed_write_is_not():
     assert router.begin_request(PLAN, 0.0).refusal is None
     reply = send_request(router, replace(PLAN, version=11), is_durable=False)
     assert (reply.refusal, reply.status.version) == (Refusal.STORE_FAILED, PLAN.version)
+
+
+def test_a_fence_that_cannot_be_stored_is_logged_as_a_refusal():
+    logged = []
+    router = Router(CONFIG, ClusterSettings(), INITIAL_RECORD, logged.append, 0.0, 1, True)
+    send_request(router, FENCE, is_durable=False)
+    refusals = [event.refusal for event in logged if isinstance(event, PlanRefused)]
+    assert refusals == [Refusal.STORE_FAILED]
 
 
 def test_fence_replaces_only_the_election_that_it_names():

@@ -32,7 +32,9 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 
 def run_command(arguments: argparse.Namespace) -> None:
     def read_inventory(network: Network) -> Inventory:
-        return read_inventory_csv(arguments.inventory, list_nodes(network))
+        return read_inventory_csv(
+            arguments.inventory, list_nodes(network), not arguments.gnmi_reads
+        )
 
     run = prepare_run(arguments, check_network=read_inventory)
     write_json(read_inventory(run.deployment.network), run.run_directory.inventory_path)

@@ -53,7 +53,8 @@ async def run_command(arguments: argparse.Namespace) -> None:
         raise InputError(f"step {arguments.step} needs --to DEPLOYMENT_DIRECTORY")
     target, inventory = read_deployment(arguments.to), None
     if arguments.inventory:
-        inventory = read_inventory_csv(arguments.inventory, list_nodes(target.network))
+        nodes = list_nodes(target.network)
+        inventory = read_inventory_csv(arguments.inventory, nodes, needs_replayers=False)
     async with open_client(arguments) as client:
         states = await client.fetch_quorum()
         other_ids = set(list_loaded_ids(states)) - {target.deployment_id}

@@ -64,9 +64,13 @@ class Inventory:
         return [node for node in nodes if str(node) in self.entries]
 
     def list_nodes(self, network: Network) -> list[NodeId]:
-        """Return the nodes that ``network`` needs, and the further controllers of its slices."""
+        """Return the nodes that ``network`` needs, and its optional nodes that have an entry."""
         nodes = list_nodes(network, MAX_CONTROLLERS_PER_SLICE)
-        return [node for node in nodes if not node.instance or str(node) in self.entries]
+        return [
+            node
+            for node in nodes
+            if str(node) in self.entries or not (node.instance or node.role is Role.REPLAYER)
+        ]
 
 
 def is_loopback_host(host: str) -> bool:

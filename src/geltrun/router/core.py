@@ -436,7 +436,8 @@ class Router:
 
     def _refuse_request(self, request: RouterRequest, refusal: Refusal, detail: str) -> RouterReply:
         reply = replace(self._build_reply(request), refusal=refusal, detail=detail, routing=None)
-        if isinstance(request, Plan):
+        # A controller sends no plan to a router that cannot store its fence.
+        if isinstance(request, Plan) or refusal is Refusal.STORE_FAILED:
             self._log(
                 events.PlanRefused(self._now_s, reply.election_id, reply.version, refusal, detail)
             )

@@ -6,15 +6,15 @@ from pathlib import Path, PurePosixPath
 
 from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_PORT
-from geltrun.model.node import NodeId, strip_instance
+from geltrun.model.node import NodeId, Role, strip_instance
 from geltrun.node.inventory import Inventory, InventoryEntry
 from geltrun.ops.formats.table import Row, read_table
 
 
-def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
+def read_inventory_csv(path: Path, nodes: list[NodeId], needs_replayers: bool = True) -> Inventory:
     """Each of ``nodes`` must have one row, with an address and a data directory of its own.
 
-    A slice may have further controllers.
+    A slice may have further controllers. Without ``needs_replayers``, all replayers may be absent.
     """
     required_names = dict.fromkeys(map(str, nodes))
     entries: dict[str, InventoryEntry] = {}
@@ -37,7 +37,10 @@ def read_inventory_csv(path: Path, nodes: list[NodeId]) -> Inventory:
                 expected = f"a value that {owner[0]} does not use on {entry.host}"
                 raise row.build_error(column, expected)
         entries[name] = entry
-    if missing_names := [name for name in required_names if name not in entries]:
+    replayer_names = {str(node) for node in nodes if node.role is Role.REPLAYER}
+    if not needs_replayers and replayer_names.isdisjoint(entries):
+        nodes = [node for node in nodes if node.role is not Role.REPLAYER]
+    if missing_names := [name for name in map(str, nodes) if name not in entries]:
         raise InputError(
             f"{path} has no row for {len(missing_names)} of the {len(nodes)} nodes,"
             f" the first being {missing_names[0]}"
