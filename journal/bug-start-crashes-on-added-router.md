@@ -9,4 +9,5 @@
 **Fix.** It takes them from the deployments that the router has selected. If none is readable, it lists the
 node's name and no slice.
 
-**Test.** `test_process_list_has_a_router_that_the_first_deployment_lacks`.
+**Test.** `test_added_router_stops_no_other_node`, and
+`test_process_list_has_a_router_that_the_first_deployment_lacks`.

@@ -12,13 +12,14 @@ from contextlib import ExitStack, closing, suppress
 import psutil
 import pytest
 
+from geltrun.lab.supervisor.local_run import reserve_loopback_ports
 from geltrun.lab.supervisor.process_list import ProcessList
 from geltrun.lab.supervisor.processes import ProcessGroup
 from geltrun.model.events import FaultChanged, ProcessExited, RouterStarted
 from geltrun.model.node import NodeId, Role
 from geltrun.node.entry import NodeOptions
 from geltrun.node.inventory import Inventory, InventoryEntry, read_inventory
-from geltrun.storage.run_directory import RunDirectory
+from geltrun.storage.run_directory import RunDirectory, write_json
 from tests.commands import kill_process_tree, list_events, read_process_ids, wait_until
 from tests.lab.supervisor.test_machines import configure_cluster  # noqa: F401 (a fixture)
 
@@ -173,6 +174,19 @@ def test_process_list_has_a_router_that_the_first_deployment_lacks(cluster):
     first, added = json.loads((cluster / "processes.json").read_text())
     assert first["name"] != "router-0"
     assert (added["name"], added["pid"]) == ("router-6", 16)
+
+
+def test_added_router_stops_no_other_node(cluster, start_machine):
+    path, added_router = cluster / "inventory.json", NodeId(Role.ROUTER, 6)
+    with reserve_loopback_ports([added_router]) as reserved:
+        entry = InventoryEntry(HOST, reserved.get_entry(added_router).port, "data/router-6")
+        write_json(Inventory(read_inventory(path).entries | {"router-6": entry}), path)
+        machine = start_machine()
+        processes = wait_for_routers(cluster, machine)
+        # No migration has added its site, so it fails and is retried.
+        wait_until(lambda: machine.poll() or list_events(cluster, SUPERVISOR, FaultChanged))
+        assert machine.poll() is None
+        assert all(map(is_running, processes.values()))
 
 
 def test_log_is_not_marked_complete_if_events_were_lost(cluster, start_machine):

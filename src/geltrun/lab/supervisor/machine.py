@@ -256,6 +256,8 @@ class Supervisor:
                 await self._start_proxy(child)
             waits_for_start = self._on_loaded is not None
             process = await self._group.start_node(child.options, child.faults, waits_for_start)
+            if waits_for_start and self._on_loaded is None:  # The others were released meanwhile.
+                process.allow_start()
         child.process = process
         self._is_list_outdated.set()
         if child.killing_fault:  # It began during the start.
