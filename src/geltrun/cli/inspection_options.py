@@ -4,12 +4,14 @@ import argparse
 import asyncio
 from collections.abc import Collection
 from contextlib import suppress
+from dataclasses import replace
 from pathlib import Path
 
 from geltrun.cli.argument_types import parse_count, parse_index, parse_positive_number
 from geltrun.cli.parser import Options
 from geltrun.model.errors import InputError, RunError
 from geltrun.ops.history.reading import has_stopped
+from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.polling import open_poller
 from geltrun.ops.inspection.recording import NO_RECORDS, Recording
 from geltrun.ops.inspection.snapshot import Cluster, Snapshot
@@ -100,7 +102,14 @@ def take_snapshot(
         are_known = set(site_names) <= set(topology.site_names)
         sites = set(map(topology.get_site_index, site_names)) if are_known else ()
         async with open_poller(cluster, arguments.timeout, sites) as poller:
-            return await poller.poll_snapshot()
+            snapshot = await poller.poll_snapshot()
+        if snapshot.routers and snapshot.unreachable_sites:
+            with suppress(InputError):  # An observer's copy needs no scenario and no logs.
+                traffic = OfferedTraffic(cluster.directory)
+                return replace(
+                    snapshot, unreachable_gbps=traffic.find_unreachable_traffic(snapshot)
+                )
+        return snapshot
 
     if is_live(cluster, arguments):
         return asyncio.run(poll_once())

@@ -31,7 +31,7 @@ def add_arguments(parser: argparse.ArgumentParser) -> None:
 def run_command(arguments: argparse.Namespace) -> None:
     cluster, subject = inspection_options.read_cluster(arguments), arguments.subject
     names = [getattr(arguments, name) for name in SUBJECTS[subject][0]]
-    snapshot = take_snapshot(cluster, arguments, names if subject in ("router", "demand") else ())
+    snapshot = take_snapshot(cluster, arguments, names if subject == "demand" else ())
     if subject == "demand" and snapshot.is_live:
         # The headend knows the paths, and the routers along them know the links' loads.
         source, target = map(snapshot.topology.get_site_index, names)

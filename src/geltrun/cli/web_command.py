@@ -3,6 +3,7 @@
 import argparse
 import asyncio
 import ipaddress
+import time
 from pathlib import Path
 
 from geltrun.cli import inspection_options
@@ -14,13 +15,15 @@ from geltrun.node.http_server import serve_http
 from geltrun.ops.inspection.recording import Recording
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.web.export import build_export
-from geltrun.ops.web.follower import DirectoryFollower
+from geltrun.ops.web.follower import WATCH_INTERVAL_S, DirectoryFollower, is_being_written
 from geltrun.ops.web.page import check_page_path, render_page
 from geltrun.ops.web.reports import ComparedRun, has_same_topology, read_compared_run
 from geltrun.ops.web.server import PageServer
 from geltrun.ops.web.source import Query, RunSource
 from geltrun.storage.files import replace_file
 from geltrun.storage.run_directory import RunDirectory
+
+DIRECTORY_TIMEOUT_S = 10.0  # for `run` or `simulate` to create its output directory
 
 
 def add_arguments(parser: argparse.ArgumentParser) -> None:
@@ -40,12 +43,21 @@ def run_command(arguments: argparse.Namespace) -> None:
             f"{arguments.listen} is beyond loopback and the page has no login;"
             " use an SSH tunnel, or pass --insecure"
         )
+    directory = RunDirectory(arguments.directory)
+    name = directory.root.resolve().name
+    needs_run = arguments.output or arguments.cycle is not None or arguments.time is not None
+    if not needs_run and _is_starting(directory):
+        runs = [
+            read_compared_run(Cluster.from_directory(RunDirectory(path)))
+            for path in arguments.compare
+        ]
+        asyncio.run(_serve_page(render_page(name, Query()), runs, arguments))
+        return
     cluster = inspection_options.read_cluster(arguments)
-    name, query = cluster.directory.root.resolve().name, _choose_first_query(cluster, arguments)
+    query = _choose_first_query(cluster, arguments)
     runs = [_read_compared_run(path, cluster) for path in arguments.compare]
     if not arguments.output:
-        follower = DirectoryFollower(cluster.directory, runs, arguments.timeout, arguments.live)
-        asyncio.run(_serve_page(render_page(name, query), follower, arguments))
+        asyncio.run(_serve_page(render_page(name, query), runs, arguments))
     elif inspection_options.is_live(cluster, arguments):
         raise InputError(f"--output needs a finished run, and {arguments.directory} is live")
     else:
@@ -55,13 +67,27 @@ def run_command(arguments: argparse.Namespace) -> None:
         print(f"Wrote {arguments.output}.")
 
 
+def _is_starting(directory: RunDirectory) -> bool:
+    """Return whether a command that was started just before this one is writing the directory."""
+    deadline_s = time.monotonic() + DIRECTORY_TIMEOUT_S
+    while not (is_being_written(directory) or directory.manifest_path.exists()):
+        if time.monotonic() > deadline_s:
+            return False
+        time.sleep(WATCH_INTERVAL_S)
+    try:
+        manifest = Cluster.from_directory(directory).manifest
+    except InputError:
+        return is_being_written(directory)
+    return not manifest.is_simulated and manifest.settings.epoch_s == 0
+
+
 def _choose_first_query(cluster: Cluster, arguments: argparse.Namespace) -> Query:
     """Raise ``InputError`` unless the logs cover ``--cycle`` or ``--time``."""
     if arguments.cycle is None and arguments.time is None:
         return Query()
     recording = Recording(cluster)
-    time = recording.calendar.format_time(inspection_options.choose_time(recording, arguments))
-    return Query(time=time) if arguments.cycle is None else Query(arguments.cycle)
+    text = recording.calendar.format_time(inspection_options.choose_time(recording, arguments))
+    return Query(time=text) if arguments.cycle is None else Query(arguments.cycle)
 
 
 def _read_compared_run(path: Path, cluster: Cluster) -> ComparedRun:
@@ -72,8 +98,10 @@ def _read_compared_run(path: Path, cluster: Cluster) -> ComparedRun:
 
 
 async def _serve_page(
-    document: bytes, follower: DirectoryFollower, arguments: argparse.Namespace
+    document: bytes, runs: list[ComparedRun], arguments: argparse.Namespace
 ) -> None:
+    directory = RunDirectory(arguments.directory)
+    follower = DirectoryFollower(directory, runs, arguments.timeout, arguments.live)
     address, server = arguments.listen, PageServer(document, follower)
     with serve_http(str(address), arguments.port, server.build_response) as port:
         host = f"[{address}]" if address.version == 6 else address

@@ -98,6 +98,10 @@ class Controller:
             log(events.LeadershipChanged(now_s, is_standby=True))
 
     @property
+    def election_id(self) -> int:
+        return self._election.election_id
+
+    @property
     def is_standby(self) -> bool:
         return self._election.state is ElectionState.STANDBY
 

@@ -46,6 +46,7 @@ class OperationsService:
             software_version=SOFTWARE_VERSION,
             deployment_id=self.core.config.deployment_id,
             is_standby=self.core.is_standby,
+            election_id=self.core.election_id,
         )
 
     def _get_known_freeze(self) -> bool | None:

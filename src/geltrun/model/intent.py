@@ -56,6 +56,7 @@ class Version(NamedTuple):
     nonce: int = 0  # differs between commands
     # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
+    # In a freeze, it is the seconds for which the slice had been frozen already.
     step: int = 0
 
 
@@ -67,6 +68,11 @@ class IntentRecord:
     is_set: bool = False
     selections: tuple[LoadedDeployments, ...] = ()  # of kind DEPLOYMENT, by slice
     share_mode: ShareMode = ShareMode.STATIC  # of kind SHARE_MODE
+
+    @property
+    def frozen_at_s(self) -> float:
+        """Of kind FREEZE: when the freeze began, on the clock of its command."""
+        return self.version.sequence / 1000 - self.version.step
 
     @property
     def is_valid(self) -> bool:

@@ -166,6 +166,7 @@ class ControllerState:
     software_version: str
     deployment_id: str
     is_standby: bool = False
+    election_id: int = 0  # 0 if it is unknown
 
 
 class Refusal(StrEnum):

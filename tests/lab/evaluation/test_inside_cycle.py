@@ -147,6 +147,22 @@ def test_a_failure_and_a_heal_are_measured_from_the_event_across_cycles(tmp_path
     assert (heal.changes, heal.avoidable_gigabits, heal.settled_s) == (["heal link 4"], 0, 0)
 
 
+@pytest.mark.parametrize("offset_s", [0, 20])
+def test_a_failure_is_not_charged_with_the_loss_from_a_change_of_traffic(tmp_path, offset_s):
+    """The failed link is idle and has 1 Mbps. Each rise of traffic exceeds the rate limit."""
+    faults = (Fault(FaultKind.LINK_DOWN, 4, 1, offset_s=offset_s),)
+    rate_gbps = [[20, 0], [20, 0], [40, 0], [60, 0], [60, 0], [60, 0]]
+    run = RecordedRun(tmp_path, rate_gbps, faults=faults, rows_per_cycle=2)
+    topology = build_topology([*LINKS[:4], (0, 3, 0.001, 6)])
+    run.scenario = replace(run.scenario, topology=topology)
+    network = replace(run.deployment.network, topology=topology)
+    run.deployment = replace(run.deployment, network=network)
+    run.install_plan(0, 1, 20)
+    (failure,) = run.compute_report().network_events
+    assert failure.lost_gigabits > 2000
+    assert (failure.avoidable_gigabits, failure.repair_s) == approx((0, 0), abs=1)
+
+
 def test_a_loss_that_never_stops_has_no_repair_time(tmp_path):
     run = RecordedRun(tmp_path, [[20, 0]], faults=(Fault(FaultKind.LINK_DOWN, 0, 0, offset_s=50),))
     (failure,) = run.compute_report().network_events

@@ -207,8 +207,8 @@ def test_a_link_has_its_shares_and_loads_over_time(incident):
     assert [each.cycle for each in samples] == [0, 1, 2]
     assert [(each.share, each.load_gbps, each.capacity_gbps) for each in samples] == [
         ([0.5, 0.5], [20, 20], 100),
-        ([0.75, 0.25], [20, 20], 100),
-        ([0.75, 0.25], [20, 20], 50),
+        ([0.75, 0.25], [20, 20], 50),  # one member is drained
+        ([0.75, 0.25], [20, 20], 32.5),  # the other is down: only the policed load counts
     ]
 
 

@@ -2,7 +2,7 @@
 
 The *loss* is the optimum of the network as it is, less the delivered traffic. The *avoidable loss*
 of an event is the loss above its level before the event. Both count until the next event, and for
-one cycle at most.
+one cycle at most. A change of traffic does not raise the cost of a change of capacity.
 """
 
 import itertools
@@ -64,6 +64,7 @@ class LossTimeline:
     delivered_gbps: FloatArray  # [interval]
     loss_gbps: FloatArray  # [interval]
     site_drop_gbps: dict[float, FloatArray]  # as in CycleReplay
+    traffic_change_s: list[float]  # likewise
 
     @classmethod
     def from_replay(cls, replay: CycleReplay, baselines: BaselineRates) -> "LossTimeline":
@@ -71,7 +72,9 @@ class LossTimeline:
         segment = np.searchsorted(baselines.boundary_s, start_s, "right") - 1
         delivered_gbps = replay.interval_gbps["delivered"].copy()
         loss_gbps = np.array(baselines.optimum_gbps)[segment] - delivered_gbps
-        return cls(start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps)
+        return cls(
+            start_s, delivered_gbps, loss_gbps, replay.site_drop_gbps, replay.traffic_change_s
+        )
 
     @classmethod
     def from_parts(cls, parts: list["LossTimeline"]) -> "LossTimeline":
@@ -80,6 +83,7 @@ class LossTimeline:
             np.concatenate([part.delivered_gbps for part in parts]),
             np.concatenate([part.loss_gbps for part in parts]),
             {time_s: drop for part in parts for time_s, drop in part.site_drop_gbps.items()},
+            [time_s for part in parts for time_s in part.traffic_change_s],
         )
 
     def compute_overlap(self, start_s: float, end_s: float) -> FloatArray:
@@ -156,7 +160,12 @@ def _measure_event(
     before_s = timeline.compute_overlap(time_s - level_s, time_s)
     final_s = timeline.compute_overlap(max(end_s - level_s, time_s), end_s)
     settled_gbps = _compute_quantile(timeline.delivered_gbps, final_s)
-    avoidable_gbps = np.maximum(loss_gbps - max(_compute_quantile(loss_gbps, before_s), 0.0), 0.0)
+    optimum_gbps = timeline.delivered_gbps + loss_gbps
+    lost_gigabits = float(np.maximum(loss_gbps, 0.0) @ duration_s)
+    level_gbps = max(_compute_quantile(loss_gbps, before_s), 0.0)
+    if all(change.split()[1] in ("link", "site") for change in changes):
+        loss_gbps = _exclude_traffic_changes(context, timeline, level_gbps, time_s, end_s)
+    avoidable_gbps = np.maximum(loss_gbps - level_gbps, 0.0)
     peak_gbps = float(avoidable_gbps[duration_s > 0].max())
 
     def measure_duration(is_unfinished: BoolArray) -> float | None:
@@ -166,14 +175,13 @@ def _measure_event(
     # The optimum does not resolve a smaller loss.
     stopped_gbps = max((1 - STOPPED_FRACTION) * peak_gbps, GAP_TOLERANCE * settled_gbps)
     deviation_gbps = np.abs(loss_gbps - _compute_quantile(loss_gbps, final_s))
-    optimum_gbps = timeline.delivered_gbps + loss_gbps
     cycle = settings.get_cycle(time_s + 1e-5)  # a cycle's start must not round into the one before
     return NetworkEvent(
         changes,
         cycle,
         offset_s=max(round(settings.get_offset(cycle, time_s), 3), 0.0),
         window_s=end_s - time_s,
-        lost_gigabits=float(np.maximum(loss_gbps, 0.0) @ duration_s),
+        lost_gigabits=lost_gigabits,
         avoidable_gigabits=float(avoidable_gbps @ duration_s),
         peak_avoidable_gbps=peak_gbps,
         repair_s=measure_duration(avoidable_gbps > stopped_gbps),
@@ -181,6 +189,32 @@ def _measure_event(
         floor=_compute_floor(context, time_s, timeline.site_drop_gbps[time_s], peak_gbps),
         near_optimum_s=measure_duration(loss_gbps > NEAR_OPTIMUM_FRACTION * optimum_gbps),
     )
+
+
+def _exclude_traffic_changes(
+    context: RunContext, timeline: LossTimeline, level_gbps: float, time_s: float, end_s: float
+) -> FloatArray:
+    """Return the loss, bounded after each change of traffic by its value just before.
+
+    If traffic changes together with the event, the bound is the capacity that the event changed.
+    """
+    loss_gbps = timeline.loss_gbps.copy()
+    tolerance_s = SIMULTANEOUS_CYCLE_FRACTION * context.settings.cycle_s
+    for change_s in timeline.traffic_change_s:
+        index = int(np.searchsorted(timeline.start_s, change_s))
+        if abs(change_s - time_s) <= tolerance_s:
+            times_s = math.nextafter(time_s, -math.inf), time_s + tolerance_s
+            before, after = map(context.compute_usable_conditions, times_s)
+            old, new = map(context.get_drains, times_s)
+            sites = list(old.sites ^ new.sites)
+            changed_gbps = np.abs(before.capacity_gbps - after.capacity_gbps).sum()
+            changed_gbps += after.capacity_gbps[
+                np.isin(context.network.topology.arc_tail, sites)
+            ].sum()
+            loss_gbps[index:] = np.minimum(loss_gbps[index:], level_gbps + changed_gbps)
+        elif time_s < change_s < end_s:
+            loss_gbps[index:] = np.minimum(loss_gbps[index:], max(loss_gbps[index - 1], level_gbps))
+    return loss_gbps
 
 
 def _compute_quantile(value: FloatArray, weight: FloatArray, fraction: float = 0.5) -> float:

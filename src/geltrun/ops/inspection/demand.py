@@ -160,11 +160,11 @@ def _is_closed(router: RouterSnapshot, paths: list[PathRow]) -> bool:
 
 def _find_link_cause(snapshot: Snapshot, pair: tuple[int, int], path: PathRow) -> Cause:
     arc = snapshot.topology.find_arc(*path.bottleneck)
-    if path.capacity_gbps == 0:
+    if snapshot.capacity_gbps[arc] == 0:
         return Cause.LINK_DOWN
     if math.isnan(path.utilization):
         return Cause.UNKNOWN
-    if path.utilization >= FULL_USE:
+    if snapshot.load_gbps[arc] >= FULL_USE * snapshot.capacity_gbps[arc]:
         return Cause.CAPACITY
     if snapshot.load_gbps[arc] >= FULL_USE * snapshot.usable_capacity_gbps[arc]:
         return Cause.DRAIN
@@ -235,7 +235,7 @@ def _list_paths(snapshot: Snapshot, source: int, target: int) -> list[PathRow]:
         sites = tuple(topology.site_names[site] for site in (source, *topology.arc_head[arcs]))
         # Of the arcs with the same headroom to 10 Mbps, the busiest is the bottleneck.
         hop = np.lexsort((-snapshot.utilization[arcs], headroom_gbps[arcs].round(2)))[0]
-        arc_values = headroom_gbps, snapshot.utilization, share_use, snapshot.capacity_gbps
+        arc_values = headroom_gbps, snapshot.utilization, share_use, snapshot.in_service_gbps
         rows.append(
             PathRow(
                 router.policies.get_class_name(paths.path_demand[path]),

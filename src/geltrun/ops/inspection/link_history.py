@@ -30,7 +30,7 @@ def sample_link(snapshots: Iterable[Snapshot], arc: int) -> list[LinkSample]:
         LinkSample(
             snapshot.calendar.format_time(snapshot.time_s),
             snapshot.settings.to_cycles(snapshot.time_s),
-            float(snapshot.capacity_gbps[arc]),
+            float(snapshot.in_service_gbps[arc]),
             float(snapshot.utilization[arc]),
             snapshot.share[:, arc].tolist(),
             snapshot.slice_load_gbps[:, arc].tolist(),

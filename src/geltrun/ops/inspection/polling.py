@@ -2,27 +2,36 @@
 
 import asyncio
 import time
-from collections.abc import AsyncIterator, Collection
+from collections import Counter
+from collections.abc import AsyncIterator, Awaitable, Callable, Collection
 from contextlib import AsyncExitStack, asynccontextmanager, suppress
 from dataclasses import replace
 from functools import cache, partial
+from pathlib import Path
+from tempfile import TemporaryDirectory, mkdtemp
 
 import grpc
 import numpy as np
+from scipy.sparse import csr_array
+from scipy.sparse.csgraph import connected_components
 
+from geltrun.controller.election import NONCE_BITS
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent, IntentKind, IntentRecord
-from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.link_state import LinkState, LinkStateDatabase
 from geltrun.model.messages import ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import decode_granted_share
+from geltrun.model.topology import Topology
 from geltrun.node.transport import OBSERVER, Connector
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
+from geltrun.protocols.rpc.deployment_files import fetch_file
+from geltrun.storage.deployment import list_node_files
 from geltrun.storage.run_directory import RunDirectory
-from geltrun.storage.selection import DeploymentCatalog
+from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 # A first call takes four round trips with TLS, and all calls share this process's CPU time.
 BASE_TIMEOUT_S = 2.0
@@ -42,20 +51,53 @@ async def open_poller(
 ) -> AsyncIterator["Poller"]:
     """Poll the routers of ``sites``, or every node if it is empty."""
     connector = Connector.from_directory(cluster.directory, OBSERVER)
-    all_nodes = map(NodeId.from_name, connector.inventory.entries)
+    all_nodes = list(map(NodeId.from_name, connector.inventory.entries))
     nodes = [NodeId(Role.ROUTER, site) for site in sites] or all_nodes
+    nodes = [node for node in nodes if str(node) in connector.inventory.entries]
     async with AsyncExitStack() as stack:
         channels = {
             node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
         }
         timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
-        yield Poller(cluster.directory, channels, timeout_s)
+        copy_directory = Path(stack.enter_context(TemporaryDirectory()))
+        yield Poller(
+            cluster.directory,
+            channels,
+            timeout_s,
+            partial(_fetch_cluster, cluster, connector, copy_directory),
+            frozenset(all_nodes),
+        )
+
+
+async def _fetch_cluster(
+    first: Cluster, connector: Connector, parent_directory: Path, deployment_id: str
+) -> Cluster | None:
+    """Read a deployment that the directory lacks from the first mirror that has it."""
+    directory = Path(mkdtemp(dir=parent_directory))
+    for mirror in list_mirrors(first.network):
+        with suppress(grpc.aio.AioRpcError, InputError):
+            async with connector.open_channel(mirror) as channel:
+                for name in list_node_files(first.network, NodeId(Role.ROUTER, 0)):
+                    content = await fetch_file(channel, deployment_id, name, BASE_TIMEOUT_S)
+                    (directory / name).write_bytes(content)
+            cluster = Cluster.from_directory(first.directory, directory)
+            return cluster if cluster.share.size else None  # Reads it before the files are deleted.
+    return None
 
 
 class Poller:
     def __init__(
-        self, directory: RunDirectory, channels: dict[NodeId, grpc.aio.Channel], timeout_s: float
+        self,
+        directory: RunDirectory,
+        channels: dict[NodeId, grpc.aio.Channel],
+        timeout_s: float,
+        fetch_cluster: Callable[[str], Awaitable[Cluster | None]] | None = None,
+        listed_nodes: Collection[NodeId] | None = None,
     ) -> None:
+        """``listed_nodes`` are those of the inventory, which may lack an added router."""
+        self._fetch_cluster = fetch_cluster
+        self._listed_nodes = listed_nodes
+        self._fetched_clusters: list[Cluster] = []
         self._catalog = DeploymentCatalog(directory.deployment_directory)
         self._channels = channels
         self._timeout_s = timeout_s
@@ -66,7 +108,10 @@ class Poller:
         replies = list(zip(self._channels, await self._poll_nodes(), strict=True))
         node_errors = {node: reply for node, reply in replies if isinstance(reply, str)}
         states = {node: reply for node, reply in replies if isinstance(reply, RouterState)}
-        cluster = self._choose_cluster(states.values())
+        cluster = await self._choose_cluster(states.values())
+        for site in range(cluster.network.topology.site_count) if self._listed_nodes else ():
+            if (node := NodeId(Role.ROUTER, site)) not in (self._listed_nodes or ()):
+                node_errors[node] = "this directory's inventory.json lacks its address"
         for node, state in list(states.items()):
             if state.status.site != node.index or not _fits_network(state, cluster.network):
                 status = states.pop(node).status
@@ -76,6 +121,7 @@ class Poller:
                 )
         snapshot = _build_snapshot(cluster, time_s, list(states.values()), node_errors)
         controllers = {node: each for node, each in replies if isinstance(each, ControllerState)}
+        controllers = _mark_replaced_leaders(controllers, states.values(), cluster.network)
         versions = {node: state.status.software_version for node, state in states.items()}
         versions |= {node: state.software_version for node, state in controllers.items()}
         return replace(
@@ -86,10 +132,22 @@ class Poller:
             controllers=controllers,
         )
 
-    def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
+    async def _choose_cluster(self, states: Collection[RouterState]) -> Cluster:
         """Of the deployments whose topology fits most routers, return the one that most run."""
+        clusters = [*map(self._read_cluster, self._catalog.list_directories())]
+        clusters += self._fetched_clusters
+        counts = Counter(state.status.deployment_id for state in states)
+        for name in counts.keys() - {cluster.deployment_id for cluster in clusters}:
+            if self._fetch_cluster and (cluster := await self._fetch_cluster(name)):
+                self._fetched_clusters.append(cluster)
+                clusters.append(cluster)
+            elif 2 * counts[name] > len(states):
+                raise InputError(
+                    f"the routers run deployment {name}, which this directory lacks and no mirror"
+                    " supplies; copy migration/ from the operator's directory"
+                )
         return max(
-            map(self._read_cluster, self._catalog.list_directories()),
+            clusters,
             key=lambda cluster: (
                 sum(_fits_network(state, cluster.network) for state in states),
                 sum(state.status.deployment_id == cluster.deployment_id for state in states),
@@ -146,13 +204,51 @@ def _fits_network(state: RouterState, network: Network) -> bool:
     )
 
 
+def _mark_replaced_leaders(
+    controllers: dict[NodeId, ControllerState], states: Collection[RouterState], network: Network
+) -> dict[NodeId, ControllerState]:
+    """An instance that is cut off from its routers does not know that they follow another one."""
+    highest_ids: dict[int, int] = {}  # by slice
+    for status in sorted((state.status for state in states), key=lambda each: each.election_id):
+        highest_ids[int(network.site_slice[status.site])] = status.election_id
+
+    def is_replaced(node: NodeId, election_id: int) -> bool:
+        highest_id = highest_ids.get(node.index, 0)
+        return bool(election_id and highest_id and (election_id - highest_id) % 2**NONCE_BITS)
+
+    return {
+        node: replace(state, is_standby=state.is_standby or is_replaced(node, state.election_id))
+        for node, state in controllers.items()
+    }
+
+
+def _add_cut_off_links(
+    link_state: LinkState, topology: Topology, node_errors: Collection[NodeId]
+) -> LinkState:
+    """Add the links of unreachable routers that no live link joins to another router.
+
+    Neither end of such a link can withdraw its advertisement.
+    """
+    is_live = ~np.isin(np.arange(topology.link_count), list(link_state.down_links))
+    ends = topology.link_source[is_live], topology.link_target[is_live]
+    graph = csr_array((is_live[is_live], ends), (topology.site_count,) * 2)
+    component = connected_components(graph, directed=False)[1]
+    is_reachable = [NodeId(Role.ROUTER, s) not in node_errors for s in range(topology.site_count)]
+    is_cut_off = ~np.isin(component[topology.link_source], component[is_reachable])
+    down_links = link_state.down_links.union(np.flatnonzero(is_cut_off).tolist())
+    return replace(link_state, down_links=down_links)
+
+
 def _build_snapshot(
     cluster: Cluster, time_s: float, states: list[RouterState], node_errors: dict[NodeId, str]
 ) -> Snapshot:
     topology = cluster.network.topology
     database = LinkStateDatabase(topology)
     database.merge_advertisements(item for state in states for item in state.status.advertisements)
-    capacity_gbps = topology.compute_arc_capacity(database.link_state.down_links)
+    link_state = database.link_state
+    if states:
+        link_state = _add_cut_off_links(link_state, topology, node_errors)
+    capacity_gbps = topology.compute_arc_capacity(link_state.down_links)
     share, load_gbps, drop_gbps = np.full((3, *cluster.share.shape), np.nan)
     routers = {}
     for state in states:
@@ -182,7 +278,7 @@ def _build_snapshot(
         time_s,
         is_live=True,
         routers=routers,
-        link_state=database.link_state,
+        link_state=link_state,
         capacity_gbps=capacity_gbps,
         share=share,
         slice_load_gbps=load_gbps,
@@ -191,7 +287,7 @@ def _build_snapshot(
         delivered_gbps=sum(state.delivered_gbps for state in states) if states else None,
         frozen_slices=database.intent.frozen_slices,
         frozen_at_s={
-            record.key.target: record.version.sequence / 1000  # the command's clock
+            record.key.target: record.frozen_at_s
             for record in database.intent_records
             if record.key.kind is IntentKind.FREEZE and record.is_set
         },

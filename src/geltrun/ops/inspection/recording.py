@@ -7,7 +7,7 @@ scenario's traffic along the logged policies, before drops upstream.
 import itertools
 from collections.abc import Iterator, Sequence
 from dataclasses import dataclass, replace
-from functools import cached_property, lru_cache, partial
+from functools import cached_property, partial
 
 import numpy as np
 
@@ -21,8 +21,6 @@ from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
-from geltrun.model.traffic import Demands
-from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.history.driver_traffic import add_unmeasured_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
@@ -35,12 +33,12 @@ from geltrun.ops.history.reading import (
     read_control_logs,
     read_corrected_events,
 )
+from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 NO_RECORDS = "log_gap"  # the error of a router whose log lacks that time
-CACHED_MATRIX_COUNT = 512  # a link's history reads each slice's traffic at each of its samples
 _SAMPLED_TYPES = (
     events.ForwardingChanged,
     events.SharesChanged,
@@ -65,7 +63,10 @@ class Recording:
     def __init__(self, cluster: Cluster) -> None:
         directory, self.settings = cluster.directory, cluster.manifest.settings
         self.cluster = cluster
-        self.scenario = None if directory.is_shadow else read_scenario(directory.scenario_directory)
+        self.traffic = OfferedTraffic(
+            directory, lambda node: self.history.logs.get_log(node).clock_corrections
+        )
+        self.scenario = self.traffic.scenario
         start_time_s = self.scenario.traffic.start_time_s if self.scenario else 0.0
         self.calendar = Calendar(start_time_s * cluster.manifest.is_simulated)
         later_directories = list_used_deployments(directory)[1:]
@@ -78,8 +79,7 @@ class Recording:
             logs=read_control_logs(directory, cluster.network, cluster.manifest.is_simulated),
             scheduled_faults=self.scenario.faults if self.scenario else (),
         )
-        self.history = add_unmeasured_periods(history, directory)
-        self._read_demands = lru_cache(CACHED_MATRIX_COUNT)(self._read_last_demands)
+        self.history: History = add_unmeasured_periods(history, directory)
 
     @cached_property
     def last_time_s(self) -> float:
@@ -109,22 +109,10 @@ class Recording:
         [snapshot] = self.read_snapshots([time_s], has_routers=True)
         traffic_gbps = {
             site: rate_gbps
-            for site, rate_gbps in self.find_unreachable_traffic(snapshot).items()
+            for site, rate_gbps in self.traffic.find_unreachable_traffic(snapshot).items()
             if snapshot.node_errors[NodeId(Role.ROUTER, site)] != NO_RECORDS
         }
         return replace(snapshot, unreachable_gbps=traffic_gbps)
-
-    def find_unreachable_traffic(self, snapshot: Snapshot) -> dict[int, float]:
-        """Return the Gbps offered to each site whose router ``snapshot`` lacks."""
-        traffic_gbps = {}
-        for site in snapshot.unreachable_sites:
-            offered_gbps = None
-            if self.history.logs.get_router_log(site).event_counts[events.DriverStarted]:
-                offered_gbps = next(self._sample_router(site, [snapshot.time_s])).offered_gbps
-            if offered_gbps is None:
-                offered_gbps = self._find_offered_rates(site, snapshot)
-            traffic_gbps[site] = float(offered_gbps.sum())
-        return traffic_gbps
 
     def read_snapshots(self, times_s: Sequence[float], has_routers: bool) -> list[Snapshot]:
         """Read each log once for the ascending ``times_s``. Without routers, only links remain."""
@@ -197,7 +185,7 @@ class Recording:
             },
             calendar=self.calendar,
             controllers=controllers,
-            read_estimate=lambda index: self._read_demands(
+            read_estimate=lambda index: self.traffic.read_demands(
                 leaders.get(index, NodeId(Role.CONTROLLER, index)), time_s
             ),
         )
@@ -223,8 +211,19 @@ class Recording:
         }
 
     def _is_standby(self, node: NodeId, time_s: float) -> bool:
-        changes = self.history.logs.get_log(node).select_events(events.LeadershipChanged)
-        return next((each.is_standby for each in reversed(changes) if each.time_s <= time_s), False)
+        """A leader that is cut off from its routers does not log that it was replaced."""
+        changes = [
+            (change.time_s, instance, change.is_standby)
+            for instance in self.history.logs.list_controllers(node.index)
+            for change in self.history.logs.get_log(instance).select_events(
+                events.LeadershipChanged
+            )
+            if change.time_s <= time_s and (instance == node or not change.is_standby)
+        ]
+        if not changes:
+            return False
+        _, instance, is_standby = sorted(changes, key=lambda change: change[0])[-1]
+        return is_standby or instance != node
 
     def _list_gaps(self, site: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""
@@ -268,7 +267,7 @@ class Recording:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
         if (offered_gbps := sample.offered_gbps) is None:
-            offered_gbps = self._find_offered_rates(site, snapshot)
+            offered_gbps = self.traffic.find_rates(site, snapshot)
         grants = self._find_grants(site, time_s)
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
@@ -287,30 +286,6 @@ class Recording:
         changes = self.history.logs.get_router_log(site).select_events(events.GrantsChanged)
         default = events.GrantsChanged(time_s, self.settings.share_mode, 0)
         return next((each for each in reversed(changes) if each.time_s <= time_s), default)
-
-    def _find_offered_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
-        if self.scenario:
-            offset_s = self.settings.get_offset(snapshot.cycle, snapshot.time_s)
-            return self.scenario.get_offered_rates(site, snapshot.cycle, offset_s)
-        network = snapshot.network
-        replayer = NodeId(Role.REPLAYER, int(network.site_slice[site]))
-        demands = self._read_demands(replayer, snapshot.time_s)
-        if demands is None:
-            return np.zeros(network.topology.site_count)
-        own_demands = demands.select_pairs(demands.source == site)
-        return own_demands.to_offered_rates(network.topology.site_count)
-
-    def _read_last_demands(self, node: NodeId, time_s: float) -> Demands | None:
-        path = self.cluster.directory.get_event_log_path(node)
-        demands = None
-        types = events.DemandEstimated, events.TrafficPolled
-        corrections = self.history.logs.get_log(node).clock_corrections
-        for event in read_corrected_events(path, types, time_s, corrections):
-            if event.time_s > time_s:
-                break
-            if isinstance(event, events.DemandEstimated | events.TrafficPolled):
-                demands = event.demands
-        return demands
 
 
 def _add_router_load(

@@ -163,6 +163,12 @@ class Snapshot:
         return np.asarray((self.slice_load_gbps - self.policer_drop_gbps).sum(axis=0))
 
     @cached_property
+    def in_service_gbps(self) -> FloatArray:
+        """[arc]. Drained members count only for the load that does not fit on the others."""
+        needed_gbps = np.fmax(self.usable_capacity_gbps, self.load_gbps)
+        return np.minimum(needed_gbps, self.capacity_gbps)
+
+    @cached_property
     def utilization(self) -> FloatArray:
-        """[arc]; 0 without capacity."""
-        return compute_utilization(self.load_gbps, self.capacity_gbps)
+        """[arc], of ``in_service_gbps``; 0 without capacity."""
+        return compute_utilization(self.load_gbps, self.in_service_gbps)

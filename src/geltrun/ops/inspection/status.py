@@ -30,6 +30,7 @@ class SliceRow:
     offered_gbps: float | None  # with the last known traffic of unreachable routers
     limited_gbps: float | None
     policer_drop_gbps: float | None
+    lost_gbps: float | None  # limited, dropped in transit, or offered to unreachable routers
 
 
 @dataclass(frozen=True)
@@ -40,6 +41,7 @@ class MemberRow:
     capacity_gbps: float  # from the first site to the second
     latency_ms: float
     state: MemberState
+    is_drained: bool  # also while it is down
 
 
 @dataclass(frozen=True)
@@ -169,6 +171,7 @@ def describe_members(snapshot: Snapshot, links: Iterable[int]) -> list[MemberRow
             float(topology.link_capacity_gbps[link]),
             float(topology.link_latency_ms[link]),
             _get_member_state(snapshot, link),
+            link in snapshot.link_state.drained_links,
         )
         for link in links
     ]
@@ -183,7 +186,7 @@ def _get_member_state(snapshot: Snapshot, link: int) -> MemberState:
 
 
 def describe_arc(snapshot: Snapshot, arc: int) -> ArcRow:
-    columns = snapshot.capacity_gbps, snapshot.load_gbps, snapshot.utilization
+    columns = snapshot.in_service_gbps, snapshot.load_gbps, snapshot.utilization
     return ArcRow(*snapshot.topology.get_arc_sites(arc), *(float(each[arc]) for each in columns))
 
 
@@ -254,6 +257,10 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
     if NodeId(Role.CONTROLLER, slice_index) in snapshot.node_errors and not controllers:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
+    unreachable_gbps = list(map(snapshot.unreachable_gbps.get, sites))
+    limited_gbps = _sum_known((each.offered_gbps - each.admitted_gbps).sum() for each in routers)
+    dropped_gbps = compute_dropped_rates(snapshot)
+    transit_gbps = [dropped_gbps[site].sum() for site in sites if site in dropped_gbps]
     return SliceRow(
         slice_index,
         controller_state,
@@ -261,9 +268,10 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         dict(state_counts),
         age_cycles,
         remaining_s,
-        _sum_known([*offered_gbps, *map(snapshot.unreachable_gbps.get, sites)]),
-        _sum_known((router.offered_gbps - router.admitted_gbps).sum() for router in routers),
+        _sum_known([*offered_gbps, *unreachable_gbps]),
+        limited_gbps,
         float(np.nansum(snapshot.policer_drop_gbps[slice_index])) if snapshot.routers else None,
+        _sum_known([limited_gbps, *transit_gbps, *unreachable_gbps]),
     )
 
 

@@ -133,7 +133,12 @@ async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) 
     if slice_index >= network.slice_count:
         raise InputError(f"slice is {slice_index}; expected 0 to {network.slice_count - 1}")
     states, key = await client.fetch_quorum(), IntentKey(IntentKind.FREEZE, slice_index)
-    await client.run_command(write_flags(client.start_states, [key], is_frozen, client.version))
+    previous, age_s = collect_records(client.start_states).get(key), 0
+    if is_frozen and previous and previous.is_set:
+        age_s = min(max(round(client.version.sequence / 1000 - previous.frozen_at_s), 0), MAX_STEP)
+    await client.run_command(
+        write_flags(client.start_states, [key], is_frozen, client.version, lambda _: age_s)
+    )
     failure = f"the command is recorded, but may not have reached controller-{slice_index}"
     # The record floods to every router whose link to a responding one is up.
     reached_sites = set(states).union(*(state.live_neighbours for state in states.values()))

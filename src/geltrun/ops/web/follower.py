@@ -19,6 +19,7 @@ from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.ops.web.reports import ComparedRun
 from geltrun.ops.web.source import RunSource
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory
+from geltrun.storage.run_replacement import LOCK_FILE_NAME
 
 WATCH_INTERVAL_S = 0.5
 RETRY_INTERVAL_S = 10.0
@@ -39,6 +40,7 @@ class _Revision(NamedTuple):
     is_live: bool
     manifest_time_ns: int | None
     report_time_ns: int | None
+    log_versions: frozenset[tuple[str, int, int]]  # names, times and sizes, unless it is live
 
 
 class DirectoryFollower:
@@ -56,7 +58,12 @@ class DirectoryFollower:
         self._has_polled = False
         self._restart_log_time_ns: int | None = None  # of logs whose stop a poll has disproved
         self._revision = self._read_revision()
-        self._source: RunSource | str = self._open_source()  # or why there is none
+        try:
+            self._source: RunSource | str = self._open_source()  # or why there is none
+        except READ_ERRORS as error:
+            if not is_being_written(directory):
+                raise
+            self._source = str(error)
 
     def get_source(self) -> RunSource:
         """Raise ``RunError`` unless a source for the directory's current run can respond."""
@@ -96,8 +103,14 @@ class DirectoryFollower:
         directory = self._directory
         has_restarted = self._restart_log_time_ns == self._read_supervisor_log_time()
         is_live = self._always_polls or has_restarted or not has_stopped(directory)
-        report_time_ns = None if is_live else _read_change_time(directory.report_path)
-        return _Revision(is_live, _read_change_time(directory.manifest_path), report_time_ns)
+        manifest_time_ns = _read_change_time(directory.manifest_path)
+        if is_live:
+            return _Revision(True, manifest_time_ns, None, frozenset())
+        statuses = {path.name: path.stat() for path in directory.log_directory.glob("*")}
+        versions = frozenset((name, s.st_mtime_ns, s.st_size) for name, s in statuses.items())
+        return _Revision(
+            False, manifest_time_ns, _read_change_time(directory.report_path), versions
+        )
 
     async def _wait_for_change(self, deadline_s: float = float("inf")) -> None:
         """A file that disappears while it is read is a change too."""
@@ -130,21 +143,29 @@ class DirectoryFollower:
         await asyncio.Future()
 
     async def _poll_nodes(self, source: RunSource, interval_s: float) -> None:
+        """Return when a router of a stopped cluster responds."""
+        while not await self._poll_inventory(source, interval_s):
+            pass
+
+    async def _poll_inventory(self, source: RunSource, interval_s: float) -> bool:
+        """Return False when the inventory changes, and True when a stopped cluster responds."""
+        inventory_time_ns = _read_change_time(self._directory.inventory_path)
         async with open_poller(source.cluster, self._timeout_s) as poller:
-            while True:
+            while _read_change_time(self._directory.inventory_path) == inventory_time_ns:
                 start_s, start_cpu_s = time.monotonic(), time.thread_time()
                 snapshot = await poller.poll_snapshot()
                 if self._revision.is_live:
                     source.add_snapshot(snapshot)
                 elif snapshot.routers:
                     self._restart_log_time_ns = self._read_supervisor_log_time()
-                    return
+                    return True
                 self._has_polled = True
                 delay_s = max(
                     interval_s, (time.thread_time() - start_cpu_s) / MAX_POLL_CPU_FRACTION
                 )
                 source.max_age_s = 2 * (time.monotonic() - start_s + delay_s) + OVERDUE_MARGIN_S
                 await asyncio.sleep(delay_s)
+        return False
 
 
 async def _refresh_logs(source: RunSource, interval_s: float) -> None:
@@ -155,6 +176,11 @@ async def _refresh_logs(source: RunSource, interval_s: float) -> None:
         except READ_ERRORS as error:
             source.log_error = str(error)
         await asyncio.sleep(max(interval_s, (time.monotonic() - start_s) / MAX_LOG_CPU_FRACTION))
+
+
+def is_being_written(directory: RunDirectory) -> bool:
+    """Return whether ``directory`` is the output of a run that has no report yet."""
+    return (directory.root / LOCK_FILE_NAME).exists() and not directory.report_path.exists()
 
 
 def _read_change_time(path: Path) -> int | None:

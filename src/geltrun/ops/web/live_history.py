@@ -79,7 +79,7 @@ class LiveHistory:
         """``recording`` supplies the traffic of a router that no poll has reached."""
         for site, router in snapshot.routers.items():
             self._offered_gbps[site] = float(router.offered_gbps.sum())
-        known_gbps = recording.find_unreachable_traffic(snapshot) if recording else {}
+        known_gbps = recording.traffic.find_unreachable_traffic(snapshot) if recording else {}
         for site in self._offered_gbps.keys() & snapshot.unreachable_sites:
             known_gbps[site] = self._offered_gbps[site]
         return replace(snapshot, unreachable_gbps=known_gbps if snapshot.routers else {})

@@ -114,7 +114,10 @@ def _list_slice_problems(row: SliceRow, cycle_s: float) -> Iterator[Problem]:
         yield Problem(Severity.WARNING, "lease_not_renewed", detail, row.slice)
     if row.controller == "frozen":
         yield Problem(Severity.INTENDED, "freeze", "its plan does not follow traffic", row.slice)
+    is_limited = (row.limited_gbps or 0.0) > MAX_LOST_FRACTION * (row.offered_gbps or 0.0)
+    is_explained = is_limited and (row.limited_gbps or 0.0) > (row.lost_gbps or 0.0) / 2
     for kind, lost_gbps, max_fraction in (
+        ("traffic_lost", None if is_explained else row.lost_gbps, MAX_LOST_FRACTION),
         ("rate_limited", row.limited_gbps, MAX_LOST_FRACTION),
         ("policer_drops", row.policer_drop_gbps, ROUNDING_LOSS),
     ):
@@ -136,10 +139,11 @@ def _list_link_problems(snapshot: Snapshot, status: ClusterStatus) -> Iterator[P
     up_count = member_count - Counter(link_bundle[row.link] for row in status.unusable_links or ())
     for member in status.unusable_links or ():
         bundle = link_bundle[member.link]
-        yield Problem(
-            Severity.WARNING if member.state == "down" else Severity.INTENDED,
-            f"{'member' if up_count[bundle] else 'link'}_{member.state}",
-            f"{up_count[bundle]} of {member_count[bundle]} members in service",
-            sites=member.sites,
-            link=member.name,
-        )
+        for state in sorted({member.state, "drained" if member.is_drained else member.state}):
+            yield Problem(
+                Severity.WARNING if state == "down" else Severity.INTENDED,
+                f"{'member' if up_count[bundle] else 'link'}_{state}",
+                f"{up_count[bundle]} of {member_count[bundle]} members in service",
+                sites=member.sites,
+                link=member.name,
+            )

@@ -5,6 +5,7 @@ from typing import Any
 
 from geltrun.model.codec import compute_digest
 from geltrun.model.errors import InputError
+from geltrun.model.settings import Mode
 from geltrun.ops.formats.scenario import read_scenario
 from geltrun.ops.inspection.snapshot import Cluster
 from geltrun.storage.run_directory import RunDirectory, read_json
@@ -84,8 +85,14 @@ def read_compared_run(cluster: Cluster) -> ComparedRun:
         "telemetry": (scenario.telemetry, scenario.seed),
         "cycle count": report.cycle_count,
         "deployment": cluster.deployment_id,
-        "clock": (manifest.is_simulated, manifest.settings.cycle_s),
+        "clock": (manifest.is_simulated, manifest.settings.cycle_s, scenario.rows_per_cycle),
+        "controllers per slice": scenario.controllers_per_slice,
+        "latency bound": scenario.latency_bound,
+        "history": scenario.history,
+        "counter reads": manifest.settings.has_gnmi_reads,
     }
+    if manifest.settings.mode is Mode.BUDGETED:  # The other modes have no shares.
+        inputs["share mode"] = manifest.settings.share_mode
     digests = {name: compute_digest(value) for name, value in inputs.items()}
     return ComparedRun(directory.root.resolve().name, report, digests)
 

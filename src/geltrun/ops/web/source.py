@@ -107,6 +107,7 @@ class RunSource:
             self._report = reports.read_report(self.cluster.directory)
         recording = Recording(self.cluster)
         self._logs, self.log_error = (recording, list_timeline(recording)), None
+        self._get_logged_view.cache_clear()
         if self._report:
             self._reported_history = content.list_reported_history(self._report, recording.history)
 

@@ -88,5 +88,9 @@ async def fetch_controller_state(
     request = operations_pb2.GetFreezeRequest()
     response = await stub.GetFreeze(request, timeout=timeout_s, wait_for_ready=wait_for_ready)
     return ControllerState(
-        response.is_frozen, response.software_version, response.deployment_id, response.is_standby
+        response.is_frozen,
+        response.software_version,
+        response.deployment_id,
+        response.is_standby,
+        response.election_id,
     )

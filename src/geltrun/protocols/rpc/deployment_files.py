@@ -14,7 +14,7 @@ from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, select_latest
 from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
 from geltrun.node.inventory import Inventory, get_node_slice
-from geltrun.node.transport import OPERATOR
+from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 from geltrun.protocols.rpc.operations_messages import decode_operational_state
 from geltrun.storage.deployment import read_manifest, read_network
@@ -61,7 +61,7 @@ class DeploymentFileService:
         self, message: operations_pb2.DeploymentFile, call: Call
     ) -> operations_pb2.DeploymentFile:
         inventory = self._context.reload_inventory().connector.inventory
-        await self._context.authorize(call, inventory.entries)
+        await self._context.authorize(call, [OBSERVER, *inventory.entries])
         if message.name == INVENTORY_NAME:
             return operations_pb2.DeploymentFile(content=msgspec.json.encode(inventory))
         if message.name == ACTIVE_ID_NAME:
@@ -117,18 +117,21 @@ async def fetch_deployment(context: NodeContext, deployment_id: str) -> None:
             logger.debug("cannot fetch deployment %s from %s: %s", deployment_id, mirror, error)
 
 
-async def _fetch_files(context: NodeContext, channel: grpc.aio.Channel, deployment_id: str) -> None:
-    async def fetch_file(name: str, timeout_s: float) -> bytes:
-        request = operations_pb2.DeploymentFile(deployment_id=deployment_id, name=name)
-        stub = operations_pb2_grpc.DeploymentFilesStub(channel)
-        return bytes((await stub.ReadFile(request, timeout=timeout_s)).content)
+async def fetch_file(
+    channel: grpc.aio.Channel, deployment_id: str, name: str, timeout_s: float
+) -> bytes:
+    request = operations_pb2.DeploymentFile(deployment_id=deployment_id, name=name)
+    stub = operations_pb2_grpc.DeploymentFilesStub(channel)
+    return bytes((await stub.ReadFile(request, timeout=timeout_s)).content)
 
-    content = await fetch_file(INVENTORY_NAME, MIRROR_TIMEOUT_S)
+
+async def _fetch_files(context: NodeContext, channel: grpc.aio.Channel, deployment_id: str) -> None:
+    content = await fetch_file(channel, deployment_id, INVENTORY_NAME, MIRROR_TIMEOUT_S)
     await _store_addresses(context, content, replaces_entries=False)
     catalog = DeploymentCatalog(context.deployment_directory)
     store_file, name = catalog.store_file, ""
     while name := await asyncio.to_thread(store_file, context.node, deployment_id, name, content):
-        content = await fetch_file(name, FILE_TIMEOUT_S)
+        content = await fetch_file(channel, deployment_id, name, FILE_TIMEOUT_S)
     # The mirror may have been restored too, so the next one is asked if an address is missing.
     site_count = read_manifest(catalog.get_directory(deployment_id)).site_count
     context.reload_inventory().connector.inventory.check_routers(range(site_count))

@@ -75,7 +75,10 @@ function buildUtilizationLayer(
       [
         describeArc(2 * bundle),
         describeArc(2 * bundle + 1),
-        ...bundles[bundle].members.map(({ name, state }) => `link ${name} is ${state}`),
+        ...bundles[bundle].members.map(
+          ({ name, state, is_drained: isDrained }) =>
+            `link ${name} is ${state}${isDrained && state === "down" ? " and drained" : ""}`,
+        ),
       ].join("\n"),
   };
 }

@@ -131,6 +131,7 @@ function SlicePanel({
       (row) => formatPercent(computeRatio(row.limited_gbps, row.offered_gbps), 2),
       "number",
     ],
+    ["lost", (row) => formatPercent(computeRatio(row.lost_gbps, row.offered_gbps), 2), "number"],
     ["policer drops", (row) => formatRate(row.policer_drop_gbps), "number"],
   ];
   const items = Object.entries(STATE_COLORS).map(([label, color]) => ({ label, color }));
@@ -197,8 +198,9 @@ function ComparisonPanel({
     context: { layout, compared_runs: runs },
   },
 }) {
+  const findFirstDigest = (name) => runs.map((run) => run.input_digests[name]).find(Boolean);
   const differences = runs.map(({ input_digests: digests }) =>
-    Object.keys(digests).filter((name) => digests[name] !== runs[0].input_digests[name]),
+    Object.keys(digests).filter((name) => digests[name] !== findFirstDigest(name)),
   );
   const names = [...new Set(differences.flat())];
   const maxUtilization = Math.max(1, ...runs.map((run) => run.report.max_utilization));

@@ -69,13 +69,15 @@ class GetFreezeRequest(_message.Message):
     def __init__(self) -> None: ...
 
 class Freeze(_message.Message):
-    __slots__ = ("is_frozen", "software_version", "deployment_id", "is_standby")
+    __slots__ = ("is_frozen", "software_version", "deployment_id", "is_standby", "election_id")
     IS_FROZEN_FIELD_NUMBER: _ClassVar[int]
     SOFTWARE_VERSION_FIELD_NUMBER: _ClassVar[int]
     DEPLOYMENT_ID_FIELD_NUMBER: _ClassVar[int]
     IS_STANDBY_FIELD_NUMBER: _ClassVar[int]
+    ELECTION_ID_FIELD_NUMBER: _ClassVar[int]
     is_frozen: bool
     software_version: str
     deployment_id: str
     is_standby: bool
-    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ..., is_standby: bool = ...) -> None: ...
+    election_id: int
+    def __init__(self, is_frozen: bool = ..., software_version: _Optional[str] = ..., deployment_id: _Optional[str] = ..., is_standby: bool = ..., election_id: _Optional[int] = ...) -> None: ...
