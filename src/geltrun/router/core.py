@@ -41,6 +41,7 @@ from geltrun.model.shares import RouterShares, ShareMode
 from geltrun.model.software import SOFTWARE_VERSION
 from geltrun.model.write_marker import WriteMarker
 from geltrun.router import migration
+from geltrun.router.drains import DrainFilter
 from geltrun.router.forwarding import Forwarding, ForwardingInputs
 from geltrun.router.intent import IntentReplica, LoadConfig, refuse_migration
 from geltrun.router.lease import RouterRecord
@@ -110,6 +111,7 @@ class Router:
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
         self._reconnection = ReconnectionDelay(config.site, self._database)
+        self._drains = DrainFilter(self._database)
         self.forwarding = Forwarding(settings, log)
         self.receive_advertisements(
             filter(None, [*self._record.intent, self._record.generation]), now_s
@@ -164,6 +166,7 @@ class Router:
 
     def finish_write(self, pending: PendingWrite, is_durable: bool, now_s: float) -> None:
         """Call this after every write, and then ``finish_request`` if it has a request."""
+        self._drains.finish_write()
         if is_durable:
             self._log(events.RecordSaved(now_s))
         self._recovery.record_write_result(is_durable, now_s)
@@ -328,7 +331,7 @@ class Router:
         sending_sites = frozenset(
             self._database.topology.arc_tail[self.policies.paths.arc].tolist()
         )
-        return OperationalState(
+        state = OperationalState(
             selection=self._intent.loaded,
             has_foreign_lease=plan is not None and plan.deployment_id != config.deployment_id,
             avoided_links=forwarding.get_avoided_links(),
@@ -342,6 +345,7 @@ class Router:
             software_version=SOFTWARE_VERSION,
             lacks_plan=plan is None,
         )
+        return self._drains.include_pending_plan(state)
 
     def _build_write(self, request: RouterRequest | None, record: RouterRecord) -> PendingWrite:
         record = replace(
@@ -388,6 +392,7 @@ class Router:
             if request.generation != self._generation:
                 detail = f"generation is {request.generation}; expected {self._generation}"
                 raise RefusalError(Refusal.FENCED, detail)
+            self._drains.record_fence()
             return self._record.apply_fence(request)
         if self._generation and self._generation.generation_id != record.generation_ids[0]:
             raise RefusalError(Refusal.FENCED, f"no fence has named {self._generation}")
@@ -400,7 +405,10 @@ class Router:
         is_retry = request.version == record.version
         if is_retry and compute_digest(request) == compute_digest(record.plan):
             return record
-        return record.apply_plan(request, self.settings, self._now_s)
+        record = record.apply_plan(request, self.settings, self._now_s)
+        topology = self.config.network.topology
+        self._drains.accept_plan(request, topology, self.get_operational_state())
+        return record
 
     def _check_recipient(self, request: RouterRequest) -> None:
         recipient = request.deployment_id, request.slice_index, request.headend

@@ -1,0 +1,61 @@
+"""Keeps a router off the drained links and sites that it has left. No I/O.
+
+A plan that was computed after an undrain can arrive after the next drain. That command may have
+returned already, because the plan in force avoids its links. So the router refuses such a plan.
+
+The controller then sends a fence, whose reply has the drain. Its later plans are accepted, since it
+may know of an undrain that this router has missed.
+"""
+
+from dataclasses import replace
+
+from geltrun.model.intent import IntentRecord, OperationalState
+from geltrun.model.link_state import LinkStateDatabase
+from geltrun.model.messages import Refusal
+from geltrun.model.plan import Plan
+from geltrun.model.topology import Topology
+from geltrun.router.validation import RefusalError
+
+
+def _include_plan(state: OperationalState, plan: Plan, topology: Topology) -> OperationalState:
+    """Return ``state`` without the drains that ``plan``, which is for ``topology``, would undo."""
+    used_links = {link for link in state.avoided_links if link < topology.link_count}
+    sending_sites = set(topology.arc_tail[plan.routing.policies.paths.arc].tolist())
+    return replace(
+        state,
+        avoided_links=state.avoided_links - used_links.difference(plan.drained_links),
+        transit_sites=state.transit_sites | (sending_sites - {plan.headend}),
+    )
+
+
+class DrainFilter:
+    def __init__(self, database: LinkStateDatabase) -> None:
+        self._database = database
+        self._pending_plan: tuple[Plan, Topology] | None = None  # accepted, and being written
+        self._refused_version = 0
+        # The router's records at the last refusal, and those of them that a fence has since read.
+        self._refused_records: tuple[IntentRecord, ...] = ()
+        self._reported_records: tuple[IntentRecord, ...] = ()
+
+    def accept_plan(self, plan: Plan, topology: Topology, state: OperationalState) -> None:
+        """Raise ``RefusalError`` if it undoes a drain. A frozen plan may cross a drained site."""
+        next_state, intent = _include_plan(state, plan, topology), self._database.intent
+        links = (state.avoided_links - next_state.avoided_links) & intent.drained_links
+        sites = (next_state.transit_sites - state.transit_sites) & intent.drained_sites
+        records = self._database.intent_records
+        if (links or (sites and plan.slice_index not in intent.frozen_slices)) and (
+            plan.version <= self._refused_version or records != self._reported_records
+        ):
+            self._refused_version, self._refused_records = plan.version, records
+            target = f"link {min(links)}" if links else f"site {min(sites)}"
+            raise RefusalError(Refusal.STALE, f"the plan may predate the drain of {target}")
+        self._pending_plan = plan, topology
+
+    def record_fence(self) -> None:
+        self._reported_records = self._refused_records
+
+    def finish_write(self) -> None:
+        self._pending_plan = None
+
+    def include_pending_plan(self, state: OperationalState) -> OperationalState:
+        return _include_plan(state, *self._pending_plan) if self._pending_plan else state
