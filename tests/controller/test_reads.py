@@ -53,7 +53,9 @@ def test_the_process_reads_every_half_second_of_a_short_cycle():
         await asyncio.sleep(settings.get_time(last_cycle, offset_s) - time.time())
         return feed.read(first_cycle, last_cycle, offset_s)
 
-    runtime = ControllerRuntime(core, settings, {}, SimpleNamespace(read=read_feed), [].append)
+    runtime = ControllerRuntime(
+        core, settings, {}, SimpleNamespace(read=read_feed), [].append, None
+    )
     with suppress(TimeoutError):
         asyncio.run(asyncio.wait_for(runtime.run(), 4.5))
     assert core.read_times_s[:7] == pytest.approx(range(0, 301, 50), abs=40)

@@ -62,3 +62,9 @@ def test_router_reports_no_drain_that_a_pending_write_will_undo(router):
     assert 0 in state.transit_sites
     router.finish_write(pending, False, 0.0)
     assert router.get_operational_state().avoided_links == {2}
+
+
+def test_router_reports_that_its_plan_has_expired(router):
+    assert not router.get_operational_state().lacks_plan
+    router.advance(PLAN.safe_at_s)
+    assert router.get_operational_state().lacks_plan

@@ -22,7 +22,6 @@ from geltrun.model.messages import RouterRequest
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.plan import Plan
-from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import CounterReads, Telemetry
 from geltrun.node.context import NodeContext
@@ -62,10 +61,11 @@ async def serve_controller(
         node, lambda each: _read_usable_config(context, each.active_id)
     )
     operations = OperationsService(context)
+    announced_sites: set[int] = set()
     async with context.serve(operations.add_to_server):
         while True:
-            deployment_id = await _serve_deployment(
-                context.reload_inventory(), config, build_controller, operations
+            deployment_id, announced_sites = await _serve_deployment(
+                context.reload_inventory(), config, build_controller, operations, announced_sites
             )
             try:
                 config = _read_usable_config(context, deployment_id)
@@ -97,8 +97,12 @@ async def _serve_deployment(
     config: ControllerConfig,
     build_controller: BuildController,
     operations: OperationsService,
-) -> str:
-    """Serve until the core must be replaced, and return the ID of the routers' deployment."""
+    announced_sites: set[int],
+) -> tuple[str, set[int]]:
+    """Serve until the core must be replaced. GoBGP may hold policies of ``announced_sites``.
+
+    Return the ID of the routers' deployment, and the sites whose policies GoBGP may hold then.
+    """
     instance = Instance(
         nonce=secrets.randbits(63),
         index=context.node.instance,
@@ -127,13 +131,20 @@ async def _serve_deployment(
             feed_channel = await open_channel(Role.REPLAYER, config.slice_index)
             feed = TelemetryClient(feed_channel, site_count)
         identifiers = read_identifiers(context.cluster_directory, config.network.topology, routers)
-        runtime = ControllerRuntime(core, context.settings, routers, feed, log, identifiers)
+        announcer = Announcer(
+            routers,
+            context.settings.compute_lease_bound(node_clock.read_time()),
+            identifiers,
+            config.network.topology,
+            [site for site in announced_sites if site >= site_count],
+        )
+        runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
         stack.callback(heartbeat_task.cancel)
         cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
         stack.callback(asyncio.create_task(cache_write).cancel)
         await runtime.run()
-    return core.find_next_deployment() or config.deployment_id
+    return core.find_next_deployment() or config.deployment_id, {*routers, *announcer.removed_sites}
 
 
 class ControllerRuntime:
@@ -146,16 +157,14 @@ class ControllerRuntime:
         routers: dict[int, RouterClient],
         feed: TelemetryClient | GnmiReader,
         log: EventSink,
-        identifiers: Identifiers = DERIVED_IDENTIFIERS,
+        announcer: Announcer,
     ) -> None:
         self._log = log
         self._core = core
         self._settings = settings
         self._routers = routers
         self._feed = feed
-        self._announcer = Announcer(
-            routers, settings.compute_lease_bound(node_clock.read_time()), identifiers
-        )
+        self._announcer = announcer
         self._has_input = asyncio.Event()
         self._requests_in_flight: set[RouterRequest] = set()
         self._last_read_cycle = self._last_plan_cycle = -1

@@ -3,7 +3,7 @@
 A segment list is a path's arcs: an arc index identifies an adjacency segment.
 """
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from enum import StrEnum
 from typing import TypeVar
 
@@ -112,6 +112,22 @@ class PolicyTable:
         """Return each path's admitted Gbps, given the headend's offered rates."""
         admitted_gbps = np.minimum(self.select_rates(offered_gbps), self.rate_limit_gbps)
         return admitted_gbps[self.paths.path_demand] * self.compute_splits()
+
+
+def select_live_weights(paths: PathSet, weight: FloatArray, budget_gbps: FloatArray) -> FloatArray:
+    """Return ``weight`` on each policy's live paths, or 1 on its live backups if that is all 0."""
+    is_live = paths.compute_path_minimum(budget_gbps) > 0
+    weight = weight * is_live
+    return np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
+
+
+def avoid_dead_arcs(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:
+    paths = policies.paths
+    weight = select_live_weights(paths, policies.weight.astype(np.float64), budget_gbps)
+    if np.array_equal(weight, policies.weight):
+        return policies
+    limit_gbps = np.where(paths.sum_by_demand(weight) > 0, policies.rate_limit_gbps, 0.0)
+    return replace(policies, rate_limit_gbps=limit_gbps, weight=weight.astype(np.uint32))
 
 
 NO_POLICIES = PolicyTable(

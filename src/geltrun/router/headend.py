@@ -27,7 +27,14 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.model.plan import LIMIT_BIT_COUNT, WEIGHT_TOTAL, PolicyTable, round_down
+from geltrun.model.plan import (
+    LIMIT_BIT_COUNT,
+    WEIGHT_TOTAL,
+    PolicyTable,
+    avoid_dead_arcs,
+    round_down,
+    select_live_weights,
+)
 
 MAX_SCALING_ROUNDS = 22
 SCALING_TOLERANCE = 2e-3  # of the demand, on the loads' distance from their budgets
@@ -68,7 +75,7 @@ def fit_policies(
     if policies.paths.path_count == 0:
         return policies
     if np.isinf(budget_gbps).any():
-        return _avoid_dead_arcs(policies, budget_gbps)
+        return avoid_dead_arcs(policies, budget_gbps)
 
     # Renumber the arcs, so that a round's work is independent of the size of the network.
     used_arcs, local_arc = compact_indexes(policies.paths.arc)
@@ -166,7 +173,7 @@ class _Traffic:
         Each policy keeps its split over the live paths, even where the budget is full.
         """
         paths = self.paths
-        weight = _select_live_weights(paths, self.split, budget_gbps)
+        weight = select_live_weights(paths, self.split, budget_gbps)
         request_gbps = idle_gbps[paths.path_demand] * _normalize_weights(paths, weight)
         spare_gbps = compute_spare(paths, flow_gbps, budget_gbps) + IDLE_FRACTION * budget_gbps
         growth = np.minimum(compute_growth(paths, request_gbps, spare_gbps), 1.0)
@@ -299,19 +306,3 @@ def _scale_flows(
     # A backup stays idle unless congestion has raised its part above its preference.
     is_minor = weight <= BACKUP_PREFERENCE * paths.sum_by_demand(weight)[paths.path_demand]
     return divide_demands(np.where(is_minor & (split == 0), 0.0, weight))
-
-
-def _select_live_weights(paths: PathSet, weight: FloatArray, budget_gbps: FloatArray) -> FloatArray:
-    """Return ``weight`` on each policy's live paths, or 1 on its live backups if that is all 0."""
-    is_live = paths.compute_path_minimum(budget_gbps) > 0
-    weight = weight * is_live
-    return np.where(paths.sum_by_demand(weight)[paths.path_demand] > 0, weight, is_live)
-
-
-def _avoid_dead_arcs(policies: PolicyTable, budget_gbps: FloatArray) -> PolicyTable:
-    paths = policies.paths
-    weight = _select_live_weights(paths, policies.weight.astype(np.float64), budget_gbps)
-    if np.array_equal(weight, policies.weight):
-        return policies
-    limit_gbps = np.where(paths.sum_by_demand(weight) > 0, policies.rate_limit_gbps, 0.0)
-    return replace(policies, rate_limit_gbps=limit_gbps, weight=weight.astype(np.uint32))

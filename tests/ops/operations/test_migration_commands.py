@@ -39,7 +39,7 @@ class FakeClient:
         state = OperationalState(LoadedDeployments(OLD_ID), False, frozenset(), frozenset())
         self.states = dict.fromkeys(range(OLD.network.topology.site_count), state)
         self.unplanned_slices, self.full_nodes = (), ()
-        self.restarting_nodes, self.supplied_nodes = set(), set()
+        self.restarting_nodes, self.supplied_files = set(), set()
         self.unplanned_field = "has_foreign_lease"
         self.later_steps = []  # of other commands, which run while one waits for plans
 
@@ -70,17 +70,18 @@ class FakeClient:
     async def fetch_controller_states(self):
         return dict.fromkeys(CONTROLLERS)
 
-    async def send_deployment(self, node, *_):
+    async def send_deployment(self, node, deployment_id, *_):
         if node in self.full_nodes:
             raise RunError("no space left on device")
         if node in self.restarting_nodes:
             self.restarting_nodes.remove(node)
             return False
-        self.supplied_nodes.add(node)
+        self.supplied_files.add((node, deployment_id))
         return True
 
     def _apply_write(self, site, write):
-        if write.required_deployment_id and NodeId(Role.ROUTER, site) not in self.supplied_nodes:
+        required_files = NodeId(Role.ROUTER, site), write.required_deployment_id
+        if write.required_deployment_id and required_files not in self.supplied_files:
             raise InputError(f"router-{site} refused: no valid manifest.json")
         state, slice_index = self.states[site], OLD.network.site_slice[site]
         records = tuple(select_latest(state.records + write.records).values())

@@ -26,6 +26,7 @@ from tests.protocols.bgp.gobgp_pair import (
     start_gobgp_pair,
     wait_for_policies,
 )
+from tests.topologies import build_topology
 
 TABLE = PolicyTable(
     np.int32([1, 2, 300]),
@@ -190,3 +191,40 @@ def test_call_cancelled_by_grpc_is_retried(daemons):
     announcer.send_changes = AsyncMock(side_effect=[asyncio.CancelledError, EOFError("retried")])
     with pytest.raises(EOFError, match="retried"):
         asyncio.run(announcer.run_forever(daemons[0].api_port))
+
+
+def test_policies_of_a_removed_site_are_withdrawn_once(daemons):
+    speaker, receiver = daemons
+    announcer = Announcer([0, 5], 0.0)
+    for site in 0, 5:
+        announcer.record_acknowledged(build_plan(site, 1, TABLE))
+    send_changes(announcer, speaker)
+    reverted = Announcer([0], math.inf, removed_sites=[5])
+    assert send_changes(reverted, speaker, is_connecting=True) == 2
+    wait_for_policies(receiver, {0: TABLE})
+    other_slice = Announcer([5], 0.0)
+    other_slice.record_acknowledged(build_plan(5, 1, TABLE))
+    send_changes(other_slice, speaker)
+    assert send_changes(reverted, speaker, is_connecting=True) == 0
+
+
+@pytest.mark.parametrize(("drained_links", "capacity_gbps"), [((0,), 100), ((), 0)])
+def test_frozen_plan_is_announced_without_drained_and_retired_links(
+    daemons, drained_links, capacity_gbps
+):
+    topology = build_topology([(0, 1, capacity_gbps, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
+    paths = PathSet.from_lists([[[0], [2, 4]]])
+    table = PolicyTable(np.int32([1]), np.ones(1), paths, np.uint32([9, 0]))
+    announcer = Announcer([0], 0.0, topology=topology)
+    announcer.record_acknowledged(replace(build_plan(0, 1, table), drained_links=drained_links))
+    send_changes(announcer, daemons[0])
+    wait_for_policies(daemons[1], {0: replace(table, weight=np.uint32([0, 1]))})
+
+
+def test_new_round_does_not_repeat_the_plan_of_an_unreachable_router(daemons):
+    announcer = Announcer([0, 5], 0.0)
+    for site in 0, 5:
+        announcer.record_acknowledged(build_plan(site, 1, TABLE), election_round=7)
+    assert send_changes(announcer, daemons[0]) == 4
+    announcer.record_acknowledged(build_plan(0, 3, TABLE), election_round=9)
+    assert send_changes(announcer, daemons[0]) == 2

@@ -9,13 +9,15 @@ import logging
 from collections.abc import Iterable
 from contextlib import suppress
 from functools import partial
+from typing import NamedTuple
 
 import grpc
 
 from geltrun.clock import node_clock
 from geltrun.model.messages import RouterStatus
-from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable
+from geltrun.model.plan import NO_POLICIES, Plan, PolicyTable, avoid_dead_arcs
 from geltrun.model.segments import DERIVED_IDENTIFIERS, Identifiers
+from geltrun.model.topology import Topology
 from geltrun.protocols.bgp import sr_policy
 from geltrun.protocols.rpc.generated import gobgp_pb2, gobgp_pb2_grpc
 
@@ -34,30 +36,50 @@ _Paths = dict[tuple[bytes, int], tuple[bytes, ...]]  # attributes by (NLRI, path
 logger = logging.getLogger(__name__)
 
 
+class _Announcement(NamedTuple):
+    policies: PolicyTable
+    election_round: int = 0
+
+
+_WITHDRAWAL = _Announcement(NO_POLICIES)
+
+
 class Announcer:
     def __init__(
         self,
         sites: Iterable[int],
         inherited_until_s: float,
         identifiers: Identifiers = DERIVED_IDENTIFIERS,
+        topology: Topology | None = None,
+        removed_sites: Iterable[int] = (),
     ) -> None:
-        """An earlier process's policies stay until replaced, or until ``inherited_until_s``."""
+        """An earlier process's policies stay until replaced, or until ``inherited_until_s``.
+
+        Those of ``removed_sites``, which a migration has taken from the slice, are withdrawn once.
+        """
+        self._topology = topology
+        self.removed_sites = set(removed_sites)  # whose policies the daemon may still hold
         self._inherited_until_s = inherited_until_s
         self._identifiers = identifiers
-        self._election_round = 0
-        self._plans: dict[int, Plan] = {}
+        self._plans: dict[int, tuple[Plan, _Announcement]] = {}
         self._first_progress: dict[int, tuple[int, int]] = {}  # (election ID, version) by site
         # What the daemon holds, by site: the table, and its encoding.
-        self._announced_tables: dict[int, PolicyTable] = {}
-        self._announced: dict[int, _Paths] = {site: {} for site in sites}
+        self._announced_tables: dict[int, _Announcement] = {}
+        self._announced: dict[int, _Paths] = {site: {} for site in (*sites, *self.removed_sites)}
 
     def record_acknowledged(self, plan: Plan, election_round: int = 0) -> None:
-        """Peers prefer a later ``election_round`` to what a failed instance's GoBGP announces."""
-        if election_round > self._election_round:
-            self._election_round, self._announced_tables = election_round, {}
+        """Peers prefer a later ``election_round`` to what a failed instance's GoBGP announces.
+
+        Each plan keeps its own round, since another instance may have replaced it on its router.
+        """
         # Replies can arrive out of order.
-        if plan.version >= self._plans.get(plan.headend, plan).version:
-            self._plans[plan.headend] = plan
+        if plan.headend in self._plans and plan.version < self._plans[plan.headend][0].version:
+            return
+        policies = plan.routing.policies
+        if self._topology:  # A frozen plan keeps its weights on drained and retired links.
+            capacity_gbps = self._topology.compute_arc_capacity(plan.drained_links)
+            policies = avoid_dead_arcs(policies, capacity_gbps)
+        self._plans[plan.headend] = plan, _Announcement(policies, election_round)
 
     def record_standby_status(self, status: RouterStatus) -> None:
         """Withdraw the inherited policies once another instance fences or programs a router."""
@@ -106,28 +128,35 @@ class Announcer:
         change_count = 0
         for site in self._announced:
             table = self._get_intended_table(site, now_s)
-            if table is None or table is self._announced_tables.get(site):
+            if table is None or table == self._announced_tables.get(site):
                 continue
             intended = self._encode_paths(site, table)
             request = _build_changes(self._announced[site], intended)
-            # Before the call, during which the round may change. A failure rereads the table.
+            # A failure of the call rereads the table.
             self._announced_tables[site], self._announced[site] = table, intended
             if request.paths:
                 await stub.AddPathStream([request], timeout=CALL_TIMEOUT_S)
             change_count += len(request.paths)
+        while self.removed_sites:  # Another slice may get the same index.
+            del self._announced[self.removed_sites.pop()]
         return change_count
 
-    def _encode_paths(self, site: int, table: PolicyTable) -> _Paths:
+    def _encode_paths(self, site: int, table: _Announcement) -> _Paths:
+        if table is _WITHDRAWAL:  # A removed site may have no address.
+            return {}
         address = self._identifiers.get_address(site)
+        contents = sr_policy.encode_policies(site, table.policies, self._identifiers)
         return {
-            (nlri, PATH_ID): sr_policy.build_attributes(address, content, self._election_round)
-            for nlri, content in sr_policy.encode_policies(site, table, self._identifiers).items()
+            (nlri, PATH_ID): sr_policy.build_attributes(address, content, table.election_round)
+            for nlri, content in contents.items()
         }
 
-    def _get_intended_table(self, site: int, now_s: float) -> PolicyTable | None:
-        if plan := self._plans.get(site):
-            return plan.routing.policies if now_s < plan.safe_at_s else NO_POLICIES
-        return None if now_s < self._inherited_until_s else NO_POLICIES
+    def _get_intended_table(self, site: int, now_s: float) -> _Announcement | None:
+        if site in self._plans:
+            plan, announcement = self._plans[site]
+            return announcement if now_s < plan.safe_at_s else _WITHDRAWAL
+        is_inherited = now_s < self._inherited_until_s and site not in self.removed_sites
+        return None if is_inherited else _WITHDRAWAL
 
 
 def open_api_channel(api_port: int) -> grpc.aio.Channel:
