@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import secrets
+from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 
 import grpc
 import numpy as np
@@ -27,6 +29,7 @@ from geltrun.model.traffic import CounterReads, Telemetry
 from geltrun.node.context import NodeContext
 from geltrun.protocols.bgp.announcer import Announcer
 from geltrun.protocols.gnmi.reader import GnmiReader
+from geltrun.protocols.rpc.addresses import wait_for_new_address
 from geltrun.protocols.rpc.clients import RouterClient, TelemetryClient
 from geltrun.protocols.rpc.deployment_files import FETCH_INTERVAL_S, fetch_deployment
 from geltrun.storage.controller_store import read_stored_freeze
@@ -143,7 +146,7 @@ async def _serve_deployment(
         stack.callback(heartbeat_task.cancel)
         cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
         stack.callback(asyncio.create_task(cache_write).cancel)
-        await runtime.run()
+        await runtime.run(partial(wait_for_new_address, context, lambda: config.network))
     return core.find_next_deployment() or config.deployment_id, {*routers, *announcer.removed_sites}
 
 
@@ -169,10 +172,17 @@ class ControllerRuntime:
         self._requests_in_flight: set[RouterRequest] = set()
         self._last_read_cycle = self._last_plan_cycle = -1
 
-    async def run(self) -> None:
-        """Run until the routers have migrated, or the clock was corrected."""
+    async def run(self, wait_for_restart: Callable[[], Awaitable[None]] = asyncio.Future) -> None:
+        """Run until the routers migrate, the clock is corrected or ``wait_for_restart`` returns."""
+
+        async def raise_restart() -> None:
+            await wait_for_restart()
+            raise _RestartError
+
         try:
-            await self._run_tasks()
+            async with asyncio.TaskGroup() as tasks:
+                tasks.create_task(raise_restart())
+                await self._run_tasks()
         except* _RestartError:
             logger.info("restarting the core")
 

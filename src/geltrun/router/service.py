@@ -21,6 +21,7 @@ from geltrun.node.context import Call, NodeContext
 from geltrun.node.monitoring.router_metrics import collect_router_samples
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.gnmi.service import GnmiService
+from geltrun.protocols.rpc.addresses import wait_for_new_address
 from geltrun.protocols.rpc.control_messages import (
     decode_request,
     encode_reply,
@@ -111,6 +112,7 @@ class RouterService:
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
             tasks.create_task(self._fetch_addresses())
+            tasks.create_task(self._correct_addresses())
             tasks.create_task(self._fetch_steps())
             tasks.create_task(self._cache_selections())
             tasks.create_task(context.event_log.log_heartbeats(context.settings))
@@ -270,6 +272,12 @@ class RouterService:
             if str(last_router) not in self._context.connector.inventory.entries:
                 await fetch_deployment(self._context, self._data_plane.config.deployment_id)
                 self._context = self._context.reload_inventory()
+
+    async def _correct_addresses(self) -> None:
+        while True:
+            context = self._context.reload_inventory()
+            await wait_for_new_address(context, lambda: self._data_plane.config.network)
+            self._runtime.adjacencies_changed.set()
 
 
 def read_usable_config(context: NodeContext, selection: LoadedDeployments) -> RouterConfig:

@@ -9,17 +9,19 @@ import numpy as np
 import pytest
 
 from geltrun.lab.supervisor.local_run import reserve_loopback_ports
-from geltrun.model.events import PlanAccepted
+from geltrun.model.events import LinkLoadChanged, PlanAccepted
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import TrafficSeries
 from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.scenario import write_scenario
+from geltrun.router.shares.view import sort_relay_candidates
 from geltrun.storage.deployment import read_network
 from tests.commands import list_events, run_command, wait_until
 from tests.topologies import build_topology
 
-RING_LINKS = [(site, (site + 1) % 4, 400, 1) for site in range(4)]
+# Site 3 is the least central, so it is no relay. The added site is linked only to it.
+RING_LINKS = [(0, 1, 400, 1), (1, 2, 400, 1), (2, 3, 400, 9), (3, 0, 400, 9)]
 ADDED_ROUTER = "router-4"
 
 
@@ -41,6 +43,19 @@ class Cluster:
             process.kill()
             process.wait()
 
+    def restart_nodes(self):
+        nodes = list(self.processes)
+        self.stop_nodes()
+        for node in nodes:
+            self.start_node(node)
+        self.wait_for_plans()
+
+    def restore_inventory(self, nodes, content):
+        self.stop_nodes(*nodes)
+        for node in nodes:
+            (self.root / node / "inventory.json").write_bytes(content)
+            self.start_node(node)
+
     def wait_for_plans(self):
         def count_plans():
             assert [node for node, each in self.processes.items() if each.poll()] == []
@@ -56,7 +71,12 @@ def run_step(step, target, *options):
 
 
 @pytest.fixture
-def cluster(tmp_path, monkeypatch):
+def cluster_options():
+    return []
+
+
+@pytest.fixture
+def cluster(tmp_path, monkeypatch, cluster_options):
     monkeypatch.chdir(tmp_path)
     source, target = np.array(np.nonzero(1 - np.eye(4)), np.int32)
     traffic = TrafficSeries(source, target, np.ones((300, 12)), 0.0, 300.0)
@@ -78,7 +98,7 @@ def cluster(tmp_path, monkeypatch):
             rows = [f"{n},127.0.0.1,{p},nodes/{n}\n" for n, p in (ports | added_ports).items()]
             (tmp_path / f"{name}.csv").write_text("node,host,port,data_directory\n" + "".join(rows))
         options = ["--deployment", "old", "--inventory", "old.csv", "--output", "cluster"]
-        options += ["--cycle-seconds", 2, "--start-delay", 5]
+        options += ["--cycle-seconds", 2, "--start-delay", 5, *cluster_options]
         assert run_command("configure", "old-scenario", *options) == 0
         cluster = Cluster(tmp_path)
         stack.callback(cluster.stop_nodes)
@@ -136,3 +156,63 @@ def test_site_is_added_and_removed(cluster, capsys):
     cluster.wait_for_plans()
     assert run_step("finish", "old") == 0
     cluster.wait_for_plans()
+
+
+def commit_added_site(cluster):
+    assert run_step("prepare", "new", "--inventory", "new.csv") == 0
+    assert run_step("commit", "new") == 0
+    cluster.start_node(ADDED_ROUTER)
+    cluster.wait_for_plans()
+
+
+@pytest.mark.parametrize("cluster_options", [["--gnmi-reads"]])
+def test_controllers_that_read_over_gnmi_fetch_a_missing_address(cluster):
+    first_inventory = (cluster.root / "cluster/inventory.json").read_bytes()
+    commit_added_site(cluster)
+    cluster.restore_inventory(["controller-0", "controller-1"], first_inventory)
+    cluster.wait_for_plans()
+
+
+def test_nodes_with_an_outdated_address_correct_it(cluster):
+    def read_inventory(node):
+        return (cluster.root / node / "inventory.json").read_bytes()
+
+    assert run_step("prepare", "new", "--inventory", "mistyped.csv") == 0
+    mistyped_inventory, nodes = (
+        read_inventory("cluster"),
+        ["controller-0", "controller-1", "router-3"],
+    )
+    commit_added_site(cluster)
+    cluster.restore_inventory(nodes, mistyped_inventory)
+    wait_until(lambda: {*map(read_inventory, nodes)} == {read_inventory("cluster")}, 90)
+    cluster.wait_for_plans()
+
+
+def test_every_machine_restarts_after_each_step_with_a_site_far_from_its_relay(cluster):
+    def sum_delivered():
+        routers = [node for node in cluster.processes if node.startswith("router")]
+        readings = (list_events(cluster.root / r, r, LinkLoadChanged)[-1] for r in routers)
+        return sum(reading.delivered_gbps for reading in readings)
+
+    def restart_and_check():
+        cluster.restart_nodes()
+        wait_until(lambda: sum_delivered() > 0.99 * 12, 90)
+
+    network = read_network(cluster.root / "new")
+    candidates = sort_relay_candidates(network)
+    relay = candidates[network.site_slice[candidates] == network.site_slice[4]][0]
+    assert relay not in (3, 4)
+    assert run_step("prepare", "new", "--inventory", "new.csv") == 0
+    restart_and_check()
+    assert run_step("commit", "new") == 0
+    cluster.start_node(ADDED_ROUTER)
+    restart_and_check()
+    assert run_step("finish", "new") == 0
+    restart_and_check()
+    assert run_step("prepare", "old") == 0
+    restart_and_check()
+    cluster.stop_nodes(ADDED_ROUTER)
+    for step in "commit", "finish":
+        assert run_step(step, "old") == 0
+        restart_and_check()
+    assert run_command("migrate", "status", "cluster") == 0

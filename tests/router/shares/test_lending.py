@@ -8,11 +8,13 @@ import pytest
 from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.classes import TrafficClass
+from geltrun.model.intent import IntentKind
 from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.intent_writes import build_write
 from tests.topologies import build_topology
 
 pytestmark = pytest.mark.usefixtures("silence_logging")
@@ -98,6 +100,15 @@ def test_a_loan_returns_whatever_the_lender_sends_on_other_links(earlier_gbps, l
     cluster = start_cluster(rates, links, (0, 1, 1, 1, 1), {(1, 4): 3000})
     assert measure_admitted_gbps(cluster, [FIRST_PAIR], 90, 100) > 95 - earlier_gbps
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 125, 150) > 0.99 * later_gbps
+
+
+def test_the_link_of_a_drained_site_is_lent_for_its_own_traffic():
+    cluster = start_cluster({FIRST_PAIR: [10] * 6 + [85], SECOND_PAIR: [85] * 6 + [10]})
+    cluster.scheduler.run_until(50)
+    router, write = cluster.routers[3], build_write(IntentKind.SITE_DRAIN, 3)
+    router.run_step(lambda now_s: router.core.receive_intent(write, now_s))
+    assert measure_bottleneck_gbps(cluster, 120, 160) > 0.99 * 95
+    assert cluster.routers[0].core.synchronizer.database.link_state.drained_sites == {3}
 
 
 def test_noisy_readings_of_a_lender_do_not_end_its_loans():

@@ -128,10 +128,13 @@ class ShareOwner:
     def _compute_target(
         self, is_lending: BoolArray, view: NetworkView, frozen_slices: list[int]
     ) -> FloatArray:
-        """A frozen or dead slice cannot replan, so freezes and drains hold the shares it uses."""
+        """A frozen or dead slice cannot replan, so freezes and drains hold the shares it uses.
+
+        A drain holds only what no slice claims, since a drained site still has its own traffic.
+        """
         provisioned, is_lending = self._min_share, is_lending[:, None]
         retained = np.where(is_lending, self._retained_share, provisioned)
         held_share = np.zeros_like(provisioned)
         held_share[frozen_slices] = self._target[frozen_slices]
-        held_share = np.where(view.is_drained[self._arcs], self._target, held_share)
-        return divide_arcs(self._claim * is_lending, retained, provisioned, held_share)
+        claim, drained_share = self._claim * is_lending, self._target * view.is_drained[self._arcs]
+        return divide_arcs(claim, retained, provisioned, held_share, preferred_share=drained_share)

@@ -24,10 +24,12 @@ def divide_arcs(
     provisioned_share: FloatArray,
     held_share: FloatArray | None = None,
     settings: ShareRuleSettings = DEFAULT_SHARE_RULE,
+    preferred_share: FloatArray | None = None,
 ) -> FloatArray:
     """Serve the retained and held shares, each class of ``claim[class, slice, arc]``, and headroom.
 
-    The rest returns to the lenders. So an arc keeps its provisioned shares if they cover all that.
+    The rest goes to ``preferred_share``, and then returns to the lenders. So without that, an arc
+    keeps its provisioned shares if they cover all claims.
     """
     share = retained_share.clip(MIN_SHARE_FRACTION * provisioned_share, provisioned_share)
     if held_share is not None:
@@ -43,4 +45,6 @@ def divide_arcs(
     deviation = np.sqrt(total_claim)
     scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)
     share = raise_shares(share, total_claim + scale * deviation)
+    if preferred_share is not None:
+        share = raise_shares(share, preferred_share)
     return raise_shares(share, provisioned_share)
