@@ -8,8 +8,8 @@
 
 **Fix.** A router waits unless a single step explains the changes of all slices.
 
-The returning router itself cannot see that the others are behind, because a neighbour merges its records before it responds. With an intact store it can admit traffic for the one flooding time in which they catch up. That needs every other copy of two steps to be lost, and is still open.
+The returning router itself cannot see that the others are behind, because a neighbour merges its records before it responds. So a response says how long its sender still waits, and a starting router waits as long. A router that was only cut off does not: it cannot tell that case from a neighbour that returns, and healthy routers must not stop for one.
 
 **Cost.** 3 s without traffic in more cases of a missed step.
 
-**Test.** `test_router_waits_after_missing_a_step_of_another_slice` in `tests/router/test_selection.py`.
+**Test.** `test_router_waits_after_missing_a_step_of_another_slice` and `test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step` in `tests/router/test_selection.py`.

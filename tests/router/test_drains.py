@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 
-from geltrun.model.intent import IntentKind
+from geltrun.model.intent import IntentKey, IntentKind, IntentRecord, Version
 from geltrun.model.messages import Refusal
 from tests.intent_writes import build_write
 from tests.router.test_core import (
@@ -60,7 +60,7 @@ def test_router_reports_no_drain_that_a_pending_write_will_undo(router):
     state = router.get_operational_state()
     assert not state.avoided_links
     assert 0 in state.transit_sites
-    router.finish_write(pending, False, 0.0)
+    router.finish_request(pending, False, 0.0)
     assert router.get_operational_state().avoided_links == {2}
 
 
@@ -68,3 +68,18 @@ def test_router_reports_that_its_plan_has_expired(router):
     assert not router.get_operational_state().lacks_plan
     router.advance(PLAN.safe_at_s)
     assert router.get_operational_state().lacks_plan
+
+
+@pytest.mark.parametrize("key", [(IntentKind.LINK_DRAIN, 2), (IntentKind.SITE_DRAIN, 0)])
+def test_enforced_drain_applies_to_a_plan_that_predates_it(key):
+    def is_drained():
+        state = router.get_operational_state()
+        return 2 in state.avoided_links or 0 not in state.transit_sites
+
+    router = start_planned_router()
+    record, weights = IntentRecord(IntentKey(*key), Version(1, 0, 7), True), router.policies.weight
+    router.receive_advertisements([record], 0.0)
+    assert not is_drained()
+    router.receive_advertisements([replace(record, version=Version(1, 1, -7))], 0.0)
+    assert is_drained()
+    assert router.policies.weight.tolist() != weights.tolist()

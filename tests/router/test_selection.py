@@ -1,16 +1,19 @@
 """Which deployment a router runs, given its cached selection and its records."""
 
 from dataclasses import replace
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
 
 from checking.contended_network import build_contended_network
+from geltrun.model.codec import encode_value
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import ClusterSettings
+from geltrun.protocols.rpc.forwarding_messages import decode_link_state, encode_link_state
 from geltrun.router.core import Router, build_initial_record
 from geltrun.router.intent import FLOODING_TIME_S, IntentReplica
 from geltrun.router.lease import RouterRecord
@@ -75,6 +78,25 @@ def test_router_waits_after_missing_a_step_of_another_slice(
         record = IntentRecord(DEPLOYMENT_KEY, Version(index), selections=selections)
         router.receive_advertisements([record], 10.0)
     assert router.is_caught_up == is_caught_up
+    router.advance(10.0 + FLOODING_TIME_S)
+    assert router.is_caught_up
+
+
+def test_returning_router_waits_with_the_neighbour_that_it_made_skip_a_step(catalog, load_config):
+    record = IntentRecord(DEPLOYMENT_KEY, Version(1), selections=(COMMITTED, PREPARED))
+    stored = encode_value(RouterRecord(NODE.index, intent=(record,)))
+    router = Router(
+        load_config(COMMITTED), ClusterSettings(), stored, [].append, 10.0, 1, False, load_config
+    )
+    router.set_down_links((), 10.0)
+    for site in router.synchronizer.bundles:
+        neighbour = start_router(partial(catalog.read_router_config, site), OLD)
+        neighbour.receive_advertisements([record], 10.0)
+        response = neighbour.synchronizer.build_update(NODE.index, 10.0)
+        router.receive_response(site, decode_link_state(encode_link_state(response)), 0.0, 10.0)
+    router.advance(9.9 + FLOODING_TIME_S)
+    assert router.synchronizer.is_synchronized
+    assert not router.is_caught_up
     router.advance(10.0 + FLOODING_TIME_S)
     assert router.is_caught_up
 

@@ -56,6 +56,7 @@ class Version(NamedTuple):
     nonce: int = 0  # differs between commands
     # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
+    # The checksum is negated once the drain is complete, if the command has skipped a router.
     # In a freeze, it is the seconds for which the slice had been frozen already.
     step: int = 0
 
@@ -92,6 +93,9 @@ class Intent:
     frozen_slices: frozenset[int] = frozenset()
     selections: tuple[LoadedDeployments, ...] = ()  # by slice; empty before the first migration
     share_mode: ShareMode | None = None  # None for that of the cluster's settings
+    # The drains that a router follows at once, even if its plan predates them.
+    enforced_links: frozenset[int] = frozenset()
+    enforced_sites: frozenset[int] = frozenset()
 
     @classmethod
     def from_records(cls, records: Iterable[IntentRecord]) -> "Intent":
@@ -102,12 +106,18 @@ class Intent:
                 key.target for key, record in latest.items() if key.kind is kind and record.is_set
             )
 
+        def select_enforced(kind: IntentKind) -> frozenset[int]:
+            targets = select_targets(kind)
+            return frozenset(e for e in targets if latest[IntentKey(kind, e)].version.step < 0)
+
         return cls(
             select_targets(IntentKind.LINK_DRAIN),
             select_targets(IntentKind.SITE_DRAIN),
             select_targets(IntentKind.FREEZE),
             latest[DEPLOYMENT_KEY].selections if DEPLOYMENT_KEY in latest else (),
             latest[SHARE_MODE_KEY].share_mode if SHARE_MODE_KEY in latest else None,
+            select_enforced(IntentKind.LINK_DRAIN),
+            select_enforced(IntentKind.SITE_DRAIN),
         )
 
 

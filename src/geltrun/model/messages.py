@@ -87,6 +87,7 @@ class LinkStateUpdate:
     clock_vote_s: float = 0.0  # how far the time that the sender votes for is ahead of clock_s
     clock_voters: frozenset[int] = frozenset()  # of a provisional clock_s
     is_signal_unknown: bool = False  # the sender's data plane has yet to report its links' signal
+    settle_duration_s: float = 0.0  # how long the sender still waits after a skipped migration step
 
     @property
     def is_synchronized(self) -> bool:

@@ -23,6 +23,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.codec import compute_digest, decode_value, encode_value
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.intent import IntentWrite, OperationalState
+from geltrun.model.link_state import LinkState
 from geltrun.model.messages import (
     Advertisement,
     Fence,
@@ -166,7 +167,6 @@ class Router:
 
     def finish_write(self, pending: PendingWrite, is_durable: bool, now_s: float) -> None:
         """Call this after every write, and then ``finish_request`` if it has a request."""
-        self._drains.finish_write()
         if is_durable:
             self._log(events.RecordSaved(now_s))
         self._recovery.record_write_result(is_durable, now_s)
@@ -189,6 +189,7 @@ class Router:
 
     def finish_request(self, pending: PendingWrite, is_durable: bool, now_s: float) -> RouterReply:
         self.advance(now_s)
+        self._drains.finish_write()
         request = pending.request
         assert request, "an unsolicited write has no reply"
         if not is_durable:
@@ -251,6 +252,8 @@ class Router:
     ) -> None:
         """Take the response to an LSDB synchronization."""
         self.advance(now_s)
+        if self.synchronizer.is_starting:
+            self._intent.record_neighbour_settling(response.settle_duration_s, now_s)
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
@@ -497,6 +500,7 @@ class Router:
     def _follow_intent(self) -> None:
         previous, is_starting = self.config, self.synchronizer.is_starting
         self.config = self._intent.follow_selection(previous, self._now_s, is_starting)
+        self.synchronizer.settle_at_s = self._intent.settle_at_s
         if self.config is not previous:
             self.forwarding_config = migration.build_forwarding_config(self.config)
             if not self.shares.granted_units:
@@ -508,9 +512,14 @@ class Router:
         self._log_change(event, flags if any(flags) else None)
 
     def _update_forwarding(self) -> None:
-        state = self._record, self._database.link_state, self.shares, self.admits_traffic
+        link_state, intent = self._database.link_state, self._database.intent
+        state = self._record, link_state, self.shares, self.admits_traffic, self._now_s
+        drains = LinkState(
+            drained_links=intent.enforced_links & link_state.drained_links,
+            drained_sites=intent.enforced_sites & link_state.drained_sites,
+        )
         delayed_sites = self._reconnection.delayed_sites
-        self.forwarding.update(ForwardingInputs(self.config, *state, self._now_s, delayed_sites))
+        self.forwarding.update(ForwardingInputs(self.config, *state, delayed_sites, drains))
 
     def _log_change(self, event: events.Event, value: object) -> None:
         """Log ``event`` unless the last event of its type had the same ``value``."""

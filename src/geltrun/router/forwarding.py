@@ -42,6 +42,7 @@ class ForwardingInputs(NamedTuple):
     admits_traffic: bool
     now_s: float
     delayed_sites: frozenset[int]  # the allowance is 0 on their arcs; see ``reconnection``
+    enforced_drains: LinkState  # they apply whatever the plan
 
 
 class Forwarding:
@@ -76,7 +77,7 @@ class Forwarding:
         self.expires_at_s = math.inf  # until the next ``update``
 
     def update(self, inputs: ForwardingInputs) -> None:
-        config, record, link_state, shares, admits_traffic, now_s, delayed_sites = inputs
+        config, record, link_state, shares, admits_traffic, now_s, delayed_sites, _ = inputs
         self._inputs = inputs
         self.kind, lease_end_s = record.get_lease_state(now_s)
         if now_s >= self._meter_at_s:
@@ -92,6 +93,7 @@ class Forwarding:
             has_grants,
             admits_traffic,
             delayed_sites,
+            inputs.enforced_drains,
         )
         if routing_key != self._routing_key:
             self._refit_policies(self.kind)
@@ -116,15 +118,19 @@ class Forwarding:
         return None if self.kind is ForwardingKind.SAFE else self._inputs.record.plan
 
     def get_avoided_links(self) -> frozenset[int]:
-        """Under a lease, a drain takes effect only with the plan that reroutes the traffic."""
-        plan = self.get_leased_plan()
-        return frozenset(plan.drained_links) if plan else self._inputs.link_state.drained_links
+        """Under a lease, a drain takes effect only with the plan that reroutes the traffic.
+
+        A router that has missed the drain does not wait, since the link may be shut down already.
+        """
+        if plan := self.get_leased_plan():
+            return self._inputs.enforced_drains.drained_links.union(plan.drained_links)
+        return self._inputs.link_state.drained_links
 
     def get_avoided_sites(self) -> frozenset[int]:
         """A controller routes around drained sites. A safe plan only stops using their paths."""
-        if self.get_leased_plan():
-            return frozenset()
-        return self._inputs.link_state.drained_sites - {self._inputs.config.site}
+        inputs = self._inputs
+        drains = inputs.enforced_drains if self.get_leased_plan() else inputs.link_state
+        return drains.drained_sites - {inputs.config.site}
 
     def expire_policies(self, now_s: float) -> None:
         """If a timer is late, log that the data plane has already expired the policies."""
@@ -137,7 +143,7 @@ class Forwarding:
             self._budget_key = None
 
     def _refit_policies(self, kind: ForwardingKind) -> None:
-        config, record, _, shares, admits_traffic, now_s, delayed_sites = self._inputs
+        config, record, _, shares, admits_traffic, now_s, delayed_sites, _ = self._inputs
         routing, share = self._select_routing(), migration.compute_usable_share(config)
         if shares.granted_units:
             granted_share = decode_granted_share(shares.granted_units, len(share))

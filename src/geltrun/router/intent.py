@@ -59,7 +59,7 @@ class IntentReplica:
         other_id = config.other.deployment_id if config.other else ""
         self.loaded = LoadedDeployments(config.deployment_id, other_id, config.is_prepared)
         self._selected = self.loaded  # by the records
-        self._load_at_s = self._save_at_s = self._settle_at_s = -math.inf  # at the earliest
+        self._load_at_s = self._save_at_s = self.settle_at_s = -math.inf  # at the earliest
         first_id, slice_count = (
             config.first_deployment_id or config.deployment_id,
             config.network.slice_count,
@@ -80,12 +80,17 @@ class IntentReplica:
 
         Only routers that are one step apart can coexist, and others may have missed the same one.
         """
-        return self.loaded is self._selected and now_s >= self._settle_at_s
+        return self.loaded is self._selected and now_s >= self.settle_at_s
 
     def record_clock_step(self, step_s: float) -> None:
         self._load_at_s += step_s
         self._save_at_s += step_s
-        self._settle_at_s += step_s
+        self.settle_at_s += step_s
+
+    def record_neighbour_settling(self, duration_s: float, now_s: float) -> None:
+        """A starting router waits too: it may have brought the steps that its neighbour skipped."""
+        if duration_s > 0:
+            self.settle_at_s = max(self.settle_at_s, now_s + min(duration_s, FLOODING_TIME_S))
 
     def select_accepted(self, write: IntentWrite, boot_nonce: int) -> list[IntentRecord]:
         """Return the records of ``write``, except for those that need another ballot."""
@@ -104,12 +109,12 @@ class IntentReplica:
         if is_starting and not self._database.intent.selections:
             # The record may arrive over links that the first deployment lacks.
             if self.loaded != self._first_selections[0]:
-                self._settle_at_s = now_s + FLOODING_TIME_S
+                self.settle_at_s = now_s + FLOODING_TIME_S
             return config
         selections = self._database.intent.selections or self._first_selections
         selection = dict(enumerate(selections)).get(config.slice_index, self.loaded)
         if not _is_within_one_step([self._selected, *self._selections], [selection, *selections]):
-            self._settle_at_s = now_s + FLOODING_TIME_S
+            self.settle_at_s = now_s + FLOODING_TIME_S
         self._selections = selections
         if selection != self._selected:
             self._selected, self._load_at_s = selection, -math.inf
@@ -137,7 +142,7 @@ class IntentReplica:
             self._save_at_s = now_s + RETRY_DELAY_S
 
     def get_next_deadline(self, now_s: float) -> float:
-        times_s = self._load_at_s, self._save_at_s, self._settle_at_s
+        times_s = self._load_at_s, self._save_at_s, self.settle_at_s
         return min((each for each in times_s if each > now_s), default=math.inf)
 
 

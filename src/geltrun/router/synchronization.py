@@ -62,6 +62,7 @@ class Synchronizer:
         self, topology: Topology, site: int, settings: ClusterSettings, is_first_start: bool
     ) -> None:
         self.state = SynchronizationState.SYNCHRONIZED
+        self.settle_at_s = -math.inf  # see ``router.intent``
         self.database = LinkStateDatabase(topology)
         self.bundles = _find_bundles(topology, site)
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
@@ -247,6 +248,7 @@ class Synchronizer:
             clock_vote_s=self.clocks.vote_s,
             clock_voters=self.clocks.voters,
             is_signal_unknown=self.is_signal_unknown,
+            settle_duration_s=max(self.settle_at_s - now_s, 0.0),
         )
 
     def _desynchronize(self, state: SynchronizationState) -> None:

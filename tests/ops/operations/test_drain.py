@@ -198,3 +198,15 @@ def test_freeze_needs_no_drained_site_that_is_switched_off(routers):
     del routers.states[4]
     run_freeze(routers, [])
     assert drain.collect_intent(routers.states).frozen_slices == {0}
+
+
+def test_complete_drain_is_enforced_if_it_has_skipped_a_router(routers):
+    write_drains(routers, sites=[0])
+    routers.update_states(avoided_links=frozenset([2, 5]))
+    wait_for_drains(routers, write_drains(routers, [2]))
+    del routers.states[0]
+    wait_for_drains(routers, write_drains(routers, [5], topology=EXTENDED), old=EXTENDED)
+    assert collect_intent(routers.states).enforced_links == {5}
+    assert not drain.find_inherited_drains(routers.states, RING, EXTENDED).drained_links
+    routers.run_command(drain.write_undrains(routers.states, [5], (), Version(2)))
+    assert not collect_intent(routers.states).enforced_links

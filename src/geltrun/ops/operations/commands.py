@@ -101,6 +101,20 @@ def change_share_mode(
     yield from _write_records(states, (IntentRecord(SHARE_MODE_KEY, version, share_mode=mode),))
 
 
+def enforce_drains(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
+    """Make a router that returns with an earlier plan follow the complete drains of ``records``.
+
+    The version is the next possible one, so a later ``undrain`` stays in force.
+    """
+    enforced = (
+        replace(
+            each, version=Version(each.version.sequence, each.version.nonce + 1, -each.version.step)
+        )
+        for each in records
+    )
+    yield from _write_records(states, tuple(enforced))
+
+
 def _write_records(states: States, records: tuple[IntentRecord, ...]) -> Command[None]:
     replies = yield from _store_records(states, records)
     if keys := _find_reversed_keys(replies, records):
@@ -184,7 +198,7 @@ def wait_for_routers(
     failure: str,
     records: tuple[IntentRecord, ...] = (),
     find_missing: Callable[[Collection[int], States], set[int]] = find_missing_sites,
-) -> Command[None]:
+) -> Command[States]:
     """Send each router ``records``, until it ``is_done`` and no router is missing."""
 
     def find_pending_sites(states: States) -> set[int]:
@@ -205,6 +219,7 @@ def wait_for_routers(
         raise RunError(
             "; ".join(f"{text} {format_routers(group)}" for text, group in groups.items() if group)
         )
+    return states
 
 
 def raise_version(states: States, version: Version, keys: Collection[IntentKey]) -> Version:

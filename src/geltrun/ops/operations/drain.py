@@ -25,6 +25,7 @@ from geltrun.ops.operations.commands import (
     States,
     collect_intent,
     collect_records,
+    enforce_drains,
     find_missing_sites,
     format_routers,
     wait_for_routers,
@@ -76,7 +77,7 @@ def find_inherited_drains(states: States, source: Topology, target: Topology) ->
     return Intent.from_records(
         records[key]
         for key in records.keys() & _list_keys(_DRAIN_KINDS, links, sites)
-        if records[key].version.step != _compute_name_checksum(target, key)
+        if abs(records[key].version.step) != _compute_name_checksum(target, key)
     )
 
 
@@ -124,7 +125,9 @@ def wait_until_drained(
 
     routers = _find_forwarding_sites(states, networks).union(states)
     failure = "a controller that is down or frozen has not rerouted"
-    return wait_for_routers(routers, has_rerouted, failure, records, find_missing)
+    states = yield from wait_for_routers(routers, has_rerouted, failure, records, find_missing)
+    if len(states) < topology.site_count:
+        yield from enforce_drains(states, records)
 
 
 async def set_freeze(client: OperatorClient, slice_index: int, is_frozen: bool) -> None:
