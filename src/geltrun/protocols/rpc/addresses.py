@@ -22,8 +22,8 @@ from geltrun.protocols.rpc.deployment_files import (
     INVENTORY_NAME,
     MIRROR_TIMEOUT_S,
     fetch_active_id,
+    fetch_file,
 )
-from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 PROBE_INTERVAL_S = 3.0  # until each added router has responded once
@@ -67,12 +67,11 @@ async def _probe_router(context: NodeContext, node: NodeId) -> bool:
 
 async def _copy_address(context: NodeContext, node: NodeId, mirror: NodeId) -> None:
     async with context.open_channel(mirror) as channel:
-        request = operations_pb2.DeploymentFile(name=INVENTORY_NAME)
-        stub = operations_pb2_grpc.DeploymentFilesStub(channel)
-        reply = await stub.ReadFile(request, timeout=MIRROR_TIMEOUT_S)
-    entry = msgspec.json.decode(reply.content, type=Inventory).get_entry(node)
+        content = await fetch_file(channel, "", INVENTORY_NAME, MIRROR_TIMEOUT_S)
+    entry = msgspec.json.decode(content, type=Inventory).get_entry(node)
     if entry != context.connector.inventory.entries.get(str(node)):
         inventory = Inventory({str(node): entry})
+        context.connector.check_addresses(inventory)
         connector = replace(context.connector, inventory=inventory)
         if await _probe_router(replace(context, connector=connector), node):
             await asyncio.to_thread(context.store_addresses, inventory, replaces_entries=True)

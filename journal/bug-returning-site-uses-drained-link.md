@@ -1,7 +1,7 @@
 # A router that a drain had skipped returned to the link
 
-**Found.** The model that fixed the delayed plan noticed it by reading, and confirmed it with
-`tests/cases/operations/returning-router-uses-drained-link`.
+**Found.** A model that tested the running cluster switched off a drained site that was its slice's only router, so that nothing revoked
+its plan. On its return it sent 80 Gbps over a link that had been drained meanwhile.
 
 **Cause.** `drain` does not wait for a drained site that is switched off. Under a lease a router follows a drain only with its next plan, so
 that router resumed its old plan over the link, which may have been shut down.
