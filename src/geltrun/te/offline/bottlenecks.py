@@ -16,10 +16,13 @@ FULL_UTILIZATION = 0.99  # of a slice's limit
 MIN_SHORTFALL_GBPS = 1e-6  # a smaller one is a rounding error
 
 
-def find_demands_over_cuts(routing: NetworkRouting, rate_gbps: FloatArray) -> BoolArray:
+def find_demands_over_cuts(
+    routing: NetworkRouting, rate_gbps: FloatArray, is_selected_arc: BoolArray | bool = True
+) -> BoolArray:
     """Return the demands that cross a cut with less capacity than their ``rate_gbps`` in total.
 
-    No routing avoids a loss at such a cut, so the loss is not an error of the solver.
+    No routing avoids a loss at such a cut, so the loss is not an error of the solver. Only cuts
+    with a selected arc count.
     """
     topology, source, target = routing.topology, routing.demands.source, routing.demands.target
     is_limited = rate_gbps - routing.carried_gbps > MIN_SHORTFALL_GBPS
@@ -29,9 +32,16 @@ def find_demands_over_cuts(routing: NetworkRouting, rate_gbps: FloatArray) -> Bo
         for is_inside in _list_cuts(topology, (budget_gbps > 0) & ~is_full, *ends):
             is_crossing = is_own & is_inside[source] & ~is_inside[target]
             is_cut_arc = is_inside[topology.arc_tail] & ~is_inside[topology.arc_head]
-            if rate_gbps[is_crossing].sum() > budget_gbps[is_cut_arc].sum() + MIN_SHORTFALL_GBPS:
+            excess_gbps = rate_gbps[is_crossing].sum() - budget_gbps[is_cut_arc].sum()
+            if excess_gbps > MIN_SHORTFALL_GBPS and (is_cut_arc & is_selected_arc).any():
                 is_over_cut |= is_crossing
     return is_over_cut
+
+
+def find_full_arcs(routing: NetworkRouting) -> BoolArray:
+    """Return the arcs on which any slice is at its limit."""
+    is_full: BoolArray = np.any([each for _, _, each in _list_slice_loads(routing)], axis=0)
+    return is_full
 
 
 def list_series_bottlenecks(routing: NetworkRouting) -> list[tuple[int, ...]]:

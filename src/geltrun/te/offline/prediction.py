@@ -20,7 +20,7 @@ from geltrun.model.topology import Topology
 from geltrun.model.traffic import Demands
 from geltrun.solver.compiled_paths import merge_paths
 from geltrun.te.allocation import Allocation
-from geltrun.te.offline.routing import round_flows, route_demands
+from geltrun.te.offline.routing import refine_routing, round_flows, route_demands, select_used_paths
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.shares.prices import Prices
 from geltrun.te.shares.settled import SharePredictor
@@ -39,6 +39,8 @@ class NetworkRouting:
     allocations: list[Allocation]  # [slice]
     share: FloatArray  # [slice, arc]
     prices: Prices | None  # of the dynamic shares
+    is_optimal: bool  # exactly, and not only within the solver's tolerance
+    unrefined_gbps: FloatArray  # [demand], carried before the exact program
 
     @cached_property
     def carried_gbps(self) -> FloatArray:
@@ -63,10 +65,10 @@ class Predictor:
 
     def predict_baseline(self, topology: Topology) -> NetworkRouting:
         """Solve twice, so that a warm start from the result gains nothing by itself."""
-        return self.predict_routing(topology, self.predict_routing(topology))
+        return self.predict_routing(topology, self.predict_routing(topology, is_refined=False))
 
     def predict_routing(
-        self, topology: Topology, previous: NetworkRouting | None = None
+        self, topology: Topology, previous: NetworkRouting | None = None, is_refined: bool = True
     ) -> NetworkRouting:
         """``topology`` has the live capacity. ``previous``, any earlier result, is a warm start."""
         capacity_gbps = topology.compute_arc_capacity()
@@ -76,6 +78,7 @@ class Predictor:
         share, prices = self._settle_shares(capacity_gbps, previous)
         demand_slice = network.site_slice[self.demands.source]
         allocations, rounded = [], []
+        is_optimal, unrefined_gbps = is_refined, np.zeros(len(demand_slice))
         for index, slice_share in enumerate(share):
             demands = self.demands.select_pairs(demand_slice == index)
             limit_gbps = self.max_utilization * slice_share * capacity_gbps
@@ -83,7 +86,12 @@ class Predictor:
             allocations.append(
                 route_demands(finder, previous.allocations[index] if previous else None)
             )
-            rounded.append(round_flows(finder, allocations[-1]))
+            paths, flow_gbps = round_flows(finder, allocations[-1])
+            unrefined_gbps[demand_slice == index] = paths.sum_by_demand(flow_gbps)
+            if is_refined:
+                paths, flow_gbps, _, is_slice_optimal = refine_routing(finder, paths, flow_gbps)
+                is_optimal &= is_slice_optimal
+            rounded.append(select_used_paths(paths, flow_gbps))
         slice_paths, slice_flow_gbps = zip(*rounded, strict=True)
         paths = merge_paths(
             *(
@@ -94,7 +102,17 @@ class Predictor:
         flow_gbps = np.empty(paths.path_count)
         order = np.argsort(demand_slice[paths.path_demand], kind="stable")
         flow_gbps[order] = np.concatenate(slice_flow_gbps)
-        return NetworkRouting(topology, self.demands, paths, flow_gbps, allocations, share, prices)
+        return NetworkRouting(
+            topology,
+            self.demands,
+            paths,
+            flow_gbps,
+            allocations,
+            share,
+            prices,
+            is_optimal,
+            unrefined_gbps,
+        )
 
     def _build_network(self, topology: Topology) -> Network:
         if self.deployment is not None:

@@ -9,11 +9,27 @@ from dataclasses import replace
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, select_rows
-from geltrun.model.packing import fill_flows, limit_flows
+from geltrun.model.classes import TrafficClass
+from geltrun.model.packing import (
+    compute_floor,
+    compute_protected_rate,
+    compute_width,
+    fill_flows,
+    limit_flows,
+)
 from geltrun.model.paths import PathSet
 from geltrun.model.traffic import Demands, match_pairs
+from geltrun.solver.compiled_paths import compute_demand_minimum
 from geltrun.solver.problem import SolverSettings
+from geltrun.solver.refinement import (
+    MAX_DEMAND_COUNT,
+    Refinement,
+    RefinementProblem,
+    find_limited_demands,
+    refine_flows,
+)
 from geltrun.te.allocation import Allocation, allocate_flows
+from geltrun.te.latency import compute_relative_latency
 from geltrun.te.objective import compute_curvature, compute_slice_curvature
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
@@ -36,6 +52,15 @@ EXACT_SETTINGS = PlannerSettings(
 MIN_SPLIT = 1e-4  # a smaller fraction of a demand's flow is a residual of the solver
 ROUNDING_ERROR = 1e-9
 FILL_ROUND_COUNT = 3
+MAX_ARC_COST = 0.1  # of a very long link's latency, which must stay below the value of its traffic
+
+# The exact program has all classes at once. Its tiers are a part of the floor, so that no demand
+# starves where the floors do not fit, the rest of the floor, the part with priority, and the rest.
+FIRST_TIER_FRACTION = 0.01  # of the floor
+FLOOR_VALUES = (2.0**10, 2.0**7)
+UNBOUNDED_COST = 2.0**13
+INTERACTIVE_VALUES = (2.0**22, 2.0**20, 2.0**17, 2.0**17)
+TIE_FACTOR = 0.99  # of two routings of equal value, the one that carries more wins
 
 
 def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation:
@@ -47,11 +72,15 @@ def route_demands(finder: PathFinder, previous: Allocation | None) -> Allocation
         compute_slice_curvature(limit_gbps, True, EXACT_SETTINGS),
     )
     finder = replace(finder, demands=traffic.demands)
-    return allocate_flows(finder, traffic, limit_gbps, curvature, previous, EXACT_SETTINGS)
+    max_latency = compute_relative_latency(finder.network.topology)[limit_gbps > 0].max(initial=1)
+    settings = replace(
+        EXACT_SETTINGS, latency_cost=min(EXACT_SETTINGS.latency_cost, MAX_ARC_COST / max_latency)
+    )
+    return allocate_flows(finder, traffic, limit_gbps, curvature, previous, settings)
 
 
 def round_flows(finder: PathFinder, allocation: Allocation) -> tuple[PathSet, FloatArray]:
-    """Return the used paths of ``finder.demands`` and their flows, without the solver's residuals.
+    """Return the paths of ``finder.demands`` and their flows, without the solver's residuals.
 
     The gap is an aggregate, so a demand can be short although its paths have spare capacity.
     """
@@ -73,8 +102,66 @@ def round_flows(finder: PathFinder, allocation: Allocation) -> tuple[PathSet, Fl
                 FILL_ROUND_COUNT,
                 is_allowed,
             )
+    return paths, flow_gbps
+
+
+def refine_routing(finder: PathFinder, paths: PathSet, flow_gbps: FloatArray) -> Refinement:
+    """Solve exactly for the demands that lose traffic, and for those that are in their way.
+
+    Interactive traffic, which was routed alone, may then leave a link that another class needs.
+    """
+    max_count = MAX_DEMAND_COUNT // finder.network.slice_count
+    limited_count = find_limited_demands(finder.demands, paths, flow_gbps).sum()
+    if not 0 < limited_count <= max_count:
+        return Refinement(paths, flow_gbps, 0 * finder.capacity_gbps, bool(limited_count == 0))
+    return refine_flows(_build_refinement_problem(finder, paths), paths, flow_gbps, max_count)
+
+
+def select_used_paths(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, FloatArray]:
     is_used = flow_gbps > ROUNDING_ERROR * paths.sum_by_demand(flow_gbps)[paths.path_demand]
     return paths.select_paths(is_used), flow_gbps[is_used]
+
+
+def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementProblem:
+    network, demands, rate_gbps = finder.network, finder.demands, finder.demands.rate_gbps
+    width_gbps = compute_width(paths, finder.capacity_gbps)
+    # The priorities must not depend on the paths that the solver happened to find.
+    for source in np.unique(demands.source[width_gbps < rate_gbps]):
+        is_own = demands.source == source
+        width_gbps[is_own] = _compute_widths_from(finder, source)[demands.target[is_own]]
+    floor_gbps = compute_floor(rate_gbps, width_gbps)
+    priority_gbps = compute_protected_rate(rate_gbps, width_gbps)
+    priority_value = EXACT_SETTINGS.protected_value
+    is_interactive = demands.pair_class == TrafficClass.INTERACTIVE
+    max_latency_ms = np.full(len(rate_gbps), np.inf)
+    if demands.has_classes:
+        priority_gbps = np.where(demands.pair_class == TrafficClass.BULK, floor_gbps, rate_gbps)
+        priority_value = EXACT_SETTINGS.default_value
+        latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
+        lowest_ms = compute_demand_minimum(paths, latency_ms)[is_interactive]
+        max_latency_ms[is_interactive] = network.compute_latency_bound(lowest_ms)
+    tier_ends = FIRST_TIER_FRACTION * floor_gbps, floor_gbps, priority_gbps, rate_gbps
+    tier_value = *FLOOR_VALUES, TIE_FACTOR * priority_value, 1.0
+    return RefinementProblem(
+        network.topology,
+        finder.capacity_gbps,
+        demands,
+        np.diff(np.column_stack(tier_ends), prepend=0),
+        np.where(is_interactive[:, None], INTERACTIVE_VALUES, tier_value),
+        max_latency_ms,
+        UNBOUNDED_COST,
+        max_hops=network.max_segment_depth,
+        drained_sites=finder.drained_sites,
+    )
+
+
+def _compute_widths_from(finder: PathFinder, source: int) -> FloatArray:
+    """Return the capacity of the widest path to each site, by Bellman-Ford."""
+    tail, head = finder.network.topology.arc_tail, finder.network.topology.arc_head
+    width_gbps = np.where(np.arange(finder.network.topology.site_count) == source, np.inf, 0.0)
+    while np.any((via := np.minimum(width_gbps[tail], finder.capacity_gbps)) > width_gbps[head]):
+        np.maximum.at(width_gbps, head, via)
+    return width_gbps
 
 
 def _build_traffic(demands: Demands) -> SliceTraffic:

@@ -8,13 +8,13 @@ from typing import TypeVar
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.te.offline.bottlenecks import (
-    FULL_UTILIZATION,
     MIN_SHORTFALL_GBPS,
     find_demands_over_cuts,
+    find_full_arcs,
     list_series_bottlenecks,
 )
 from geltrun.te.offline.prediction import NetworkRouting, Predictor
@@ -29,6 +29,9 @@ Result = TypeVar("Result")
 CASES_PER_TASK = 8
 # In cases times demands: about the work that takes as long as starting a process.
 MIN_WORK_PER_WORKER = 200_000
+MIN_SERIES_GAIN = 0.01  # of the gains of the separate upgrades
+MIN_CUT_GAIN = 0.01  # of the traffic over the cut
+ROUNDING_ERROR = 1e-8  # of the carried traffic, between two exact routings
 
 
 class FailureKind(StrEnum):
@@ -59,8 +62,8 @@ class FailureImpact(Failure):
 class Upgrade:
     source: str
     target: str
-    added_gbps: float  # in each direction, summed over the bundles
-    gained_gbps: float  # of carried traffic; 0 if it is within the solver's tolerance
+    added_gbps: float  # in its larger direction, summed over the bundles
+    gained_gbps: float  # of carried traffic
     series: tuple[tuple[str, str], ...] = ()  # the ends of other bundles that are upgraded with it
 
 
@@ -103,10 +106,11 @@ class WhatIfAnalysis:
         Bundles in series are also tried together, and returned if they gain more than separately.
         """
         baseline = self._baseline
-        is_full = np.zeros(baseline.topology.arc_count, bool)
-        for each in baseline.allocations:
-            is_full |= compute_utilization(each.load_gbps, each.budget_gbps) > FULL_UTILIZATION
-        bundles = np.flatnonzero(is_full.reshape(-1, 2).any(axis=1)).tolist()
+        is_live = baseline.topology.compute_arc_capacity().reshape(-1, 2) > 0
+        is_full = find_full_arcs(baseline).reshape(-1, 2).any(axis=1)
+        if added_gbps:  # it also opens the other direction of a one-way bundle
+            is_full |= is_live[:, 0] != is_live[:, 1]
+        bundles = np.flatnonzero(is_full).tolist()
         series = list_series_bottlenecks(baseline)[: len(bundles)]
         cases = [*((bundle,) for bundle in bundles), *series]
         results = self._evaluate_cases(partial(self._evaluate_upgrade, added_gbps), cases)
@@ -115,7 +119,7 @@ class WhatIfAnalysis:
             separate_gbps = sum(
                 upgrades[bundle,].gained_gbps for bundle in case if (bundle,) in upgrades
             )
-            if not _drop_solver_noise(upgrades[case].gained_gbps - separate_gbps, baseline):
+            if upgrades[case].gained_gbps <= (1 + MIN_SERIES_GAIN) * separate_gbps:
                 del upgrades[case]
         return sorted(
             (each for each in upgrades.values() if each.gained_gbps > 0),
@@ -134,7 +138,7 @@ class WhatIfAnalysis:
     def _evaluate_failure(self, failure: Failure) -> FailureImpact:
         baseline = self._baseline
         topology, damaged = baseline.topology, baseline.topology.fail_links(failure.links)
-        routing = self._predictor.predict_routing(damaged, baseline)
+        routing = self._predictor.predict_routing(damaged, baseline, baseline.is_optimal)
         old_ms, new_ms = (
             compute_lowest_latency(each, baseline.demands) for each in (topology, damaged)
         )
@@ -165,28 +169,41 @@ class WhatIfAnalysis:
         capacity_gbps = topology.compute_link_capacity()
         total_gbps = 0.0
         for bundle in bundles:
-            link = (capacity_gbps.max(axis=1) * (topology.link_bundle == bundle)).argmax()
-            circuit_gbps = added_gbps or float(capacity_gbps[link].max())
-            capacity_gbps[link] += circuit_gbps
-            total_gbps += circuit_gbps
+            links = topology.find_bundle_links(bundle)
+            link = max(links, key=lambda each: sorted(capacity_gbps[each], reverse=True))
+            total_gbps += added_gbps or float(capacity_gbps[link].max())
+            capacity_gbps[link] += added_gbps or capacity_gbps[link]
         routing = self._predictor.predict_routing(
-            topology.replace_capacity(capacity_gbps), baseline
+            topology.replace_capacity(capacity_gbps), baseline, baseline.is_optimal
         )
         ends = tuple(topology.get_arc_sites(2 * bundle) for bundle in bundles)
-        gained_gbps = _drop_solver_noise(
-            routing.flow_gbps.sum() - baseline.flow_gbps.sum(), baseline
-        )
-        return Upgrade(*ends[0], total_gbps, gained_gbps, ends[1:])
+        return Upgrade(*ends[0], total_gbps, _compute_gain(baseline, routing, bundles), ends[1:])
+
+
+def _compute_gain(
+    baseline: NetworkRouting, routing: NetworkRouting, bundles: tuple[int, ...]
+) -> float:
+    """A gain within the solver's tolerance counts only for demands over a cut of ``bundles``."""
+    previous_gbps, carried_gbps, tolerance_gbps = _compare_routings(baseline, routing)
+    gained_gbps = carried_gbps - previous_gbps
+    if abs(gained_gbps.sum()) > tolerance_gbps:
+        return max(float(gained_gbps.sum()), 0.0)
+    is_upgraded = np.isin(np.arange(baseline.topology.arc_count) // 2, bundles)
+    is_over_cut = find_demands_over_cuts(baseline, baseline.demands.rate_gbps, is_upgraded)
+    cut_gbps = float(gained_gbps[is_over_cut].sum())
+    noise_gbps = MIN_CUT_GAIN * baseline.carried_gbps[is_over_cut].sum()
+    return cut_gbps if noise_gbps < cut_gbps <= gained_gbps.sum() + tolerance_gbps else 0.0
 
 
 def _compute_congestion_loss(
     baseline: NetworkRouting, routing: NetworkRouting, is_reachable: BoolArray
 ) -> float:
     """A loss within the solver's tolerance counts only for demands over an overloaded cut."""
-    previous_gbps = baseline.carried_gbps * is_reachable
-    lost_gbps = previous_gbps - routing.carried_gbps
+    previous_gbps, carried_gbps, tolerance_gbps = _compare_routings(baseline, routing)
+    previous_gbps = previous_gbps * is_reachable
+    lost_gbps = previous_gbps - carried_gbps
     total_gbps = float(lost_gbps.sum())
-    if _drop_solver_noise(total_gbps, baseline):
+    if total_gbps > tolerance_gbps:
         return total_gbps
     if total_gbps <= MIN_SHORTFALL_GBPS:
         return 0.0
@@ -194,6 +211,12 @@ def _compute_congestion_loss(
     return float(np.clip(lost_gbps[is_over_cut].sum(), 0.0, total_gbps))
 
 
-def _drop_solver_noise(difference_gbps: float, baseline: NetworkRouting) -> float:
-    is_significant = difference_gbps > SOLVER_SETTINGS.gap_tolerance * baseline.flow_gbps.sum()
-    return float(difference_gbps) if is_significant else 0.0
+def _compare_routings(
+    baseline: NetworkRouting, routing: NetworkRouting
+) -> tuple[FloatArray, FloatArray, float]:
+    """Return the Gbps that each carries by demand, from the same solver, and its tolerance."""
+    total_gbps = float(baseline.flow_gbps.sum())
+    if baseline.is_optimal and routing.is_optimal:
+        return baseline.carried_gbps, routing.carried_gbps, ROUNDING_ERROR * total_gbps
+    tolerance_gbps = SOLVER_SETTINGS.gap_tolerance * total_gbps
+    return baseline.unrefined_gbps, routing.unrefined_gbps, tolerance_gbps

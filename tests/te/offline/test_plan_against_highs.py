@@ -1,0 +1,170 @@
+"""Compare the answers of ``plan`` with arc-flow and path-flow programs that HiGHS solves."""
+
+import os
+from itertools import pairwise, permutations
+
+import networkx as nx
+import numpy as np
+import pytest
+from scipy.optimize import linprog
+
+from geltrun import api
+from geltrun.model.classes import CLASS_NAMES
+from geltrun.te.offline import routing
+from tests.topologies import build_topology
+
+SEEDS = range(int(os.environ.get("PLAN_SEED_COUNT", "12")))
+NO_BOUND = api.LatencyBound(10, 10_000)
+
+
+def build_random_case(seed, has_classes):
+    """Capacities and rates span 6 orders of magnitude, and latencies 4."""
+    rng = np.random.default_rng(seed)
+    site_count, spread = rng.integers(4, 8), rng.choice([0.5, 3])
+    ends = [(site, rng.integers(site)) for site in range(1, site_count)]
+    ends += [rng.choice(site_count, 2, replace=False) for _ in range(rng.integers(1, 6))]
+    topology = build_topology(
+        [
+            (*each, 10 ** rng.uniform(1 - spread, 1 + spread), 10 ** rng.uniform(-2, 2))
+            for each in ends
+        ]
+    )
+    factor = rng.choice([1, 1, 1, 1, 0.1], (len(ends), 2))
+    topology = topology.replace_capacity(factor * topology.compute_link_capacity())
+    rate_gbps = {
+        (*pair, *[name] * has_classes): 10 ** rng.uniform(-spread, spread)
+        for pair in permutations(topology.site_names, 2)
+        for name in CLASS_NAMES[: 1 + 2 * has_classes]
+        if rng.random() < 0.3 or pair == ("s0", "s1")
+    }
+    return topology, api.build_demands(topology, rate_gbps)
+
+
+class PathProgram:
+    """Has a variable for every simple path."""
+
+    def __init__(self, topology, demands):
+        self.capacity_gbps, self.rate_gbps = topology.compute_arc_capacity(), demands.rate_gbps
+        arcs = {
+            ends: arc
+            for arc, ends in enumerate(zip(topology.arc_tail, topology.arc_head, strict=True))
+        }
+        graph = nx.DiGraph(list(arcs))
+        paths = [
+            (demand, [arcs[hop] for hop in pairwise(sites)])
+            for demand, ends in enumerate(zip(demands.source, demands.target, strict=True))
+            for sites in nx.all_simple_paths(graph, *ends)
+        ]
+        self.path_demand = np.array([demand for demand, _ in paths])
+        self.by_demand = 1.0 * (self.path_demand == np.arange(len(self.rate_gbps))[:, None])
+        self.by_arc = np.array([np.bincount(path, minlength=len(arcs)) for _, path in paths]).T
+        self.latency_ms = topology.arc_latency_ms @ self.by_arc
+
+    def maximize_carried(self, is_counted, min_gbps, is_allowed=True):
+        """Return the most that the counted demands carry while each demand has ``min_gbps``."""
+        result = linprog(
+            -1.0 * is_counted[self.path_demand] * is_allowed,
+            np.vstack([self.by_arc, self.by_demand, -self.by_demand * is_allowed]),
+            1e3 * np.concatenate([self.capacity_gbps, self.rate_gbps, -(1 - 1e-9) * min_gbps]),
+        )
+        assert result.success
+        return -result.fun / 1e3
+
+    def minimize_peak(self, is_allowed=True):
+        result = linprog(
+            np.append(0 * self.latency_ms, 1),
+            np.column_stack(
+                [
+                    self.by_arc * (self.rate_gbps[self.path_demand] / self.capacity_gbps[:, None]),
+                    -np.ones(len(self.by_arc)),
+                ]
+            ),
+            0 * self.capacity_gbps,
+            np.column_stack([self.by_demand * is_allowed, 0 * self.rate_gbps]),
+            np.ones(len(self.rate_gbps)),
+        )
+        assert result.success
+        return result.fun
+
+    def find_bounded_paths(self, demands, bound):
+        lowest_ms = np.where(self.by_demand, self.latency_ms, np.inf).min(axis=1)
+        max_ms = np.where(
+            demands.pair_class == 0, bound.factor * lowest_ms + bound.slack_ms, np.inf
+        )
+        return self.latency_ms <= max_ms[self.path_demand]
+
+
+def compute_carried(topology, demands, **options):
+    plan = api.plan_traffic(topology, demands, **options)
+    assert plan.summary.max_utilization <= 1 + 1e-9
+    assert plan.summary.carried_gbps <= plan.summary.upper_bound_gbps * (1 + 1e-9)
+    return np.array([each.carried_gbps for each in plan.demands])
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_the_lowest_peak_is_that_of_highs(seed):
+    topology, demands = build_random_case(seed, seed % 2)
+    expected = PathProgram(topology, demands).minimize_peak()
+    assert api.find_lowest_peak_utilization(topology, demands) == pytest.approx(expected, rel=3e-4)
+
+
+@pytest.mark.parametrize("has_classes", [False, True])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_every_demand_is_carried_if_all_fit(seed, has_classes):
+    topology, demands = build_random_case(seed, has_classes)
+    program = PathProgram(topology, demands)
+    load = 0.999 / program.minimize_peak(program.find_bounded_paths(demands, api.LatencyBound()))
+    demands = demands.build_demands(load * demands.rate_gbps)
+    carried_gbps = compute_carried(topology, demands, latency_bound=api.LatencyBound())
+    assert carried_gbps == pytest.approx(demands.rate_gbps, rel=1e-6)
+
+
+@pytest.mark.parametrize("has_classes", [False, True])
+@pytest.mark.parametrize("seed", SEEDS)
+def test_only_priorities_limit_an_overloaded_network(seed, has_classes):
+    topology, demands = build_random_case(seed, has_classes)
+    program, rate_gbps = PathProgram(topology, demands), demands.rate_gbps
+    carried_gbps = compute_carried(topology, demands, latency_bound=NO_BOUND)
+    # A class may lose only to higher classes, and to the floors or protected parts of others.
+    reserved_gbps = np.minimum(carried_gbps, (0.02 if has_classes else 0.2) * rate_gbps)
+    for each in np.unique(demands.pair_class):
+        min_gbps = np.where(demands.pair_class < each, carried_gbps, reserved_gbps)
+        expected_gbps = program.maximize_carried(demands.pair_class == each, min_gbps)
+        actual_gbps = carried_gbps[demands.pair_class == each].sum()
+        assert actual_gbps == pytest.approx(expected_gbps, abs=1e-7 * carried_gbps.sum())
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_upgrades_gain_what_a_second_circuit_carries(seed):
+    topology, demands = build_random_case(seed, seed % 2)
+    baseline_gbps = compute_carried(topology, demands).sum()
+    upgrades = api.rank_upgrades(topology, demands)
+    gained_gbps = {
+        (each.source, each.target): each.gained_gbps for each in upgrades if not each.series
+    }
+    for bundle in range(topology.arc_count // 2):
+        capacity_gbps = topology.compute_link_capacity()
+        link = max(topology.find_bundle_links(bundle), key=lambda each: capacity_gbps[each].max())
+        capacity_gbps[link] *= 2
+        carried_gbps = compute_carried(topology.replace_capacity(capacity_gbps), demands).sum()
+        assert gained_gbps.get(topology.get_arc_sites(2 * bundle), 0) == pytest.approx(
+            max(carried_gbps - baseline_gbps, 0), abs=1e-7 * baseline_gbps
+        )
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
+def test_large_traffic_does_not_hide_a_small_bottleneck(monkeypatch, max_count):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    topology = build_topology([(0, 1, 1e6, 1), (1, 2, 10, 1)])
+    topology = topology.replace_capacity(np.array([[1e6, 1e6], [10, 100]]))
+    demands = api.build_demands(topology, {("s0", "s1"): 8e5, ("s1", "s2"): 25})
+    assert api.rank_upgrades(topology, demands) == [api.Upgrade("s1", "s2", 100, pytest.approx(10))]
+    assert api.find_lowest_peak_utilization(topology, demands) == pytest.approx(2.5, rel=3e-4)
+
+
+@pytest.mark.parametrize("max_count", [0, routing.MAX_DEMAND_COUNT])
+def test_a_very_long_link_is_used_before_traffic_is_dropped(monkeypatch, max_count):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    topology = build_topology([(0, 1, 100, 0.1), (1, 2, 100, 0.1), (0, 2, 30, 250)])
+    demands = api.build_demands(topology, {("s0", "s2"): 130})
+    assert compute_carried(topology, demands) == pytest.approx([130], rel=1e-4)
