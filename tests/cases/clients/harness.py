@@ -176,6 +176,7 @@ class Cluster:
         standbys=(),
         start_delay_s=15,
         has_replayers=True,
+        scenario_text="",
     ):
         self.workspace, self.nodes = workspace, {}
         root, self.directory = workspace.root, workspace.root / "cluster"
@@ -187,7 +188,7 @@ class Cluster:
         write_traffic(scenario / "traffic.npz", traffic, interval_s or cycle_s)
         write_traffic(scenario / "history.npz", history or traffic[:1] * 4, interval_s or cycle_s)
         (scenario / "scenario.toml").write_text(
-            f"format_version = 3\nslice_count = {slice_count}\n"
+            f"format_version = 3\nslice_count = {slice_count}\n{scenario_text}"
         )
         self.routers = [f"router-{index}" for index in range(len(self.sites))]
         roles = ("controller", "replayer") if has_replayers else ("controller",)
@@ -245,6 +246,16 @@ class Cluster:
             timeout_s,
             "a plan on every router",
         )
+
+    def sleep_until(self, elapsed_s):
+        """``elapsed_s`` counts from the start of cycle 0."""
+        time.sleep(max(self.epoch_s + elapsed_s - time.time(), 0))
+
+    def fetch_byte_counts(self):
+        """Return the offered and the admitted bytes of all routers."""
+        metrics = [self.fetch_metrics(name) for name in self.routers]
+        names = "geltrun_router_offered_bytes_total", "geltrun_router_admitted_bytes_total"
+        return np.array([sum(each[name] for each in metrics) for name in names])
 
     def fetch_state(self, name):
         from geltrun.model.node import NodeId
