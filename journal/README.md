@@ -122,6 +122,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 ## Tests of the running cluster
 
 - [Testing the connectors](testing-the-connectors.md)
+- [Testing BGP, gNMI, drivers and verdicts](testing-bgp-gnmi-and-verdicts.md)
 - [Testing the core's fixes](testing-the-core-fixes.md)
 - [Testing the core on processes](testing-the-core.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
