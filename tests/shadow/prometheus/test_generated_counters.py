@@ -131,3 +131,11 @@ def test_a_slow_counter_keeps_its_rate_while_it_misses_updates(missed_count):
 def test_traffic_has_its_rate_soon_after_a_pause(pause_s):
     series = build_series(lambda t: count_bytes(t - min(max(t - 60, 0), pause_s)), range(300))
     assert poll_rates([series], range(50, 300))[pause_s + 12 :] == pytest.approx(40)
+
+
+def test_an_idle_backup_does_not_zero_a_pair_whose_primary_has_no_rate():
+    primary = build_series(lambda t: count_bytes(t // 10 * 10) * (t < 30 or 0.5), path="primary")
+    backup = build_series(lambda _: count_bytes(0), path="backup")
+    rates_gbps = poll_rates([primary, backup], range(50, 130))
+    assert np.isnan(rates_gbps[0])
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(20)

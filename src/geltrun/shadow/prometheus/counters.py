@@ -23,7 +23,7 @@ from geltrun.model.traffic import BYTES_PER_GIGABIT
 LONG_RUN_UPDATES = 1.75  # a run with a missed update
 MIN_PAUSE_UPDATES = 2.5  # a shorter run may end with a late update, which does not catch up
 IDLE_RUN_UPDATES = 8  # an unfinished run of this length is a pause
-MAX_AGE_UPDATES = 12  # of the newest valid increment
+MAX_DELAY_UPDATES = 12  # the longest that a new or stalled counter delays its pair's rate
 MIN_STEADY_RATIO = 0.8  # of the lower to the higher rate of successive divisible increments
 UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
 MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
@@ -87,8 +87,9 @@ class Runs:
 
     @property
     def is_irregular(self) -> bool:
-        """Whether the series both changes and repeats values."""
-        return 1 < len(self.starts) < len(self.samples)
+        """Whether the series decreases, or both changes and repeats values."""
+        has_decrease = any(later[1] < earlier[1] for earlier, later in pairwise(self.samples))
+        return has_decrease or 1 < len(self.starts) < len(self.samples)
 
     def follows_gap(self, index: int) -> bool:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
@@ -127,7 +128,7 @@ def parse_counter(
         if not step.rate_gbps
         or (0 < index < len(steps) - 1 and all(is_possible[index - 1 : index + 2]))
     ]
-    oldest_s = runs.samples[-1][0] - max(max_age_s, MAX_AGE_UPDATES * update_s)
+    oldest_s = runs.samples[-1][0] - max(max_age_s, CHECKED_STEP_COUNT * update_s)
     return ByteCounter(
         increments if increments and increments[-1].end_s > oldest_s else [],
         runs.samples[0][0],

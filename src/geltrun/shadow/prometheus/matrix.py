@@ -16,7 +16,7 @@ from geltrun.model.traffic import Demands
 from geltrun.ops.formats.columns import format_names
 from geltrun.ops.formats.table import normalize_cell
 from geltrun.shadow.prometheus.client import Series
-from geltrun.shadow.prometheus.counters import MAX_AGE_UPDATES, Increment, Runs, parse_counter
+from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, Increment, Runs, parse_counter
 from geltrun.shadow.prometheus.pair_rate import sum_rates
 from geltrun.shadow.prometheus.replicas import LabelledCounter, select_replicas
 
@@ -60,6 +60,9 @@ class _Window(NamedTuple):
     end_s: float
     duration_s: float
 
+    def has_samples(self, series: Series) -> bool:
+        return find_last_sample_time([series]) > self.end_s - self.duration_s
+
 
 def measure_matrix(
     all_series: Sequence[Series], mapping: LabelMapping, span_s: float
@@ -78,7 +81,10 @@ def measure_matrix(
         counts["used"] += used_count
         counts["no_rate"] += len(members) - used_count
         if used_count:
-            rate_gbps[pair] = sum_rates(select_replicas(counters), span_s)
+            total_gbps = sum_rates(select_replicas(counters), span_s)
+            # An idle backup series does not make a pair idle while another has no rate.
+            is_unknown = not total_gbps and used_count < sum(map(window.has_samples, members))
+            rate_gbps[pair] = np.nan if is_unknown else total_gbps
     site_gbps = np.nansum(rate_gbps.reshape(mapping.site_count, -1), axis=1)
     if (is_impossible := site_gbps > mapping.max_gbps).any():
         rate_gbps[is_impossible] = np.nan
@@ -121,7 +127,7 @@ def _parse_pair(
             time_s = max(time_s, *(t for t in starts_s if t < time_s + window.duration_s))
             counter.increments.append(Increment(time_s, math.inf, value, 0.0, is_divisible=True))
         is_new = counter.first_sample_s > max(
-            min(starts_s) + counter.update_s, time_s - MAX_AGE_UPDATES * counter.update_s
+            min(starts_s) + counter.update_s, time_s - MAX_DELAY_UPDATES * counter.update_s
         )
         if counter.increments or (is_new and not is_removed):
             counters.append((series.metric, counter))

@@ -11,7 +11,7 @@ from itertools import chain, compress, pairwise
 from operator import not_
 from typing import NamedTuple
 
-from geltrun.shadow.prometheus.counters import MAX_AGE_UPDATES, ByteCounter
+from geltrun.shadow.prometheus.counters import MAX_DELAY_UPDATES, ByteCounter
 
 # A counter whose peak is below this fraction of the largest has its own span, so it delays nothing.
 NEGLIGIBLE_FRACTION = 0.01
@@ -43,7 +43,7 @@ def _compute_common_rate(counters: Sequence[ByteCounter], span_s: float) -> floa
     span_s = max(span_s, *(counter.min_span_s for counter in counters))
     blocks = _generate_blocks(counters, end_s, divides_all=False)
     newest = next(blocks, None)
-    if newest and newest.end_s > end_s - MAX_AGE_UPDATES * update_s:
+    if newest and newest.end_s > end_s - MAX_DELAY_UPDATES * update_s:
         return _average_blocks(chain([newest], blocks), span_s)
     blocks = _generate_blocks(counters, end_s, divides_all=True)
     return _average_blocks(blocks, max(span_s, INTERPOLATED_UPDATE_COUNT * update_s))
