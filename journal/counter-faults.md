@@ -39,12 +39,14 @@ contains the whole run needs no guess.
 
 `tests/shadow/prometheus/test_generated_counters.py` polls generated counters of a constant total. It found five more causes in the first
 version of the rule: late updates, a stray value inside a run, a successor series that is too new for a rate, the gap before that successor, and
-interpolation across a change of rate.
+interpolation across a change of rate. Leaving pauses out of the mean read bursty traffic as up to twice its rate, so a counter with two recent
+pauses is averaged across them.
 
 ## Costs and limits
 
 - Converting one poll of 30,000 series takes 1.8 s of CPU, against 1.3 s with separate spans (one run each on a busy machine).
 - Retained samples take 16 bytes each, or 140 MB per replayer if all 30,000 series are slow and scraped twice per poll.
-- Two faults of one series within a few updates can still give a wrong rate for a while, in about 2% of the generated runs.
+- Two faults of one series within a few updates can still give a wrong rate for a while, in about 1% of the generated runs.
+- Traffic that often pauses has a biased mean: a pause reads as traffic at first, and as 0 after 7 missed updates.
 - A counter that stops looks like a stalled collector at first, so its traffic is counted for 7 more updates.
 - Equal values do not prove that two series are one counter, because two routers can share a load equally. They count only with `instance`.

@@ -236,3 +236,12 @@ def test_a_router_without_counters_loses_its_forecast(estimate_rates):
 def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
     rate_gbps = estimate_rates(lambda time_s: build_response(time_s, count_bytes(time_s) | {4: 7}))
     assert np.allclose(rate_gbps, EXPECTED_GBPS, 1e-4)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a cache that has not changed yet reads as idle"
+)
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate_rates):
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 120 * 120)))
+    assert rate_gbps[:, 1].all()

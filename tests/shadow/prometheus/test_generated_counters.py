@@ -139,3 +139,38 @@ def test_an_idle_backup_does_not_zero_a_pair_whose_primary_has_no_rate():
     rates_gbps = poll_rates([primary, backup], range(50, 130))
     assert np.isnan(rates_gbps[0])
     assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(20)
+
+
+def test_bursty_traffic_has_its_mean_rate():
+    """It sends 80 Gbps in 4 of every 8 s."""
+    series = build_series(lambda time_s: count_bytes(time_s // 8 * 4 + min(time_s % 8, 4), 80))
+    assert poll_rates([series], range(50, 130)).mean() == pytest.approx(40, rel=0.15)
+
+
+def test_a_slow_counter_that_pauses_in_every_third_update_keeps_a_rate():
+    series = build_series(
+        lambda t: count_bytes(t // 30 * 20 + min(t % 30 // 10, 1) * 10, 60), range(300)
+    )
+    assert poll_rates([series], range(50, 300))[40:] == pytest.approx(40)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a slow series that starts in a stall is left out"
+)
+def test_a_slow_series_may_be_relabelled_during_a_stall():
+    def get_value(time_s):
+        return count_bytes(70 if 70 <= time_s < 120 else time_s // 10 * 10)
+
+    old, new = build_series(get_value, range(80)), build_series(get_value, range(80, 200), a="b")
+    rates_gbps = poll_rates(
+        [old, new, build_series(times_s=range(200), router="2")], range(50, 200)
+    )
+    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(80, rel=0.12)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="replicas that differ in another label count twice"
+)
+def test_replicas_may_differ_in_any_label():
+    replicas = [build_series(collector=name) for name in "12"]
+    assert poll_rates(replicas, range(50, 55)) == pytest.approx(40)

@@ -50,7 +50,7 @@ class ByteCounter(NamedTuple):
     first_sample_s: float
     last_change_s: float
     update_s: float  # the interval of its collector
-    min_span_s: float  # above 0 if its collector repeats values
+    min_span_s: float  # above 0 if it often repeats values
     peak_gbps: float  # of its possible steps, confirmed or not
 
     @property
@@ -95,6 +95,12 @@ class Runs:
         elapsed_s = self.samples[index][0] - self.samples[index - 1][0]
         return elapsed_s > MAX_SCRAPE_JITTER * self.scrape_s
 
+    def count_recent_interruptions(self, update_s: float) -> int:
+        """Count the long runs that ended within twice the span of a mean."""
+        first = max(bisect_left(self.starts, len(self.samples) - 2 * AVERAGED_SCRAPE_COUNT) - 1, 1)
+        min_count = MIN_PAUSE_UPDATES * update_s / self.scrape_s
+        return sum(end - start >= min_count for start, end in pairwise(self.starts[first:]))
+
     def _estimate_update_interval(self) -> float:
         runs = list(pairwise(self.starts[1:][-UPDATE_SAMPLE_COUNT - 1 :]))
         dated = [run for run in runs if not any(map(self.follows_gap, run))]
@@ -117,7 +123,9 @@ def parse_counter(
     is_cached = update_s > MAX_SCRAPE_JITTER * runs.scrape_s or any(
         end - start == 2 for start, end in pairwise(newest_starts)
     )
-    steps = _list_steps(_select_points(runs, update_s, is_cached), update_s, is_cached)
+    is_bursty = runs.count_recent_interruptions(update_s) > 1
+    points = _select_points(runs, update_s, is_cached, is_bursty)
+    steps = _list_steps(points, update_s, is_cached)
     is_possible = [0 <= step.rate_gbps <= max_gbps for step in steps]
     _check_steps(steps[-CHECKED_STEP_COUNT:], max_gbps)
     # An increment is valid if it and both neighbours are possible. So the first and the last are
@@ -134,7 +142,7 @@ def parse_counter(
         runs.samples[0][0],
         runs.samples[runs.starts[-1]][0] if len(runs.starts) > 1 else -math.inf,
         update_s,
-        AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached else 0.0,
+        AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached or is_bursty else 0.0,
         max((step.rate_gbps for step in steps if step.rate_gbps <= max_gbps), default=0.0),
     )
 
@@ -143,24 +151,31 @@ def _find_run_starts(samples: Samples) -> list[int]:
     return [i for i, (_, value) in enumerate(samples) if not i or value != samples[i - 1][1]]
 
 
-def _select_points(runs: Runs, update_s: float, is_cached: bool) -> Samples:
-    """Return the samples whose times are right to one scrape, and both ends of each pause."""
+def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool) -> Samples:
+    """Return the samples whose times are right to one scrape, and both ends of each pause.
+
+    A pause does not read as 0 at first, so the mean of bursty traffic includes its past pauses.
+    """
     samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
     if len(starts) == len(samples):
         return samples
-    points, previous_s = [], math.inf
+    points, previous_s = [], samples[0][0]
     for run, (start, end) in enumerate(pairwise([*starts, len(samples)])):
         (start_s, value), last_s = samples[start], samples[end - 1][0]
         duration_s = last_s - start_s + scrape_s
         is_pause = duration_s + scrape_s / 2 >= IDLE_RUN_UPDATES * update_s
-        if duration_s >= MIN_PAUSE_UPDATES * update_s and run + 2 < len(starts):
+        if is_bursty and 0 < run < len(starts) - 1:
+            is_pause = False
+        elif duration_s >= MIN_PAUSE_UPDATES * update_s and run + 2 < len(starts):
             (exit_s, exit_value), (next_s, next_value) = samples[end], samples[starts[run + 2]]
             usual_bytes = (next_value - exit_value) / max((next_s - exit_s) / update_s, 1.0)
             is_pause = 0 < exit_value - value <= MIN_CATCH_UP_RATIO * usual_bytes
-        is_late = is_cached and (
-            runs.follows_gap(start)
-            or start_s - previous_s > update_s + MAX_SCRAPE_JITTER * scrape_s
+        elapsed_s, jitter_s = start_s - previous_s, MAX_SCRAPE_JITTER * scrape_s
+        # A late value is off its collector's schedule, and the next one follows it early.
+        is_overdue = elapsed_s > update_s + jitter_s and (
+            abs(math.remainder(elapsed_s, update_s)) > jitter_s or duration_s < update_s - scrape_s
         )
+        is_late = is_cached and (is_overdue or runs.follows_gap(start))
         previous_s = start_s
         if is_pause:
             end_s = samples[end][0] - update_s if is_cached and end < len(samples) else last_s
