@@ -158,14 +158,7 @@ def test_a_slow_counter_that_pauses_in_every_third_update_keeps_a_rate():
     strict=True, raises=AssertionError, reason="a slow series that starts in a stall is left out"
 )
 def test_a_slow_series_may_be_relabelled_during_a_stall():
-    def get_value(time_s):
-        return count_bytes(70 if 70 <= time_s < 120 else time_s // 10 * 10)
-
-    old, new = build_series(get_value, range(80)), build_series(get_value, range(80, 200), a="b")
-    rates_gbps = poll_rates(
-        [old, new, build_series(times_s=range(200), router="2")], range(50, 200)
-    )
-    assert rates_gbps[~np.isnan(rates_gbps)] == pytest.approx(80, rel=0.12)
+    assert find_largest_error(5, ["stall", "relabel"], 10) < 0.12
 
 
 @pytest.mark.xfail(
