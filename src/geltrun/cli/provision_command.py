@@ -21,7 +21,8 @@ from geltrun.storage.deployment import (
 )
 from geltrun.storage.run_directory import RunDirectory, check_outside_run
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.pipeline import ProvisionSettings
+from geltrun.te.provision.reproducible import provision_reproducibly
 from geltrun.te.provision.stress import STRESS_MIXES
 
 
@@ -85,7 +86,7 @@ def run_command(arguments: argparse.Namespace) -> None:
             site_slice=site_slice,
             max_segment_depth=arguments.max_segment_depth or previous.max_segment_depth,
         )
-    deployment = provision_deployment(scenario.topology, scenario.history, settings)
+    deployment = provision_reproducibly(scenario.topology, scenario.history, settings)
     write_deployment(deployment, arguments.deployment_directory, base_id)
     print(_format_slices(deployment))
     print(f"Wrote deployment {deployment.deployment_id} to {arguments.deployment_directory}")

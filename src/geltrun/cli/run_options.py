@@ -31,7 +31,8 @@ from geltrun.storage.files import stage_files
 from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, RunManifest
 from geltrun.storage.run_replacement import OutputLock, delete_results
-from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.pipeline import ProvisionSettings
+from geltrun.te.provision.reproducible import provision_reproducibly
 
 
 @dataclass(frozen=True)
@@ -187,7 +188,7 @@ def _load_deployment(scenario: Scenario, deployment_directory: Path | None) -> D
             show_progress=True,
             latency_bound=scenario.latency_bound,
         )
-        return provision_deployment(scenario.topology, scenario.history, settings)
+        return provision_reproducibly(scenario.topology, scenario.history, settings)
     deployment = read_deployment(deployment_directory)
     if not scenario.topology.is_same_network(deployment.network.topology):
         raise InputError(

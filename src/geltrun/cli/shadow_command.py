@@ -30,7 +30,8 @@ from geltrun.storage.files import hold_lock, replace_file
 from geltrun.storage.identifiers import write_identifiers
 from geltrun.storage.run_directory import RunDirectory, format_json, read_json
 from geltrun.storage.selection import DeploymentCatalog
-from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.pipeline import ProvisionSettings
+from geltrun.te.provision.reproducible import provision_reproducibly
 
 LOCK_NAME = ".shadow.lock"
 DEFAULT_RETAINED_MIB = 64
@@ -126,7 +127,7 @@ def _load_deployment(
     print(f"Provisioning from {history.row_count:,} traffic matrices.", flush=True)
     slice_count = arguments.slices or get_default_slice_count(topology)
     settings = ProvisionSettings(slice_count, show_progress=True)
-    return provision_deployment(topology, history, settings)
+    return provision_reproducibly(topology, history, settings)
 
 
 def _check_networks(

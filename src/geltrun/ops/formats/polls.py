@@ -1,5 +1,6 @@
 """Arrange timestamped rates in evenly spaced rows, and fill in the polls that were missed."""
 
+import logging
 import re
 from calendar import SATURDAY, SUNDAY
 from contextlib import suppress
@@ -26,6 +27,8 @@ MAX_MISSED_POLLS = 12
 MAX_MISSED_SAMPLE_COUNT = 2  # a pair that is absent from more consecutive polls is idle
 MIN_REPORTED_FRACTION = 2 / 3  # of the polls; a pair with rows in fewer is idle in the others
 CLOCK_CHANGE_HOURS = {(SATURDAY, 23), *((SUNDAY, hour) for hour in range(4))}
+
+logger = logging.getLogger(__name__)
 
 
 @lru_cache(maxsize=4096)
@@ -75,6 +78,9 @@ def assign_rows(
         poll_count = len(np.unique(row))
         is_incomplete = row.max() + 1 - poll_count > max(poll_count - 1, MAX_MISSED_POLLS)
         if not (is_incomplete or is_irregular.any()):
+            if np.ptp(time_s) < MAX_JITTER * default_interval_s:
+                message = "%s: reading %d polls %g s apart; if they are one poll, give it one time"
+                logger.warning(message, origin, poll_count, interval_s)
             return row, interval_s
         if quantile:
             index = (step_s if is_incomplete else is_irregular).argmax()
