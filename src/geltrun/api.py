@@ -68,6 +68,9 @@ def build_demands(
     rate_gbps: Mapping[tuple[str, str], float] | Mapping[tuple[str, str, str], float],
 ) -> Demands:
     """Return the matrix for rates keyed by names: (source, target), or (source, target, class)."""
+    for key in rate_gbps:
+        if not isinstance(key, tuple) or len(key) not in (2, 3):
+            raise InputError(f"rate_gbps has the key {key!r}; expected (source, target[, class])")
     source = np.array([topology.get_site_index(key[0]) for key in rate_gbps], np.int32)
     target = np.array([topology.get_site_index(key[1]) for key in rate_gbps], np.int32)
     try:

@@ -217,6 +217,8 @@ def test_a_string_names_one_link_group_or_kind():
     [
         lambda: api.plan_traffic(TOPOLOGY, DEMANDS, share_mode="Static"),
         lambda: api.build_demands(TOPOLOGY, {("s0", "s1"): "n/a"}),
+        lambda: api.build_demands(TOPOLOGY, {("s0",): 1}),
+        lambda: api.rank_upgrades(TOPOLOGY, DEMANDS, worker_count=0),
         lambda: SERIES.get_demands(5),
         lambda: api.plan_traffic(build_topology([(0, 1, 1, 1)]), DEMANDS),
     ],

@@ -14,6 +14,7 @@ from geltrun.storage.deployment import read_deployment
 from geltrun.te.plan_check import verify_routings
 from geltrun.te.provision import pipeline
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from geltrun.te.provision.reproducible import provision_reproducibly
 from tests.topologies import build_topology
 
 RING = build_topology([(site, (site + 1) % 6, 100, 1) for site in range(6)])
@@ -131,7 +132,7 @@ def test_deployment_id_depends_on_the_history_and_not_on_the_worker_count(monkey
 def test_command_writes_a_deployment_that_ignores_the_future_traffic(tmp_path):
     scenario = generate_scenario("demo")
     settings = ProvisionSettings(scenario.slice_count, training_sample_count=9)
-    expected = provision_deployment(scenario.topology, scenario.history, settings)
+    expected = provision_reproducibly(scenario.topology, scenario.history, settings)
     write_scenario(replace(generate_scenario("demo", load=2.0), seed=5), tmp_path / "scenario")
     directories = str(tmp_path / "scenario"), str(tmp_path / "deployment")
     assert main(["provision", *directories, "--training-samples", "9"]) == 0

@@ -9,6 +9,7 @@ from typing import TypeVar
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.errors import InputError
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import Topology, compute_utilization
 from geltrun.te.offline.bottlenecks import (
@@ -85,6 +86,8 @@ class WhatIfAnalysis:
     def __init__(
         self, predictor: Predictor, topology: Topology, worker_count: int, show_progress: bool
     ) -> None:
+        if worker_count < 1:
+            raise InputError(f"worker_count is {worker_count}; expected at least 1")
         self._predictor = predictor
         self._baseline = predictor.predict_baseline(topology)
         self._worker_count = worker_count
