@@ -120,3 +120,9 @@ def test_bins_of_two_lengths_are_refused(import_polls):
 def test_snmp_counters_are_not_read_as_bins(import_polls):
     with pytest.raises(api.InputError, match="cumulative"):
         import_polls([(300 * poll, 0, 375e9 * poll) for poll in range(24)], "ifHCOutOctets")
+
+
+def test_a_site_with_a_longer_interval_is_reported(import_polls, caplog):
+    polls = [*product(range(0, 1800, 60), range(1, SITE_COUNT), [10])]
+    import_polls([*polls, *product(range(0, 1800, 300), [0], [10])])
+    assert "1 pairs have rows at a longer interval than 60 s" in caplog.text

@@ -1,7 +1,7 @@
 """Compare the answers of ``plan`` with arc-flow and path-flow programs that HiGHS solves."""
 
 import os
-from itertools import pairwise, permutations
+from itertools import combinations, pairwise, permutations
 
 import networkx as nx
 import numpy as np
@@ -168,3 +168,32 @@ def test_a_very_long_link_is_used_before_traffic_is_dropped(monkeypatch, max_cou
     topology = build_topology([(0, 1, 100, 0.1), (1, 2, 100, 0.1), (0, 2, 30, 250)])
     demands = api.build_demands(topology, {("s0", "s2"): 130})
     assert compute_carried(topology, demands) == pytest.approx([130], rel=1e-4)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the protected part costs throughput")
+def test_an_overloaded_plan_reaches_its_upper_bound():
+    topology = build_topology([(0, 1, 100, 1), (1, 2, 100, 1)])
+    demands = api.build_demands(topology, dict.fromkeys(combinations(topology.site_names, 2), 100))
+    summary = api.plan_traffic(topology, demands).summary
+    assert summary.carried_gbps >= 0.9999 * summary.upper_bound_gbps
+
+
+@pytest.mark.parametrize(
+    "max_count",
+    [
+        routing.MAX_DEMAND_COUNT,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="too many demands for the exact program"
+            ),
+        ),
+    ],
+)
+def test_interactive_traffic_leaves_a_link_that_default_traffic_needs(monkeypatch, max_count):
+    monkeypatch.setattr(routing, "MAX_DEMAND_COUNT", max_count)
+    # The only path from s1 to s2 is their link, because the others are one-way.
+    topology = build_topology([(0, 1, 1, 1), (1, 2, 1, 1), (0, 3, 1, 1), (3, 2, 1, 2)])
+    topology = topology.replace_capacity(np.array([[100.0, 0.0]] * 4))
+    demands = api.build_demands(topology, {("s0", "s2", "interactive"): 80, ("s1", "s2"): 90})
+    assert api.plan_traffic(topology, demands).summary.carried_gbps == pytest.approx(170)

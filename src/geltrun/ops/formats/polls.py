@@ -222,6 +222,15 @@ def find_missed_cells(cells: IntArray, polled_rows: IntArray, pair_count: int) -
     return missed_cells
 
 
+def count_periodic_pairs(cells: IntArray, pair_count: int) -> int:
+    """Count the pairs that have a row in every n-th poll only, for an n above 1."""
+    row, pair = np.divmod(cells[np.argsort(cells % pair_count, kind="stable")], pair_count)
+    is_same_pair = np.diff(pair) == 0
+    step_pair, step = pair[1:][is_same_pair], np.diff(row)[is_same_pair]
+    count, total, squared = (np.bincount(step_pair, step**power) for power in range(3))
+    return int(np.sum((count > 2) & (total > count) & (squared * count == total**2)))
+
+
 def find_incomplete_cells(
     cells: IntArray, sample_count: IntArray, polled_rows: IntArray, pair_count: int
 ) -> IntArray:

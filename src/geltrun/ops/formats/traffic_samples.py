@@ -107,6 +107,12 @@ class TrafficSamples:
             self._path, len(pair) - len(cells), "rows repeat a pair and are added to its rate"
         )
         log_count(self._path, idle_count, "rates are absent at their time and are 0")
+        log_count(
+            self._path,
+            idle_count and polls.count_periodic_pairs(cells, len(keys)),
+            f"pairs have rows at a longer interval than {interval_s:g} s and count as idle between "
+            "them; if they are polled less often, export all pairs at one interval",
+        )
         source, target, pair_class = split_pair_keys(keys)
         classes = pair_class if np.any(pair_class != TrafficClass.DEFAULT) else NO_CLASSES
         return TrafficSeries(source, target, rate_gbps, float(time_s.min()), interval_s, classes)
