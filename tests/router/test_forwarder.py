@@ -260,6 +260,14 @@ def test_counters_integrate_rates_and_wrap():
     assert counters.read_counts(12.0)[0] == 5 * 10**9
 
 
+def test_counters_omit_the_time_in_which_their_rates_had_expired():
+    counters = ByteCounters(1)
+    counters.set_rates(np.array([8.0]), 10.0)
+    counters.renew_rates(13.0, 10.0)
+    counters.renew_rates(33.0, 30.0)
+    assert counters.read_counts(31.0).tolist() == [4 * 10**9]
+
+
 def test_the_flows_of_a_cut_off_headend_are_not_added_to_those_that_replace_them():
     network = build_network(itertools.pairwise(range(8)))
     network.send_traffic(range(8), 80)

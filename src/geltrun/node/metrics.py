@@ -34,7 +34,7 @@ class Metric(Enum):
     ROUTER_LEASE_REMAINING_SECONDS = "The time until the safe plan takes over; 0 without a lease."
     ROUTER_POLICIES = "Policies in force."
     ROUTER_REFUSED_PLANS_TOTAL = "Plans refused.", "reason"
-    ROUTER_OFFERED_BYTES_TOTAL = "Traffic offered to this headend."
+    ROUTER_OFFERED_BYTES_TOTAL = "Traffic offered to this headend for other sites."
     ROUTER_ADMITTED_BYTES_TOTAL = "Offered traffic that passed the rate limits."
     ROUTER_CLASS_OFFERED_BYTES_TOTAL = "Offered traffic, if it has classes.", "traffic_class"
     ROUTER_CLASS_ADMITTED_BYTES_TOTAL = "Admitted traffic, if it has classes.", "traffic_class"

@@ -37,7 +37,7 @@ def test_the_arcs_of_a_stopped_router_do_not_count_as_ungranted():
     assert [event.ungranted_arc_count for event in list_grant_events(ring)] == [0]
 
 
-def test_exhaustion_is_relative_to_the_share_in_force():
+def list_router_samples():
     core = Ring().cluster.routers[2].core
     state = RouterState(
         core.get_status(),
@@ -45,7 +45,7 @@ def test_exhaustion_is_relative_to_the_share_in_force():
         core.allowance,
         0.0,
         offered_gbps=np.zeros(6),
-        offered_byte_count=np.zeros(6),
+        offered_byte_count=np.array([0, 5, 7, 0, 0, 0]),
         admitted_byte_count=np.zeros(6),
         outgoing_arc=core.config.network.topology.find_outgoing_arcs(2),
         capacity_gbps=np.full(2, 100.0),
@@ -56,5 +56,12 @@ def test_exhaustion_is_relative_to_the_share_in_force():
         delivered_gbps=0.0,
         policer_share=np.array([[0.05, 0.05], [0.95, 0.95]]),
     )
-    samples = collect_router_samples(core.config, state)
-    assert select_values(samples, Metric.ROUTER_EXHAUSTED_SHARES) == [2, 0]
+    return list(collect_router_samples(core.config, state))
+
+
+def test_exhaustion_is_relative_to_the_share_in_force():
+    assert select_values(list_router_samples(), Metric.ROUTER_EXHAUSTED_SHARES) == [2, 0]
+
+
+def test_traffic_to_the_routers_own_site_is_not_offered():
+    assert select_values(list_router_samples(), Metric.ROUTER_OFFERED_BYTES_TOTAL) == [5]

@@ -176,6 +176,13 @@ def test_invalid_get_requests_are_refused(cluster, paths, fields, expected):
         assert get_error_code(lambda: stub.Get(request)) is expected
 
 
+@pytest.mark.parametrize("model", ["openconfig-srte-policy", "openconfig-network-instance"])
+def test_either_model_selects_the_policies(cluster, model):
+    request = gnmi_pb2.GetRequest(path=[parse_path(POLICY)], use_models=[{"name": model}])
+    with connect_stub(cluster) as stub:
+        assert stub.Get(request).notification[0].update
+
+
 def build_subscription(**fields):
     return gnmi_pb2.SubscribeRequest(subscribe={"subscription": [{"mode": "SAMPLE"} | fields]})
 

@@ -245,3 +245,33 @@ def test_a_counter_for_an_added_site_leaves_the_others_measured(estimate_rates):
 def test_a_cache_without_timestamps_is_not_idle_before_its_first_change(estimate_rates):
     rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(t // 120 * 120)))
     assert rate_gbps[:, 1].all()
+
+
+@pytest.mark.parametrize("stop_s", [599.99, 600.01])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_live_counter_that_stops_loses_its_estimate_at_the_next_read(estimate_rates, stop_s):
+    rate_gbps = estimate_rates(lambda t: build_response(t, count_bytes(min(t, stop_s))))[:, 1]
+    assert np.allclose(rate_gbps[:61], 20, 0.01)
+    assert rate_gbps[61:].max() < 0.1
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_router_that_starts_to_cache_regains_its_rates(estimate_rates, cache_s):
+    def get_response(time_s):
+        age_s = (time_s - 600.5) % cache_s if time_s > 600.5 else 0
+        return build_response(time_s, count_bytes(time_s - age_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= 1  # At first, it looks like a stop.
+    assert np.allclose(rate_gbps[81:], 20, 0.05)
+
+
+def test_a_read_that_no_router_answers_is_no_telemetry():
+    async def call_get(_, timeout):
+        return None
+
+    channel = SimpleNamespace(get_state=lambda try_to_connect: None)
+    channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
+    gnmi_reader = reader.GnmiReader([channel] * 4, ClusterSettings(), max_timeout_s=0.0)
+    assert asyncio.run(gnmi_reader.read(0, 0, 60)) == []

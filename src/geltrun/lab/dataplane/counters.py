@@ -1,5 +1,7 @@
 """Cumulative byte counters of piecewise constant rates."""
 
+import math
+
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, IntArray, resize_with_zeros
@@ -13,6 +15,13 @@ class ByteCounters:
         self.rate_gbps: FloatArray = np.zeros(length)
         self._byte_count: IntArray = np.zeros(length, np.uint64)
         self._counted_until_s = 0.0
+        self._expires_at_s = math.inf
+
+    def renew_rates(self, expires_at_s: float, now_s: float) -> None:
+        """Nothing is counted from ``expires_at_s`` until the next call."""
+        if now_s > self._expires_at_s:
+            self.read_counts(now_s)
+        self._expires_at_s = expires_at_s
 
     def set_rates(self, rate_gbps: FloatArray, now_s: float) -> None:
         """Rates of another shape, as when traffic starts to have classes, reset the counters."""
@@ -27,7 +36,7 @@ class ByteCounters:
 
     def read_counts(self, now_s: float) -> IntArray:
         # A clock that steps back must not make a counter decrease.
-        elapsed_s = max(now_s - self._counted_until_s, 0.0)
+        elapsed_s = max(min(now_s, self._expires_at_s) - self._counted_until_s, 0.0)
         increment = np.rint(self.rate_gbps * (elapsed_s * BYTES_PER_GIGABIT)) % 2.0**64
         self._byte_count += increment.astype(np.uint64)
         self._counted_until_s = now_s

@@ -25,6 +25,7 @@ from geltrun.protocols.rpc.forwarding_messages import decode_conditions, decode_
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver
 from geltrun.router.data_plane import DataPlane, DataPlaneListener
+from geltrun.router.pauses import MIN_PAUSE_S
 
 MAX_SCHEDULED_CONDITIONS = 8
 
@@ -63,7 +64,10 @@ class EmulatedDataPlane(DataPlane):
 
     async def run(self, listener: DataPlaneListener) -> None:
         while True:
-            now_s = node_clock.read_time()
+            now_s, forwarder = node_clock.read_time(), self.forwarder
+            # A paused router forwards nothing, although it is still offered its traffic.
+            for counters in forwarder.admitted, forwarder.transmitted, forwarder.dropped:
+                counters.renew_rates(now_s + MIN_PAUSE_S, now_s)
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self.conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
@@ -76,7 +80,7 @@ class EmulatedDataPlane(DataPlane):
             for neighbour, update in self.forwarder.advance(node_clock.read_time()).items():
                 self._flow_updates[neighbour] = update
                 self._flows_changed[neighbour].set()
-            await self._timer.wait_until(self._get_next_deadline())
+            await self._timer.wait_until(min(self._get_next_deadline(), now_s + MIN_PAUSE_S / 3))
 
     async def stream_flows(self, neighbour: int, client: ForwardingClient) -> None:
         async def generate_updates() -> AsyncGenerator[FlowUpdate]:

@@ -1,6 +1,7 @@
 """A router's metrics, computed from its state at the time of a scrape."""
 
 from collections.abc import Iterator
+from dataclasses import replace
 
 from geltrun.model.classes import CLASS_NAMES
 from geltrun.model.deployment import RouterConfig
@@ -16,7 +17,7 @@ UNDERUSED_UTILIZATION = 0.8
 
 
 def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator[Sample]:
-    status = state.status
+    status, state = state.status, _omit_local_traffic(state)
     lease_states = [kind for kind in ForwardingKind if kind is not ForwardingKind.REPAIR]
     has_lease = status.kind in (ForwardingKind.PLAN, ForwardingKind.BRIDGE)
     remaining_s = max(status.safe_at_s - state.time_s, 0.0) if has_lease else 0.0
@@ -32,6 +33,13 @@ def collect_router_samples(config: RouterConfig, state: RouterState) -> Iterator
     yield from _collect_link_samples(config, state)
     if state.offered_gbps.ndim == 2:
         yield from _collect_class_samples(state)
+
+
+def _omit_local_traffic(state: RouterState) -> RouterState:
+    """Traffic to the router's own site has no policy, and no rate limit drops it."""
+    byte_count = state.offered_byte_count.copy()
+    byte_count[..., state.status.site] = 0
+    return replace(state, offered_byte_count=byte_count)
 
 
 def _collect_class_samples(state: RouterState) -> Iterator[Sample]:

@@ -258,7 +258,11 @@ def _describe_slice(snapshot: Snapshot, slice_index: int) -> SliceRow:
         controller_state = "unreachable"
     offered_gbps = [router.offered_gbps.sum() for router in routers]
     unreachable_gbps = list(map(snapshot.unreachable_gbps.get, sites))
-    limited_gbps = _sum_known((each.offered_gbps - each.admitted_gbps).sum() for each in routers)
+    limited_gbps = _sum_known(  # A site's traffic to itself needs no policy.
+        np.delete(router.offered_gbps - router.admitted_gbps, site, axis=-1).sum()
+        for site in sites
+        if (router := snapshot.routers.get(site))
+    )
     dropped_gbps = compute_dropped_rates(snapshot)
     transit_gbps = [dropped_gbps[site].sum() for site in sites if site in dropped_gbps]
     return SliceRow(

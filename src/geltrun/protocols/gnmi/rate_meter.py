@@ -30,6 +30,7 @@ _COUNTER = np.dtype(
         ("trusted", _POINT),
         ("suspect", _POINT),
         ("last_change", _POINT),
+        ("last_live", _POINT),  # the last one that gave a rate while the counter was live
         ("bytes_per_s", np.float64),  # the last accepted rate
         ("suspect_bytes_per_s", np.float64),
         ("cache_s", np.float64),  # between its last two changes; 0 if live, NaN before any
@@ -89,7 +90,8 @@ class RateMeter:
             return
         new_key = np.setdiff1d(key, self.key, assume_unique=True)
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
-        new_counter = np.array((zero, (np.nan, np.nan), zero, 0.0, 0.0, np.nan, False), _COUNTER)
+        absent = np.nan, np.nan
+        new_counter = np.array((zero, absent, zero, absent, 0.0, 0.0, np.nan, False), _COUNTER)
         self.key = np.insert(self.key, position, new_key)
         self._counters = np.insert(self._counters, position, new_counter)
 
@@ -108,6 +110,19 @@ class RateMeter:
         lifetime_s[changed_at_s >= self._last_start_s] = 0.0
         np.copyto(cache_s, np.where(np.isnan(cache_s), MAX_CACHE_S, lifetime_s), where=is_cached)
         cache_s[counters["is_live"]] = 0.0
+
+    def _compute_interim_rates(self, point: _Points, has_changed: BoolArray) -> FloatArray:
+        """Return the rates of the counters that were live within the long window; otherwise NaN.
+
+        Most have stopped. If their router has started to cache, these rates approach the true ones.
+        """
+        counters = self._counters
+        rate = _compute_rates(counters["last_live"], point, 0.0)
+        is_recent = point["time_s"] - counters["last_live"]["time_s"] <= CACHED_WINDOW_S
+        is_plausible = rate <= MAX_RATE_GROWTH * counters["bytes_per_s"]
+        is_known = has_changed | (counters["cache_s"] == 0)
+        is_valid = is_recent & is_plausible & is_known & ~counters["is_live"]
+        return np.where(is_valid, rate * has_changed, np.nan)
 
     def _measure_rates(self, point: _Points, burst_rate: FloatArray, is_old: bool) -> None:
         counters, is_listed = self._counters, point["byte_count"] > 0
@@ -143,6 +158,8 @@ class RateMeter:
         np.copyto(counters["suspect_bytes_per_s"], np.fmin(*candidates), where=is_suspect)
         np.copyto(counters["bytes_per_s"], rate, where=~np.isnan(rate))
         was_listed_count = np.count_nonzero(self.is_listed)
+        np.copyto(counters["last_live"], point, where=is_live & ~np.isnan(rate))
+        rate = np.where(np.isnan(rate), self._compute_interim_rates(point, has_changed), rate)
         self.bytes_per_s, self.is_listed = rate, is_listed
         anomalies = {
             "a counter is 0 or missing": np.count_nonzero(is_listed) < was_listed_count,

@@ -31,7 +31,9 @@ DEMANDS_REQUEST = gnmi_pb2.GetRequest(
 )
 
 # A counter as the estimator receives it, in scenario seconds.
-_TOTAL = np.dtype([("site", "i4"), ("key", "i4"), ("byte_count", "f8"), ("time_s", "f8")])
+_TOTAL = np.dtype(
+    [("site", "i4"), ("key", "i4"), ("byte_count", "f8"), ("time_s", "f8"), ("is_idle", "?")]
+)
 _Totals = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 # The estimator takes an omitted pair for idle and ignores a repeated read, so a counter without a
 # rate repeats its total. Until its first rate that is 1 byte at this time, and the 0 is a reset.
@@ -60,20 +62,28 @@ class _Router:
         self.meter.update(samples)
 
     def integrate_rates(self, time_s: float, interval_s: float) -> tuple[_Totals, _Totals]:
-        """Return the zeros of the counters with a first rate, and the totals at ``time_s``."""
+        """Return some earlier reads, and the totals at ``time_s``.
+
+        A first rate needs a read of 0. The estimator accepts a stop after two equal reads.
+        """
         key, rate = self.meter.key, self.meter.bytes_per_s
         if len(key) > len(self._totals):
-            totals = np.full(len(key), np.array((self.site, 0, 1, _UNMEASURED_TIME_S), _TOTAL))
+            totals = np.full(
+                len(key), np.array((self.site, 0, 1, _UNMEASURED_TIME_S, False), _TOTAL)
+            )
             totals[np.searchsorted(key, self._totals["key"])] = self._totals
             totals["key"] = key
             self._totals = totals
         totals, has_rate = self._totals, ~np.isnan(rate)
         is_first = has_rate & (totals["time_s"] == _UNMEASURED_TIME_S)
         totals["byte_count"][is_first], totals["time_s"][is_first] = 0.0, time_s - interval_s
-        zeros = totals[is_first]
+        stopped = totals[(rate == 0) & ~is_first & ~totals["is_idle"]]
+        stopped["time_s"] = (stopped["time_s"] + time_s) / 2
+        earlier = np.sort(np.concatenate([totals[is_first], stopped]), order="key")
+        totals["is_idle"][has_rate] = rate[has_rate] == 0
         totals["byte_count"][has_rate] += (rate * (time_s - totals["time_s"]))[has_rate]
         totals["time_s"][has_rate] = time_s
-        return zeros, totals[self.meter.is_listed]
+        return earlier, totals[self.meter.is_listed]
 
     async def _fetch_sample(self, timeout_s: float) -> CounterSample:
         """Return a sample on the local monotonic clock."""
@@ -112,9 +122,10 @@ class GnmiReader:
     async def read(
         self, first_cycle: int, last_cycle: int, timeout_s: float, offset_s: float = 0.0
     ) -> list[Telemetry]:
-        """Return the earlier zeros, then the counters at ``offset_s`` into ``last_cycle``.
+        """Return some earlier reads, then the counters at ``offset_s`` into ``last_cycle``.
 
-        ``first_cycle`` is ignored, because routers keep no history.
+        ``first_cycle`` is ignored, because routers keep no history. Without any answer, the list
+        is empty.
         """
         settings, timeout_s = self._settings, min(timeout_s, self._max_timeout_s)
         read_at_s = settings.get_time(last_cycle, offset_s)
@@ -125,11 +136,13 @@ class GnmiReader:
             await asyncio.sleep(min(remaining_s, 1.0))
         time_s = settings.to_scenario_seconds(node_clock.read_time())
         routers = await self._read_routers(timeout_s)
+        if not routers:  # An empty read would renew the leases from an old estimate.
+            return []
         results = [router.integrate_rates(time_s, settings.interval_s) for router in routers]
         reads = _merge_totals(last_cycle, [totals for _, totals in results])
         empty_sites = tuple(router.site for router in routers if not router.meter.is_listed.any())
         return [
-            _merge_totals(last_cycle, [zeros for zeros, _ in results]),
+            _merge_totals(last_cycle, [earlier for earlier, _ in results]),
             replace(reads, empty_sites=empty_sites),
         ]
 

@@ -57,7 +57,7 @@ def select_paths(
             detail = f"origin is {path.origin!r}; expected one of {ORIGINS}"
             raise RequestError(grpc.StatusCode.UNIMPLEMENTED, detail)
     if modules := {model.name for model in request.use_models}:
-        columns = [column for column in columns if column.module in modules]
+        columns = [column for column in columns if column.models & modules]
     return [_select_path(columns, [*request.prefix.elem, *path.elem]) for path in paths]
 
 

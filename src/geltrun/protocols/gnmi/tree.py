@@ -68,6 +68,12 @@ class Column:
     def module(self) -> str:
         return MODULE_BY_ROOT[self.elements[0][0]]
 
+    @property
+    def models(self) -> set[str]:
+        """The module of its root, and the one that defines its subtree."""
+        is_policy = any(name == "segment-routing" for name, _ in self.elements)
+        return {self.module, "openconfig-srte-policy"} if is_policy else {self.module}
+
 
 def build_columns(
     topology: Topology, identifiers: Identifiers = DERIVED_IDENTIFIERS
