@@ -50,7 +50,7 @@ COMMAND_SUMMARIES = {
 INVALID_PATH_ERRNOS = {errno.EEXIST, errno.EISDIR, errno.ELOOP, errno.ENAMETOOLONG, errno.ENOTDIR}
 # Faults of the machine, after which the same input may succeed.
 TRANSIENT_ERRNOS = {
-    *(errno.EAGAIN, errno.EBADMSG, errno.EBUSY, errno.EDQUOT, errno.EIO, errno.EMFILE),
+    *(errno.EBADMSG, errno.EBUSY, errno.EDQUOT, errno.EIO, errno.EMFILE),
     *(errno.ENFILE, errno.ENOMEM, errno.ENOSPC, errno.ENOTCONN, errno.ESTALE, errno.ETIMEDOUT),
     *(errno.EHOSTDOWN, errno.EHOSTUNREACH, errno.EUCLEAN),
 }
