@@ -2,7 +2,10 @@
 
 import pytest
 
-from tests.controller.scripted_cluster import run_seconds, start_cluster
+from checking.invariants import InvariantError
+from geltrun.lab.simulation import flooding
+from geltrun.model.events import LinkStatusChanged
+from tests.controller.scripted_cluster import list_events, run_seconds, start_cluster
 from tests.controller.test_revocation import set_links_failed
 
 HUBS = (0, 1)
@@ -52,3 +55,60 @@ def test_bundle_keeps_its_capacity_if_one_end_knows_the_signal():
     restart_without_signal(cluster, [0])
     run_seconds(cluster, 5)
     assert not get_down_links(cluster)
+
+
+def pause_routers(cluster, monkeypatch, sites):
+    """Their neighbours' hold time is 12 s, as after a late hello."""
+    monkeypatch.setattr(flooding, "PAUSE_DETECTION_DELAY_S", 12.0)
+    for site in sites:
+        cluster.link_layer.set_paused(site, True)
+    run_seconds(cluster, 2)
+
+
+def fail_large_member(cluster):
+    """The cluster checks the rate limits from 1 s after the failure."""
+    set_links_failed(cluster, [1], True)
+    run_seconds(cluster, 3)
+
+
+@pytest.mark.parametrize("sites", [[2], [3], [2, 3, 4], [0, 4]])
+def test_router_that_misses_a_member_failure_is_cut_off_within_a_second(monkeypatch, sites):
+    cluster = start_cluster()
+    pause_routers(cluster, monkeypatch, sites)
+    fail_large_member(cluster)
+    for site in sites:
+        cluster.link_layer.set_paused(site, False)
+    run_seconds(cluster, 3)
+    assert get_down_links(cluster) == {1}
+
+
+def test_member_failure_takes_no_link_to_a_running_router_down():
+    cluster = start_cluster(has_chain=True)
+    fail_large_member(cluster)
+    assert {event.link for event in list_events(cluster, LinkStatusChanged)} <= {0, 1}
+    assert get_down_links(cluster) == {1}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InvariantError, match="limits"),
+    reason="a member that fails between two paused routers overloads its bundle for the hold time",
+)
+def test_member_failure_between_two_paused_routers_is_repaired_within_a_second(monkeypatch):
+    cluster = start_cluster()
+    pause_routers(cluster, monkeypatch, HUBS)
+    fail_large_member(cluster)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(InvariantError, match="limits"),
+    reason="a failed member overloads its bundle until the headends hear of it, however far away",
+)
+def test_member_failure_behind_slow_links_is_repaired_within_a_second():
+    cluster = start_cluster()
+    cluster.link_layer._delay_s |= {(hub, site): 1.2 for hub in HUBS for site in (2, 3, 4)}
+    for hub in HUBS:
+        clocks = cluster.link_layer.speakers[hub].synchronizer.clocks
+        clocks.latencies_s |= dict.fromkeys((2, 3, 4), 1.2)
+    fail_large_member(cluster)

@@ -224,7 +224,7 @@ class ClockVoting(PeerClocks):
 
     def set_topology(self, topology: Topology) -> None:
         self._site_count = topology.site_count
-        self._latencies_s = {  # by neighbour
+        self.latencies_s = {  # by neighbour
             int(topology.arc_head[arc]): float(topology.arc_latency_ms[arc]) / 1000
             for arc in topology.find_outgoing_arcs(self._site)
         }
@@ -256,7 +256,7 @@ class ClockVoting(PeerClocks):
     def record_update(self, peer: int, update: LinkStateUpdate, now_s: float) -> bool:
         """Return whether ``update`` must be checked by a response, whose delay is known."""
         offset_s = update.clock_s - now_s
-        self._record_vote(peer, offset_s + update.clock_vote_s, self._latencies_s[peer])
+        self._record_vote(peer, offset_s + update.clock_vote_s, self.latencies_s[peer])
         self._merge_voters(update.clock_voters, offset_s)
         if offset_s < -self.tolerance_s and self.state is not ClockState.UNSET:
             if now_s < self._check_at_s:
@@ -276,7 +276,7 @@ class ClockVoting(PeerClocks):
         is_usable = now_s - round_trip_s >= self._wall_step.time_s and math.isfinite(vote_s)
         if not (is_usable and self.record_response(peer, offset_s, round_trip_s)):
             return False
-        latency_s, is_provisional = self._latencies_s.get(peer, 0.0), response.is_clock_provisional
+        latency_s, is_provisional = self.latencies_s.get(peer, 0.0), response.is_clock_provisional
         self._samples[peer] = _Sample(offset_s, round_trip_s, latency_s, is_provisional, vote_s)
         self._record_vote(peer, offset_s + vote_s, latency_s)
         self._merge_voters(response.clock_voters, offset_s)

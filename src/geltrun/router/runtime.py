@@ -29,7 +29,7 @@ from geltrun.router.adjacency import Adjacency
 from geltrun.router.core import Router
 from geltrun.router.data_plane import DataPlane
 from geltrun.router.intent import LoadConfig, refuse_migration
-from geltrun.router.liveness import POLLS_PER_HELLO
+from geltrun.router.liveness import OVERLOADED_HELLO_INTERVAL_S, POLLS_PER_HELLO
 from geltrun.router.overload import OverloadDetector
 from geltrun.router.pauses import MAX_READING_INTERVAL_S
 from geltrun.router.sequencer import Sequencer
@@ -282,6 +282,11 @@ class RouterRuntime:
                 liveness.advance(min(self._polled_at_s - previous_s, interval_s), now_s)
                 if not liveness.is_alive:
                     self._log.append(NeighbourLost(now_s, neighbour, liveness.heard_at_s))
+        self._synchronizer.probes.exempt_neighbours = frozenset(
+            neighbour
+            for neighbour, each in self.adjacencies.items()
+            if each.liveness.get_hello_interval() >= OVERLOADED_HELLO_INTERVAL_S
+        )
         return interval_s
 
     def _update_own_links(self, now_s: float) -> None:

@@ -18,7 +18,7 @@ The states of the router, and of each adjacency::
     SYNCHRONIZED, RESUMING --a correction of the clock--> STARTING
 
     UP --a start, or a doubt about a clock--> PENDING --a response with the same time--> UP
-    UP, PENDING --no live link, another time, or the timeout of a start--> DOWN
+    UP, PENDING --no live link, another time, the timeout of a start or of ``probes``--> DOWN
     DOWN --a response with the same time from a synchronized neighbour--> UP
 """
 
@@ -35,6 +35,8 @@ from geltrun.model.messages import Advertisement, Generation, LinkAdvertisement,
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.router.damping import FlapDamper
+from geltrun.router.probes import Probes
+from geltrun.router.throttle import find_partial_failures
 from geltrun.router.witnesses import Witnesses
 
 RESPONSE_TIMEOUT_S = 1.0
@@ -67,6 +69,8 @@ class Synchronizer:
         self.bundles = _find_bundles(topology, site)
         self.clocks = ClockVoting(settings.clock_error_s, topology, site, is_first_start)
         self.witnesses = Witnesses()
+        self.probes = Probes()
+        self._known_down_links: frozenset[int] = frozenset()  # anywhere
         self.down_links: frozenset[int] = frozenset()  # this router's own, as advertised
         self.up_neighbours = list(self.bundles)  # those with a link that is advertised as up
         self.written_at_s = -math.inf  # a lower bound of the time of the router's last write
@@ -104,6 +108,7 @@ class Synchronizer:
             self._get_completion_time(),
             self.clocks.get_announcement_time(),
             self.damper.release_at_s,
+            self.probes.get_next_deadline(),
         )
 
     def set_topology(self, topology: Topology) -> None:
@@ -142,6 +147,7 @@ class Synchronizer:
         step_s = self.clocks.correction_s
         self.clocks.record_correction()
         self._timeout_at_s += step_s
+        self.probes.record_clock_step(step_s)
         if not 0 < step_s <= self.clocks.tolerance_s:  # That would only be a short pause.
             self.damper = FlapDamper(self.damper.cycle_s)
             self._desynchronize(SynchronizationState.STARTING)
@@ -164,6 +170,7 @@ class Synchronizer:
     def record_update(self, neighbour: int, update: LinkStateUpdate, now_s: float) -> None:
         """Take the sequences and the clock of an update that is no response."""
         self.witnesses.record_update(neighbour, update)
+        self.probes.end_wait(neighbour)
         if not update.is_synchronized:  # The neighbour has restarted, so the links did not flap.
             self.damper.forget_failures(self.bundles.get(neighbour, frozenset()))
         if self._adjacencies.get(neighbour) is not AdjacencyState.UP:
@@ -178,6 +185,7 @@ class Synchronizer:
         self, neighbour: int, response: LinkStateUpdate, round_trip_s: float, now_s: float
     ) -> None:
         self.witnesses.record_update(neighbour, response)
+        self.probes.end_wait(neighbour)
         if now_s - round_trip_s < self._get_heal_time(neighbour) - TIME_RESOLUTION_S:
             return  # The request lacked what this router has learnt while the bundle was down.
         self._is_neighbour_signal_unknown[neighbour] = response.is_signal_unknown
@@ -204,6 +212,11 @@ class Synchronizer:
             self._select_time()
             self.clocks.record_announcement(now_s)
             self._has_new_votes = True
+        for neighbour in self.probes.take_due_neighbours(self.clocks.latencies_s, now_s):
+            if self.probes.is_probing(neighbour):
+                self.witnesses.receivers.add(neighbour)
+            else:
+                self._adjacencies[neighbour] = AdjacencyState.DOWN
         self.damper.record_failures(self._failed_links, now_s)
         self.down_links = self._failed_links.union(
             self.damper.suppressed_links,
@@ -212,6 +225,7 @@ class Synchronizer:
         )
         self.up_neighbours = [n for n, links in self.bundles.items() if links - self.down_links]
         self._advertise_links(was_starting, now_s)
+        self._start_probes(now_s)
 
     def list_awaited_neighbours(self) -> list[int]:
         awaits_all = not (self.is_synchronized or self._has_synchronized_response)
@@ -242,7 +256,8 @@ class Synchronizer:
             tuple(advertisements),
             self.witnesses.sequence if self.is_synchronized else 0,
             self.witnesses.heard_sequences.get(neighbour, 0),
-            self.is_synchronized and self.witnesses.needs_confirmation(neighbour),
+            self.probes.is_probing(neighbour)
+            or (self.is_synchronized and self.witnesses.needs_confirmation(neighbour)),
             now_s,
             self.clocks.is_provisional,
             clock_vote_s=self.clocks.vote_s,
@@ -288,6 +303,14 @@ class Synchronizer:
         )
         if entry != expected or was_starting:
             self.merge_advertisements([replace(expected, sequence=sequence)])
+
+    def _start_probes(self, now_s: float) -> None:
+        previous, links = self._known_down_links, self.database.link_state.down_links
+        self._known_down_links = links
+        if links - previous and find_partial_failures(self.database.topology, links) - previous:
+            for neighbour, members in self.bundles.items():
+                if members - self.blocked_links:
+                    self.probes.start_wait(neighbour, now_s)
 
     def _change_adjacencies(self, previous: AdjacencyState, state: AdjacencyState) -> None:
         self._adjacencies |= {n: state for n, each in self._adjacencies.items() if each is previous}

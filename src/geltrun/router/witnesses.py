@@ -32,7 +32,7 @@ class Witnesses:
         self._announced_sequences: dict[int, int] = {}
         self.has_unsaved_sequence = False  # of a neighbour that asked for a confirmation
         self._overdue_sequence = 0  # announced to all neighbours
-        self._neighbours_to_confirm: set[int] = set()
+        self.receivers: set[int] = set()  # the neighbours that are due an update
         self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
         self.overdue_at_s = math.inf  # when to call ``release_replies`` again
 
@@ -61,11 +61,11 @@ class Witnesses:
         ):
             sequences[neighbour] = max(sequences.get(neighbour, 0), sequence)
         if update.needs_confirmation:
-            self._neighbours_to_confirm.add(neighbour)
+            self.receivers.add(neighbour)
 
     def take_receivers(self, neighbours: Sequence[int]) -> set[int]:
         """Return the neighbours that are due an announcement or a confirmation."""
-        receivers, self._neighbours_to_confirm = self._neighbours_to_confirm, set()
+        receivers, self.receivers = self.receivers, set()
         is_overdue = self._overdue_sequence == self.sequence
         for neighbour in neighbours if is_overdue else neighbours[:WITNESS_COUNT]:
             if self._announced_sequences.get(neighbour) != self.sequence:

@@ -1,0 +1,19 @@
+# A member's failure overloaded its bundle behind a paused router
+
+**Found by.** An audit of the documented limits. The fault schedules never drew it, because they detected every pause in 0.7 s.
+
+**How it showed.** A paused headend kept its rate limits after a member had failed, until its neighbours' hold time ended. That is 3 s on one machine, and up to 12 s after a late hello.
+
+**Cause.** Only the hold time cut a paused router off, and it grows so that a slow neighbour causes no rerouting.
+
+**Fix.** A short timeout is needed only when part of a bundle has just failed. Every router then expects an update from each neighbour. After 0.1 s it asks the silent ones for a confirmation, as it does of a witness, so 0.4.0 answers too. After 0.6 s and a round trip it takes their links down, until they have synchronized.
+
+**Cost.** Up to two more messages per arc after such a failure. A neighbour that stalls for 0.5 s just then loses its links until it runs again.
+
+**Still open.**
+
+- Both ends of the member are paused. Nobody sees the failure, so only faster hellos would help, and they cause false timeouts at all times.
+- Routers that are short of CPU time, or share a machine in a network of over 500 arcs, are not probed. A failure makes all of them refit at once, so they would cut each other off.
+- The headend is more than 1 s of latency away, or the traffic of its old limits is still on its way. No message can be faster. Only headroom for every member's failure would avoid that, and it conflicts with the promise on throughput.
+
+**Test.** `tests/router/test_member_failures.py`, with expected failures for two paused ends and for slow links.
