@@ -87,7 +87,8 @@ class ClockChecker:
             elif self._deadlines_s.setdefault(site, now_s) == math.inf:
                 self._deadlines_s[site] = now_s + CORRECTION_DEADLINE_S
             elif has_source and now_s >= self._deadlines_s[site]:
-                self._time_sources.add(speakers[site])
+                if not speakers[site].synchronizer.is_starting:  # It has not yet taken the time.
+                    self._time_sources.add(speakers[site])
                 self._stopped_sites.discard(site)
 
     def _check_router(self, router: RouterProcess) -> None:

@@ -6,8 +6,10 @@
 
 **Cause.** Sequences follow the clock. The router had written on a clock that was 1 s ahead, lost its disk, and written again within 2 s on one that was 1 s behind. A neighbour that was cut off meanwhile remembered the lost write, which had the higher sequence.
 
-**Fix.** The record holds the highest sequence that a lost write can have. Below it, the router numbers its writes consecutively, and takes only the next 64 numbers for its own. A lost write among those 64, of up to 2,000 possible, still erases the store, which is the safe error. Ignoring the whole range would hide a restored image. Waiting 2 s before the first write would be exact, but adds that outage to every lost disk.
+**Fix.** The record holds the highest sequence that a lost write can have. The last 16 bits of a sequence are a tag, which the router draws anew when its store may have lost a write. Below that bound, only a sequence with its own tag shows a rollback. Two tags are equal once in 65,536 times.
 
-**Cost.** None.
+A first fix numbered the writes below the bound consecutively, and took the next 64 numbers for its own. A lost write among those still erased the store. Ignoring the whole range would hide a restored image. Waiting 2 s before the first write would be exact, but adds that outage to every lost disk.
 
-**Test.** `test_lost_write_on_a_clock_that_was_ahead_is_told_from_a_later_write` in `tests/router/test_core.py`.
+**Cost.** Sequences are 2¹⁶ times larger, and the record says so in a new field. Neighbours of 0.4.0 only compare them.
+
+**Test.** `test_lost_write_on_a_clock_that_was_ahead_is_told_from_a_later_write` and `test_lost_write_on_a_clock_that_was_slightly_ahead_erases_no_store` in `tests/router/test_core.py`.

@@ -15,6 +15,7 @@ from geltrun.model.scenario import Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.traffic import TrafficSeries
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
+from tests.controller.scripted_cluster import CONTROLLER, build_cluster, run_cycles
 from tests.topologies import build_topology
 
 SITES = range(10)
@@ -285,3 +286,51 @@ def test_a_controller_moves_between_routers_at_both_ends_of_the_tolerance():
     ring.run_for(8)
     plans = [router.core.forwarding.get_leased_plan() for router in ring.routers.values()]
     assert {plan.election_id for plan in plans} == {ring.routers[1].status.election_id}
+
+
+def test_a_router_without_a_confirmed_time_takes_a_neighbours_within_the_tolerance():
+    ring = Ring()
+    ring.stop_routers([0, 1, 2, 3])
+    ring.step_wall_clocks([1, 2], 0.96)
+    ring.start_routers([1, 2])
+    ring.start_routers([0, 3])
+    ring.run_for(3)
+    ring.assert_recovered()
+
+
+def test_a_controller_serves_two_routers_whose_confirmed_times_differ():
+    """Each is within the tolerance of the hubs, but not of the other."""
+    cluster = build_cluster(2)
+    errors_s = {NodeId(Role.ROUTER, 2): -1.0, NodeId(Role.ROUTER, 3): 1.96, CONTROLLER: 1.96}
+    cluster.environment.clock_offsets_s = errors_s
+    cluster.start_nodes()
+    run_cycles(cluster, 1.5)
+    assert [router.status.safe_at_s for router in cluster.routers.values()] == [1500.0] * 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="routers that start alone with one clock error fall back at the wrong time",
+)
+def test_a_region_that_starts_alone_with_one_error_keeps_its_plans():
+    ring = Ring()
+    ring.stop_controller(ring.controllers[0][0])
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(4), 3600.0)
+    ring.start_routers(range(4))
+    assert {router.status.kind for router in ring.routers.values()} == {"plan"}
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router admits nothing while its only neighbour is in a group with a wrong time",
+)
+def test_a_router_with_the_right_time_admits_traffic_beside_a_group_with_a_wrong_one():
+    ring = Ring()
+    ring.stop_routers(SITES)
+    ring.step_wall_clocks(range(2), 3600.0)
+    ring.start_routers(range(2))
+    ring.start_routers([2])
+    assert ring.routers[2].core.admits_traffic

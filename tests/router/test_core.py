@@ -351,6 +351,8 @@ def test_restarted_router_supersedes_its_earlier_advertisement():
 
 def test_settled_policies_do_not_depend_on_the_order_of_inputs():
     first, second = start_planned_router(), start_planned_router()
+    for router in first, second:  # No neighbour answers in this test.
+        router.synchronizer.probes.exempt_neighbours = frozenset({0, 1})
     offered_gbps = np.array([800.0, 5.0, 0.0, 0.0])
     first.set_offered(offered_gbps, 1.0)
     assert first.policies is ROUTING.policies
@@ -502,12 +504,6 @@ def test_fence_does_not_make_a_start_with_an_early_clock_a_first_start():
     assert (router.get_status().kind, router.admits_traffic) == ("empty", False)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="a router erases an intact store if a write that it lost just before its last one"
-    " was dated up to 64 ms later",
-)
 def test_lost_write_on_a_clock_that_was_slightly_ahead_erases_no_store():
     lost_write = save_request(start_planned_router(), replace(PLAN, version=11), 99.55)
     router = start_synchronized_router(None, 99.5)

@@ -122,6 +122,8 @@ def test_a_late_witness_verifies_the_store(cluster):
     for site in 2, 3:
         cluster.routers[site].set_paused(True)
     cluster.stop_controller(cluster.controllers[1][0])
+    for site in 1, 4:
+        cluster.routers[site].synchronizer.witnesses.heard_sequences.clear()
     restart_routers(cluster, [0], loses_power=True)
     assert not cluster.routers[0].core.policies.rate_limit_gbps.any()
     cluster.routers[2].set_paused(False)
@@ -296,3 +298,35 @@ def test_a_disk_image_that_is_restored_with_its_witnesses_admits_nothing(cluster
         machine.marked_record = cluster.backups[machine]
     restart_routers(cluster, [SITE, *HUBS], loses_power=True, is_restored=True)
     assert not is_admitting(cluster)
+
+
+def reboot_hub_beside_silent_neighbours(cluster, image=None):
+    """Hub 0 keeps only router 4, its farthest neighbour and so no witness of its writes."""
+    cluster.stop_controller(cluster.controllers[1][0])
+    for site in 1, 2, 3:
+        cluster.stop_router(site)
+    if image:
+        machine = cluster.routers[0].machine
+        machine.marked_record = cluster.backups[machine] = image
+    restart_routers(cluster, [0, 4] if image is None else [0], True, is_restored=bool(image))
+    return cluster.routers[0].core
+
+
+def test_a_router_that_reboots_beside_two_silent_neighbours_resumes_its_plan(cluster):
+    for site in 2, 3:
+        cluster.routers[site].set_paused(True)
+    cluster.stop_controller(cluster.controllers[1][0])
+    restart_routers(cluster, [0], loses_power=True)
+    run_for(cluster, 10)
+    assert cluster.routers[0].core.policies.rate_limit_gbps.any()
+
+
+def test_a_rebooted_neighbour_that_was_no_witness_verifies_the_store(cluster):
+    assert reboot_hub_beside_silent_neighbours(cluster).admits_traffic
+
+
+def test_a_neighbour_that_was_no_witness_exposes_a_restored_disk_image(cluster):
+    image = cluster.routers[0].machine.record
+    run_for(cluster, SETTINGS.cycle_s)
+    core = reboot_hub_beside_silent_neighbours(cluster, image)
+    assert (core.get_status().version, core.admits_traffic) == (0, False)

@@ -146,10 +146,12 @@ class PeerClocks:
     def compute_correction(self) -> float:
         """Return the step to the middle of the largest group of clocks, if that is a majority."""
         offsets_s = sorted(sample.estimate_offset() for sample in self._samples.values())
-        width_s = self.tolerance_s + MIN_STEP_S
-        groups = ([each for each in offsets_s if 0 <= each - low <= width_s] for low in offsets_s)
-        group = max(groups, key=len, default=[])
-        return (group[0] + group[-1]) / 2 if 2 * len(group) > len(offsets_s) else 0.0
+        # The second is the widest group with whose middle every clock still agrees.
+        for width_s in self.tolerance_s + MIN_STEP_S, 2 * self.tolerance_s:
+            groups = ([e for e in offsets_s if 0 <= e - low <= width_s] for low in offsets_s)
+            if 2 * len(group := max(groups, key=len, default=[])) > len(offsets_s):
+                return (group[0] + group[-1]) / 2
+        return 0.0
 
     def compute_slew(self, wall_offset_s: float) -> float:
         """Return the part of ``wall_offset_s`` that most peers vote for too.
@@ -305,7 +307,7 @@ class ClockVoting(PeerClocks):
         if offset_s < -self.tolerance_s and not (is_starting or may_step_back):
             self.correction_s = 0.0
             return
-        if abs(offset_s) > self._get_step_threshold(is_final, is_starting):
+        if abs(offset_s) > self._get_step_threshold(is_final, bool(confirmed_s), is_starting):
             self.correction_s = offset_s
         elif VOTE_RESOLUTION_S < median_s <= self.tolerance_s < max(confirmed_s, default=0.0):
             self.correction_s = median_s  # towards a neighbour whose bundle would stay down
@@ -327,12 +329,12 @@ class ClockVoting(PeerClocks):
         self._check_at_s = self._announce_at_s = -math.inf
         self.record_slew(step_s)
 
-    def _get_step_threshold(self, is_final: bool, is_starting: bool) -> float:
+    def _get_step_threshold(self, is_final: bool, has_source: bool, is_starting: bool) -> float:
         """A step interrupts the traffic of a running router, unless it is short and forward."""
         if is_starting:
             return VOTE_RESOLUTION_S
         if self.state is ClockState.UNSET and is_final:
-            return self.tolerance_s / 2
+            return min(self.tolerance_s / 2, MIN_STEP_S if has_source else math.inf)
         return self.tolerance_s
 
     def _merge_voters(self, sites: Iterable[int], offset_s: float = 0.0) -> None:

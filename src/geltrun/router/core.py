@@ -107,7 +107,8 @@ class Router:
             marker = WriteMarker.CURRENT_BOOT
         self._recovery = Recovery(config.site, settings, stored, marker, now_s)
         if stored and stored.plan:
-            self.synchronizer.written_at_s = stored.sequence / 1000 - 4 * settings.clock_error_s
+            written_at_ms = stored.sequence >> stored.tag_bit_count
+            self.synchronizer.written_at_s = written_at_ms / 1000 - 4 * settings.clock_error_s
         self._witnesses, self._database = self.synchronizer.witnesses, self.synchronizer.database
         self._witnesses.heard_sequences |= self._record.witnessed_sequences
         self._intent = IntentReplica(config, self._database, self._record, load_config, log)
@@ -257,7 +258,9 @@ class Router:
         self.synchronizer.record_response(neighbour, response, round_trip_s, now_s)
         if self._recovery.is_rolled_back(response.witnessed_sequence):
             self._erase_store(f"router-{neighbour} has witnessed a later write")
-        self._recovery.record_response(neighbour, self._database.topology)
+        self._recovery.record_response(
+            neighbour, response.witnessed_sequence, self._database.topology
+        )
         self.receive_advertisements(self.synchronizer.select_accepted(neighbour, response), now_s)
 
     def record_clock_step(self, step_s: float, now_s: float) -> None:

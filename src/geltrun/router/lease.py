@@ -34,6 +34,7 @@ class RouterRecord:
     plan: Plan | None = None
     empty_until_s: float | None = None  # set when the store was lost
     # Increases with each write. It follows the clock, in ms, to do so across a lost store too.
+    # Its last ``tag_bit_count`` bits change only when the store may have lost a write.
     sequence: int = INITIAL_SEQUENCE
     quarantined_until_s: float = -math.inf  # see ``router.recovery``
     # A write that the store has lost can have a sequence up to this, on a clock that was ahead.
@@ -43,6 +44,7 @@ class RouterRecord:
     witnessed_sequences: dict[int, int] = field(default_factory=dict)  # by neighbour
     generation: Generation | None = None  # the highest of the router's slice
     generation_ids: tuple[int, ...] = (0,)  # joined: that of the last fence, then proposed ones
+    tag_bit_count: int = 0  # 0 until the first request since version 0.4.0
 
     @property
     def admits_at_s(self) -> float:

@@ -1,16 +1,18 @@
 """Whether a router may rely on its store, which a restore can silently replace. No I/O.
 
-A store is *verified* if it holds the router's last acknowledged write. Two facts each show it:
+A store is *verified* if it holds the router's last acknowledged write. Three facts each show it:
 
 1. Its write marker is valid, and the machine has not rebooted since the write.
 2. Its write marker is valid, and all neighbours but one have responded without a later sequence.
    Two neighbours witness each write, so one of them exposes a restored image of the whole disk.
+3. Its write marker is valid, and a neighbour remembers that very write. All neighbours are told
+   of each write, so only one that was cut off can have missed a later one.
 
-Without either, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
+Without any, the router is in *quarantine*: it keeps its plan, but admits no traffic and has no
 vote until its next plan, or until every earlier lease has ended. So is a router whose plan a
 ``Generation`` has revoked. The states of the store::
 
-    UNVERIFIED --fact 2--> VERIFIED
+    UNVERIFIED --fact 2 or 3--> VERIFIED
     UNVERIFIED --a request, whose reply says that the router holds nothing--> UNVERIFIABLE
     any state --a start with a lease that is longer than any can be--> UNVERIFIABLE
     any state --a neighbour has heard a later sequence--> LOST
@@ -32,9 +34,10 @@ from geltrun.router.lease import RouterRecord
 from geltrun.router.witnesses import WITNESS_COUNT
 
 SAVE_RETRY_DELAY_S = 5.0
-# Up to ``max_lost_sequence``, which the clock passes within seconds, sequences are consecutive.
-# That tells a router's later writes from those that it had lost before.
-MAX_CONSECUTIVE_WRITES = 64
+# A write that a store has lost can be dated after its next ones, up to ``max_lost_sequence``. The
+# low bits of a sequence are a tag that tells the two apart.
+TAG_BIT_COUNT = 16
+_TAG_MASK = 2**TAG_BIT_COUNT - 1
 
 
 class StoreState(Enum):
@@ -72,6 +75,7 @@ class Recovery:
         self.has_future_generation = False  # see ``follow_generation``
         self._joined_until_s = math.inf  # of the last generation that the router was a member of
         self._max_lost_sequence = 0
+        self._next_tag = int(now_s * 1e6) & _TAG_MASK  # as good as random
         self._responded_neighbours: set[int] = set()
         self._written_sequence = 0  # of the last request that this process began to write
         if record is None:
@@ -82,7 +86,8 @@ class Recovery:
 
     def is_rolled_back(self, witnessed_sequence: int) -> bool:
         sequence, max_lost_sequence = self.record.sequence, self.record.max_lost_sequence
-        is_earlier = sequence + MAX_CONSECUTIVE_WRITES < witnessed_sequence <= max_lost_sequence
+        has_other_tag = (witnessed_sequence ^ sequence) & _TAG_MASK
+        is_earlier = has_other_tag and witnessed_sequence <= max_lost_sequence
         is_behind = witnessed_sequence > sequence and not is_earlier
         return is_behind and not self._written_sequence and self.state is not StoreState.LOST
 
@@ -106,30 +111,33 @@ class Recovery:
             self.state = StoreState.UNVERIFIABLE
         if self.state is StoreState.VERIFIED:
             return
-        self._max_lost_sequence = self._compute_sequence_bound(
-            now_s + 2 * self._settings.clock_error_s
-        )
+        latest_s = now_s + 2 * self._settings.clock_error_s
+        self._max_lost_sequence = self._compute_sequence_bound(latest_s) | _TAG_MASK
         if self.state is not StoreState.UNVERIFIED:
             self.schedule_save()  # Otherwise each restart would count a new lease.
         if self.state is StoreState.LOST:
             # A witnessed sequence above a written one would make that write appear rolled back.
-            sequence = self._written_sequence or self._compute_sequence_bound(now_s)
+            sequence = (
+                self._written_sequence or self._compute_sequence_bound(now_s) | self._next_tag
+            )
             self.record = replace(
                 self.record,
                 empty_until_s=until_s,
                 sequence=sequence,
                 max_lost_sequence=self._max_lost_sequence,
+                tag_bit_count=TAG_BIT_COUNT,
             )
         else:
             self.record = replace(self.record, quarantined_until_s=until_s)
 
-    def record_response(self, neighbour: int, topology: Topology) -> None:
+    def record_response(self, neighbour: int, witnessed_sequence: int, topology: Topology) -> None:
         """Take a response that ``is_rolled_back`` has passed. No retired bundle has to respond."""
         self._responded_neighbours.add(neighbour)
         is_in_service = topology.compute_arc_capacity().reshape(-1, 2).any(axis=1).repeat(2)
         is_own = is_in_service & (topology.arc_tail == self.record.site)
         missing_count = len(set(topology.arc_head[is_own].tolist()) - self._responded_neighbours)
-        if self.state is StoreState.UNVERIFIED and missing_count < WITNESS_COUNT:
+        is_remembered = witnessed_sequence == self.record.sequence
+        if self.state is StoreState.UNVERIFIED and (missing_count < WITNESS_COUNT or is_remembered):
             if self.record is not self.saved_record:
                 self.schedule_save()  # to end a saved quarantine
             self.state, self.record = StoreState.VERIFIED, self.saved_record
@@ -174,14 +182,15 @@ class Recovery:
         if self.state is StoreState.UNVERIFIED:
             self.state = StoreState.UNVERIFIABLE
         last_sequence = max(record.sequence, witnessed_sequence, self._written_sequence)
-        sequence = max(last_sequence + 1, self._compute_sequence_bound(now_s))
-        if sequence <= record.max_lost_sequence:
-            # No lost write has a later sequence than the bound, so a gap must end above it.
-            is_consecutive = witnessed_sequence <= record.sequence
-            sequence = (last_sequence if is_consecutive else record.max_lost_sequence) + 1
-        self._written_sequence = min(sequence, MAX_SEQUENCE)
-        max_lost_sequence = max(record.max_lost_sequence, self._max_lost_sequence)
-        return replace(record, sequence=self._written_sequence, max_lost_sequence=max_lost_sequence)
+        sequence = max((last_sequence | _TAG_MASK) + 1, self._compute_sequence_bound(now_s))
+        tag = self._next_tag if self._max_lost_sequence else record.sequence & _TAG_MASK
+        self._written_sequence = min(sequence | tag, MAX_SEQUENCE)
+        return replace(
+            record,
+            sequence=self._written_sequence,
+            max_lost_sequence=max(record.max_lost_sequence, self._max_lost_sequence),
+            tag_bit_count=TAG_BIT_COUNT,
+        )
 
     def finish_write(self, record: RouterRecord) -> None:
         previous, self.record, self.saved_record = self.record, record, record
@@ -195,5 +204,6 @@ class Recovery:
             )
 
     def _compute_sequence_bound(self, now_s: float) -> int:
-        """Return the sequence of a write at ``now_s``."""
-        return max(int((now_s + 2 * self._settings.clock_error_s) * 1000), INITIAL_SEQUENCE)
+        """Return the sequence of a write at ``now_s``, without its tag."""
+        time_ms = int((now_s + 2 * self._settings.clock_error_s) * 1000)
+        return min(max(time_ms, INITIAL_SEQUENCE) << TAG_BIT_COUNT, MAX_SEQUENCE - _TAG_MASK - 1)

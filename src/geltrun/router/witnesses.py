@@ -11,10 +11,9 @@ from collections.abc import Callable, Sequence
 
 from geltrun.model.messages import INITIAL_SEQUENCE, LinkStateUpdate
 
-# The nearest neighbours are told of each write at once. The others hear of it with the next hello
-# or advertisement.
+# The nearest neighbours are told of each write at once.
 WITNESS_COUNT = 2
-# After this long without their confirmations, all neighbours are told.
+# After this long the others are told. They confirm it too, if a reply is still held.
 CONFIRMATION_TIMEOUT_S = 0.25
 # A witness saves a sequence this long after confirming it, so that no reply waits for its disk.
 SAVE_DELAY_S = 1.0
@@ -30,8 +29,9 @@ class Witnesses:
         self.heard_sequences: dict[int, int] = {}  # of its record
         self.confirmed_sequences: dict[int, int] = {}  # of this router's record
         self._announced_sequences: dict[int, int] = {}
-        self.has_unsaved_sequence = False  # of a neighbour that asked for a confirmation
+        self.has_unsaved_sequence = False  # of a neighbour
         self._overdue_sequence = 0  # announced to all neighbours
+        self._notified_sequence = 0  # sent to all neighbours, without asking for a confirmation
         self.receivers: set[int] = set()  # the neighbours that are due an update
         self.held_replies: deque[tuple[int, Callable[[], None]]] = deque(maxlen=MAX_HELD_REPLIES)
         self.overdue_at_s = math.inf  # when to call ``release_replies`` again
@@ -43,10 +43,13 @@ class Witnesses:
     def release_replies(self, neighbours: Sequence[int], now_s: float) -> None:
         while self.held_replies and self._is_witnessed(self.held_replies[0][0], neighbours):
             self.held_replies.popleft()[1]()
-        if not self.held_replies:
+        if now_s >= self.overdue_at_s:
             self.overdue_at_s = math.inf
-        elif now_s >= self.overdue_at_s:
-            self._overdue_sequence, self.overdue_at_s = self.sequence, math.inf
+            if self.held_replies:
+                self._overdue_sequence = self.sequence
+            elif self._notified_sequence != self.sequence:
+                self._notified_sequence = self.sequence
+                self.receivers.update(neighbours[WITNESS_COUNT:])
 
     def needs_confirmation(self, neighbour: int) -> bool:
         announced_sequence = self._announced_sequences.get(neighbour, 0)
@@ -54,7 +57,7 @@ class Witnesses:
 
     def record_update(self, neighbour: int, update: LinkStateUpdate) -> None:
         is_new = update.record_sequence > self.heard_sequences.get(neighbour, INITIAL_SEQUENCE)
-        self.has_unsaved_sequence |= is_new and update.needs_confirmation
+        self.has_unsaved_sequence |= is_new
         for sequences, sequence in (
             (self.heard_sequences, update.record_sequence),
             (self.confirmed_sequences, update.witnessed_sequence),

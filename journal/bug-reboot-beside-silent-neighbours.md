@@ -1,0 +1,15 @@
+# A rebooted router admitted nothing beside two silent neighbours
+
+**Found by.** An audit of the documented limits.
+
+**How it showed.** After a reboot with an intact disk, a router stayed in quarantine for a lease if two neighbours were down and no controller ran.
+
+**Cause.** The two might have been the only witnesses of a write that a restored disk image lacks.
+
+**Fix.** All neighbours are told of each write within 0.25 s, and save it. One that remembers exactly the stored write now verifies the store. The same neighbour exposes an image, which it did not before.
+
+**Cost.** One more message to each other neighbour per rollout. A restored image is now resumed in one more case: a neighbour that was cut off right after the image's last write responds, and all that saw later writes are silent. The brief promises that a plan survives a restart, so that case is listed with the other open ones of disk images.
+
+**Still open.** If no responding neighbour has saved the last write, as after a common power loss within 1.25 s of it, two silent neighbours still mean quarantine.
+
+**Test.** `test_a_router_that_reboots_beside_two_silent_neighbours_resumes_its_plan` and the two after it, in `tests/router/test_recovery.py`.
