@@ -6,8 +6,10 @@
 
 **Cause.** A bundle between two times is down, but it still floods. And a router took a generation's end, or that of its own stored quarantine, whatever its size.
 
-**Fix.** A router ignores the generations of a neighbour with another time. On a confirmed clock it cuts a quarantine to one lease. A generation from the future revokes it only until its own lease ends, and again shortly before that future, because a member that is corrected by then keeps its plan.
+**Fix.** A router ignores the generations of a neighbour with another time. On a confirmed clock it cuts a quarantine to one lease, and stores the rest, which applies again shortly before that future.
+
+The first version discarded the rest. Mixed seed 51000401 then violated `capacity`: a router resumed from a stop with a confirmed clock that was 110 s behind, took a real generation for one from the future, joined it, and used its safe plan after the correction.
 
 **Cost.** None.
 
-**Test.** The three tests with "future" or "another time" in their names, in `tests/controller/test_generations.py`.
+**Test.** The tests with "future", "stopped clock" or "another time" in their names, in `tests/controller/test_generations.py`.

@@ -6,7 +6,7 @@ from functools import partial
 import pytest
 
 from geltrun.model.events import RoutersRevoked
-from geltrun.model.messages import Generation
+from geltrun.model.messages import Fence, Generation
 from geltrun.model.node import NodeId, Role
 from geltrun.model.settings import LEASE_CYCLES
 from tests.controller.scripted_cluster import (
@@ -132,6 +132,21 @@ def test_quarantine_from_a_time_in_the_future_ends_after_one_lease(field):
     router.originate_advertisements([])
     run_cycles(cluster, LEASE_CYCLES)
     assert list_kinds(cluster, [4]) == ["safe"]
+
+
+def test_router_that_joins_a_generation_on_a_stopped_clock_stays_revoked():
+    cluster = start_cluster()
+    router = cluster.routers[4]
+    cluster.stop_controller(controller := cluster.find_controller(CONTROLLER))
+    generation = Generation(0, 2**30, 6000.0)
+    router.originate_advertisements([generation])
+    status = router.status
+    fence = Fence(status.deployment_id, 0, 4, 2**30, status.election_id, generation=generation)
+    router.receive_request(fence, controller)
+    run_seconds(cluster, 1)
+    assert router.status.election_id == fence.election_id
+    router.core.advance(5000.0)  # the true time
+    assert router.status.kind == "empty"
 
 
 def test_generation_of_routers_with_another_time_stops_no_router():

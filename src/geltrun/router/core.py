@@ -297,15 +297,13 @@ class Router:
     def get_next_deadline(self) -> float:
         """Return when ``advance`` must next be called; ``math.inf`` if no timer is set."""
         settings, save_at_s = self.settings, self._recovery.save_at_s
-        next_cycle_s = settings.get_cycle_start(settings.get_cycle(self._now_s) + 1)
         return min(
-            next_cycle_s if self._recovery.has_future_generation else math.inf,
             save_at_s if save_at_s > self._now_s else math.inf,
             settings.epoch_s - 2 * settings.clock_error_s if self._may_be_late_start else math.inf,
             self.forwarding.next_deadline_s,
             self.synchronizer.get_next_deadline(),
             self._reconnection.get_next_deadline(),
-            self._record.admits_at_s if self._recovery.is_quarantined(self._now_s) else math.inf,
+            self._recovery.get_next_deadline(self._now_s),
             self._intent.get_next_deadline(self._now_s),
         )
 
@@ -489,11 +487,8 @@ class Router:
             self._log(events.LinkStatusChanged(now_s, link, link in down_links))
         if was_starting and not synchronizer.is_starting:
             self._recovery.start_quarantine(now_s)
-        max_until_s = self.settings.compute_lease_bound(now_s + self.settings.cycle_s)
-        if synchronizer.clocks.is_provisional or synchronizer.clocks.correction_s:
-            max_until_s = math.inf
-        self._recovery.follow_generation(self._generation, max_until_s)
-        self._recovery.limit_quarantine(max_until_s, now_s)
+        self._recovery.follow_generation(self._generation)
+        self._recovery.limit_quarantine(not synchronizer.clocks.is_provisional, now_s)
         is_revoking = self._generation is not None and now_s < self._generation.until_s
         is_member = self._record.is_member(self._generation) and not was_starting
         self._reconnection.advance(is_revoking and is_member and self.admits_traffic, now_s)

@@ -37,6 +37,7 @@ class RouterRecord:
     # Its last ``tag_bit_count`` bits change only when the store may have lost a write.
     sequence: int = INITIAL_SEQUENCE
     quarantined_until_s: float = -math.inf  # see ``router.recovery``
+    deferred_until_s: float = -math.inf  # the end of a quarantine that was too far ahead
     # A write that the store has lost can have a sequence up to this, on a clock that was ahead.
     max_lost_sequence: int = 0
     is_plan_copied: bool = False  # it was loaded with an invalid write marker
@@ -116,6 +117,7 @@ class RouterRecord:
             generation_ids=generation_ids,
             empty_until_s=None,
             quarantined_until_s=-math.inf,
+            deferred_until_s=-math.inf,
             is_plan_copied=False,
         )
 

@@ -22,6 +22,7 @@ Only LOST discards the plan. See docs/design/recovery.md.
 """
 
 import math
+import operator
 from dataclasses import replace
 from enum import Enum, auto
 
@@ -38,6 +39,8 @@ SAVE_RETRY_DELAY_S = 5.0
 # low bits of a sequence are a tag that tells the two apart.
 TAG_BIT_COUNT = 16
 _TAG_MASK = 2**TAG_BIT_COUNT - 1
+
+_get_quarantine = operator.attrgetter("admits_at_s", "deferred_until_s")
 
 
 class StoreState(Enum):
@@ -72,7 +75,6 @@ class Recovery:
         self.state = _INITIAL_STATES[marker]
         self.save_at_s = math.inf  # when to save a change that a restart must not undo
         self.has_failed_write = False  # the last one
-        self.has_future_generation = False  # see ``follow_generation``
         self._joined_until_s = math.inf  # of the last generation that the router was a member of
         self._max_lost_sequence = 0
         self._next_tag = int(now_s * 1e6) & _TAG_MASK  # as good as random
@@ -142,38 +144,49 @@ class Recovery:
                 self.schedule_save()  # to end a saved quarantine
             self.state, self.record = StoreState.VERIFIED, self.saved_record
 
-    def follow_generation(self, generation: Generation | None, max_until_s: float) -> None:
-        """Take the highest generation of the router's slice.
-
-        One that ends after ``max_until_s`` dates from a clock that was ahead. So do the plans of
-        its members, which are void until ``max_until_s`` has reached its end.
-        """
-        record, plan, self.has_future_generation = self.record, self.record.leased_plan, False
+    def follow_generation(self, generation: Generation | None) -> None:
+        """Take the highest generation of the router's slice."""
+        record, plan = self.record, self.record.leased_plan
         if generation is None or record.is_member(generation):
             self._joined_until_s = generation.until_s if generation else -math.inf
             return
         planned_at_s = self._settings.get_cycle_start(plan.cycle) if plan else -math.inf
+        until_s = max(generation.until_s, plan.safe_at_s if plan else -math.inf)
         if planned_at_s >= max(generation.until_s, self._joined_until_s):
             # The plan relies on a majority that has outlasted both generations.
             generation_ids = *record.generation_ids, generation.generation_id
             self.record = replace(record, generation_ids=generation_ids)
-            return
-        until_s = plan.safe_at_s if plan else -math.inf
-        self.has_future_generation = generation.until_s > max_until_s
-        if not self.has_future_generation:
-            until_s = max(until_s, generation.until_s)
-        if until_s > record.quarantined_until_s:
+        elif until_s > record.quarantined_until_s and until_s != record.deferred_until_s:
             self.record = replace(record, quarantined_until_s=until_s)
 
-    def limit_quarantine(self, max_until_s: float, now_s: float) -> None:
-        """Count one lease from ``now_s``, if the quarantine dates from a clock that was ahead."""
-        if self.record.admits_at_s > max_until_s:
+    def limit_quarantine(self, is_clock_confirmed: bool, now_s: float) -> None:
+        """Cut a quarantine that no lease can explain to one lease, and defer the rest.
+
+        It probably dates from a clock that was ahead. But this clock may have been stopped, and
+        plans from that time become valid when it comes.
+        """
+        record, max_until_s = self.record, self._settings.compute_lease_bound(now_s)
+        max_until_s += self._settings.cycle_s  # for the differences of tolerated clocks
+        if is_clock_confirmed and record.admits_at_s > max_until_s:
             until_s = self._settings.compute_lease_bound(now_s)
-            empty_until_s = self.record.empty_until_s and until_s
             self.record = replace(
-                self.record, quarantined_until_s=until_s, empty_until_s=empty_until_s
+                record,
+                quarantined_until_s=until_s,
+                empty_until_s=record.empty_until_s and until_s,
+                deferred_until_s=record.admits_at_s,
             )
             self.schedule_save()
+        elif record.admits_at_s < record.deferred_until_s <= max_until_s:
+            self.record = replace(record, quarantined_until_s=record.deferred_until_s)
+
+    def get_next_deadline(self, now_s: float) -> float:
+        """Return when the quarantine ends, or a deferred one can begin."""
+        record, settings = self.record, self._settings
+        next_cycle_s = settings.get_cycle_start(settings.get_cycle(now_s) + 1)
+        return min(
+            record.admits_at_s if self.is_quarantined(now_s) else math.inf,
+            next_cycle_s if record.admits_at_s < record.deferred_until_s else math.inf,
+        )
 
     def begin_write(
         self, record: RouterRecord, witnessed_sequence: int, now_s: float
@@ -196,11 +209,12 @@ class Recovery:
         previous, self.record, self.saved_record = self.record, record, record
         if record.plan is not previous.plan:
             self.state = StoreState.VERIFIED
-        elif record.admits_at_s != previous.admits_at_s:  # A quarantine began during the write.
+        elif _get_quarantine(record) != _get_quarantine(previous):  # It began during the write.
             self.record = replace(
                 record,
                 empty_until_s=previous.empty_until_s,
                 quarantined_until_s=previous.quarantined_until_s,
+                deferred_until_s=previous.deferred_until_s,
             )
 
     def _compute_sequence_bound(self, now_s: float) -> int:

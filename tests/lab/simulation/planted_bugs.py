@@ -152,6 +152,11 @@ def ignore_heartbeats(monkeypatch):
 
 
 def wait_for_every_neighbour(monkeypatch):
+    def ignore_remembered_write(recovery, neighbour, _, topology):
+        record_response(recovery, neighbour, 0, topology)
+
+    record_response = Recovery.record_response
+    monkeypatch.setattr(Recovery, "record_response", ignore_remembered_write)
     monkeypatch.setattr("geltrun.router.recovery.WITNESS_COUNT", 1)
 
 
