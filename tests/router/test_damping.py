@@ -11,6 +11,7 @@ def list_advertised_changes(toggle_times_s):
         set(),
         [],
     )
+    synchronizer.probes.exempt_neighbours = frozenset({1})  # It sends nothing in this test.
     for now_s in range(1, 600):
         if now_s in toggle_times_s:
             failed_links ^= {0}
