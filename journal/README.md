@@ -126,6 +126,7 @@ headend's refit. A *hedge* is headroom, and a path that is called a *standby* is
 - [Testing the core's fixes](testing-the-core-fixes.md)
 - [Testing the core on processes](testing-the-core.md)
 - [Testing the operator's tools](testing-the-operator-tools.md)
+- [Testing upgrades and restores](testing-upgrades-and-restores.md)
 
 ## Bugs
 
