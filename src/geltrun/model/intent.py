@@ -57,6 +57,7 @@ class Version(NamedTuple):
     # Orders the writes of one ballot. In a proposal, it is the capacity that remains, in Mbps.
     # In a drain, it is a checksum of the link's or site's name, or 0 up to version 0.4.0.
     # The checksum is negated once the drain is complete, if the command has skipped a router.
+    # A drain that is not set, but has a checksum, awaits the return of its removed link or site.
     # In a freeze, it is the seconds for which the slice had been frozen already.
     step: int = 0
 

@@ -216,3 +216,13 @@ def test_every_machine_restarts_after_each_step_with_a_site_far_from_its_relay(c
         assert run_step(step, "old") == 0
         restart_and_check()
     assert run_command("migrate", "status", "cluster") == 0
+
+
+def test_prepare_repairs_an_address_that_no_mirror_has(cluster):
+    first_inventory = (cluster.root / "cluster/inventory.json").read_bytes()
+    commit_added_site(cluster)
+    assert run_step("finish", "new") == 0
+    cluster.stop_nodes("controller-0", "controller-1")
+    cluster.restore_inventory([f"router-{site}" for site in range(4)], first_inventory)
+    assert run_step("prepare", "new") == 0
+    assert ADDED_ROUTER in (cluster.root / "router-3/inventory.json").read_text()

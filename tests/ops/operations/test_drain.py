@@ -2,7 +2,7 @@
 
 import asyncio
 from dataclasses import replace
-from itertools import cycle
+from itertools import count, cycle
 from types import SimpleNamespace
 from unittest.mock import AsyncMock
 
@@ -107,6 +107,29 @@ def test_reused_row_stays_drained_only_for_the_same_circuit(routers, circuit_id,
     target = add_circuit(RING, circuit_id, ["s0", "s2"], 1, 100)
     routers.run_command(drain.end_inherited_drains(routers.states, RING, target, Version(2)))
     assert collect_intent(routers.states).drained_links == expected_links
+
+
+def test_drain_follows_a_removed_circuit_to_its_next_row(routers):
+    def add_circuits(topology, *names):
+        target = topology
+        for name in names:
+            target = add_circuit(target, name, ["s0", "s2"], 1, 100)
+        version = Version(next(sequences))
+        routers.run_command(drain.end_inherited_drains(routers.states, topology, target, version))
+        links = collect_intent(routers.states).drained_links
+        return target, {target.get_link_name(link) for link in links}
+
+    sequences = count(2)
+    write_drains(routers, [5], topology=EXTENDED)
+    topology, drained_ids = add_circuits(RING, "X-2")
+    assert not drained_ids
+    routers.run_command(drain.write_undrains(routers.states, [5], (), Version(next(sequences))))
+    topology, drained_ids = add_circuits(topology, "X-3")
+    assert not drained_ids
+    topology, drained_ids = add_circuits(topology, "X-4", "X-1")
+    assert drained_ids == {"X-1"}
+    routers.run_command(drain.write_undrains(routers.states, [8], (), Version(next(sequences))))
+    assert not add_circuits(RING, "X-1")[1]
 
 
 def test_added_site_does_not_inherit_the_drain_of_a_removed_one(routers):

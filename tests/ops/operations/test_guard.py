@@ -43,6 +43,7 @@ class Cluster(ScriptedRouters):
     def __init__(self, deployment):
         super().__init__(5, "old")
         self.deployments, self.policies, self.link_advertisements = {"old": deployment}, {}, ()
+        self.controlled_slices = [0]
 
     def build_migration(self, topology):
         source = self.deployments["old"]
@@ -87,7 +88,7 @@ class Cluster(ScriptedRouters):
     def check_change(self, change, start_states=None):
         routers = [self.build_router_state(site) for site in self.states]
         deployments = self.deployments | {e.deployment_id: e for e in change.migration or ()}
-        models = build_models(deployments, SETTINGS, routers, [0])
+        models = build_models(deployments, SETTINGS, routers, self.controlled_slices)
         Guard(change, start_states or self.states, self.states, models).check_change()
 
 
@@ -158,7 +159,7 @@ def test_unforced_drain_needs_a_majority_of_the_routers(cluster):
         cluster.check_drain(4)
 
 
-def test_unresponsive_router_counts_while_its_links_are_up(cluster):
+def test_unresponsive_router_counts_with_its_forecast(cluster):
     cluster.load_target(
         cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 10)), LoadedDeployments("new")
     )
@@ -166,7 +167,47 @@ def test_unresponsive_router_counts_while_its_links_are_up(cluster):
     with pytest.raises(InputError, match="of all traffic"):
         cluster.check_drain(3)
     cluster.link_advertisements = LinkAdvertisement(0, 1, (3,)), LinkAdvertisement(1, 1, (4,))
-    cluster.check_drain(3)
+    with pytest.raises(InputError, match=r"^once every router.* of all traffic"):
+        cluster.check_drain(3)
+    cluster.check_drain(4)
+
+
+def test_last_link_of_a_restarting_router_is_not_drained(cluster):
+    cluster.write_flag(IntentKind.LINK_DRAIN, 4)
+    cluster.link_advertisements = LinkAdvertisement(0, 1, (3,)), LinkAdvertisement(1, 1, (4,))
+    cluster.check_drain(3)  # The link has failed, since both of its routers respond.
+    del cluster.states[3]
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_drain(3)
+
+
+def test_site_drain_is_checked_for_the_end_of_a_freeze(cluster):
+    cluster.load_target(
+        cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 10)), LoadedDeployments("new")
+    )
+    cluster.policies = {
+        site: each.policies
+        for site, each in enumerate(
+            circuits.recompute_safe_plans(cluster.deployments["new"]).safe_routings
+        )
+    }
+    cluster.write_flag(IntentKind.FREEZE, 0)
+    with pytest.raises(InputError, match=r"no slice is frozen, .* of all traffic"):
+        cluster.check_change(Change(sites=frozenset([1])))
+
+
+def test_drain_is_checked_for_the_return_of_a_controller(cluster):
+    cluster.load_target(
+        cluster.build_migration(circuits.set_capacity(TOPOLOGY, "4", 10)), LoadedDeployments("new")
+    )
+    deployment, cluster.controlled_slices = cluster.deployments["new"], []
+    routings = [
+        replace(each, allowance=Allowance.from_dense(deployment.share[0] / 1e4))
+        for each in deployment.safe_routings
+    ]
+    cluster.deployments["new"] = replace(deployment, safe_routings=tuple(routings))
+    with pytest.raises(InputError, match=r"controller works .* of all traffic"):
+        cluster.check_drain(3)
 
 
 def build_policies(arc):

@@ -31,6 +31,7 @@ from geltrun.protocols.rpc.deployment_files import send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
+from geltrun.storage.deployment import read_manifest
 from geltrun.storage.run_directory import RunDirectory, write_json
 from geltrun.storage.selection import DeploymentCatalog
 
@@ -139,11 +140,20 @@ class OperatorClient:
     async def send_deployment(
         self, node: NodeId, deployment_id: str, added_routers: Inventory | None = None
     ) -> bool:
-        """Return False if ``node`` does not respond."""
+        """Return False if ``node`` does not respond. A restored node may lack an address too."""
 
         async def send_files() -> bool:
             channel, directory = self._get_channel(node), self.catalog.get_directory(deployment_id)
-            await send_deployment(channel, deployment_id, directory, self.timeout_s, added_routers)
+            sites = range(read_manifest(directory).site_count)
+            names = map(
+                str,
+                filter(self.catalog.is_added_router, (NodeId(Role.ROUTER, site) for site in sites)),
+            )
+            entries = {
+                name: self.inventory.entries[name] for name in self.inventory.entries.keys() & names
+            }
+            inventories = added_routers, Inventory(entries) if entries else None
+            await send_deployment(channel, deployment_id, directory, self.timeout_s, *inventories)
             return True
 
         return bool(await _await_response(node, send_files()))

@@ -3,7 +3,7 @@
 A command is a generator. It yields a ``Round`` of calls to routers, and receives their states.
 """
 
-from collections.abc import Callable, Collection, Generator, Mapping
+from collections.abc import Callable, Collection, Generator, Iterable, Mapping
 from dataclasses import dataclass, replace
 from itertools import chain
 from typing import TypeVar
@@ -74,12 +74,18 @@ def write_flags(
     get_step: Callable[[IntentKey], int] = lambda _: 0,
 ) -> Command[tuple[IntentRecord, ...]]:
     """Set or clear ``keys`` on the routers of ``states``, and return the records."""
+    records = (IntentRecord(key, version._replace(step=get_step(key)), is_set) for key in keys)
+    return supersede_records(states, records)
+
+
+def supersede_records(
+    states: States, new_records: Iterable[IntentRecord]
+) -> Command[tuple[IntentRecord, ...]]:
+    """Write ``new_records`` with versions above those of ``states``, and return them."""
     latest = collect_records(states)
     records = tuple(
-        IntentRecord(
-            key, _raise_above(latest.get(key), version._replace(step=get_step(key))), is_set
-        )
-        for key in keys
+        replace(each, version=_raise_above(latest.get(each.key), each.version))
+        for each in new_records
     )
     yield from _write_records(states, records)
     return records

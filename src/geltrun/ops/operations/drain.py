@@ -4,6 +4,7 @@ import asyncio
 import zlib
 from collections.abc import Collection, Mapping
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from geltrun.model.deployment import Network
@@ -17,6 +18,7 @@ from geltrun.model.intent import (
     OperationalState,
     Version,
 )
+from geltrun.model.limits import MAX_LINK_COUNT, MAX_SITE_COUNT
 from geltrun.model.migration import get_topology_size
 from geltrun.model.topology import Topology
 from geltrun.ops.operations.client import RETRY_DELAY_S, OperatorClient
@@ -28,6 +30,7 @@ from geltrun.ops.operations.commands import (
     enforce_drains,
     find_missing_sites,
     format_routers,
+    supersede_records,
     wait_for_routers,
     write_flags,
 )
@@ -72,21 +75,58 @@ def write_undrains(
 
 def find_inherited_drains(states: States, source: Topology, target: Topology) -> Intent:
     """Return the drains of removed links and sites whose index ``target`` gives to another one."""
-    records = collect_records(states)
-    links, sites = map(range, get_topology_size(source), get_topology_size(target))
-    return Intent.from_records(
-        records[key]
-        for key in records.keys() & _list_keys(_DRAIN_KINDS, links, sites)
-        if abs(records[key].version.step) != _compute_name_checksum(target, key)
-    )
+    records = _reassign_drains(states, source, target, Version())
+    return Intent.from_records(replace(each, is_set=not each.is_set) for each in records)
+
+
+def find_returning_drains(states: States, source: Topology, target: Topology) -> Intent:
+    """Return the drains of removed links and sites that ``target`` adds again, by new index."""
+    return Intent.from_records(_reassign_drains(states, source, target, Version()))
 
 
 def end_inherited_drains(
     states: States, source: Topology, target: Topology, version: Version
 ) -> Command[None]:
-    drains = find_inherited_drains(states, source, target)
-    if keys := _list_keys(_DRAIN_KINDS, drains.drained_links, drains.drained_sites):
-        yield from write_flags(states, keys, False, version)
+    """Also resume the returning drains."""
+    if records := _reassign_drains(states, source, target, version):
+        yield from supersede_records(states, records)
+
+
+def _reassign_drains(
+    states: States, source: Topology, target: Topology, version: Version
+) -> list[IntentRecord]:
+    """Return the records that keep each drain with its link or site, as ``target`` adds indexes.
+
+    A drain whose index goes to another one is *suspended*: it keeps its checksum in a record that
+    is not set, at an index that ``target`` lacks.
+    """
+    latest = collect_records(states)
+    records: list[IntentRecord] = []
+    sizes = get_topology_size(source), get_topology_size(target), (MAX_LINK_COUNT, MAX_SITE_COUNT)
+    for kind, source_count, target_count, max_count in zip(_DRAIN_KINDS, *sizes, strict=True):
+        added_keys = (IntentKey(kind, index) for index in range(source_count, target_count))
+        keys_by_checksum = {_compute_name_checksum(target, key): key for key in added_keys}
+        checksums = {
+            key: abs(record.version.step)
+            for key, record in latest.items()
+            if key.kind is kind and key.target >= source_count
+            if record.is_set or record.version.step
+        }
+        spare_keys = (IntentKey(kind, index) for index in range(target_count, max_count))
+        free_keys = (key for key in spare_keys if key not in checksums)
+        cleared, moved = {}, {}
+        for key, checksum in sorted(checksums.items()):
+            new_key, drain_version = keys_by_checksum.get(checksum), version._replace(step=checksum)
+            if new_key == key and latest[key].is_set:
+                continue
+            if new_key or key.target < target_count:
+                cleared[key] = IntentRecord(key, version._replace(step=0))
+            if new_key:
+                moved[new_key] = IntentRecord(new_key, drain_version, is_set=True)
+            elif key in cleared and checksum and (free_key := next(free_keys, None)):
+                moved[free_key] = IntentRecord(free_key, drain_version)
+        records += (cleared | moved).values()
+    return records
 
 
 def wait_until_drained(

@@ -10,7 +10,7 @@ checked again before its commit, when every later command sees the prepared depl
 """
 
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from functools import cached_property
 
 import numpy as np
@@ -20,8 +20,14 @@ from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
 from geltrun.ops.operations.commands import States, collect_intent, collect_records, format_routers
-from geltrun.ops.operations.drain import find_inherited_drains
-from geltrun.ops.operations.impact import ClusterModel, Headend, Loss, check_connectivity
+from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
+from geltrun.ops.operations.impact import (
+    ClusterModel,
+    Headend,
+    Loss,
+    check_connectivity,
+    estimate_headends,
+)
 from geltrun.ops.operations.migrate import list_loaded_ids
 
 MBPS_PER_GBPS = 1000
@@ -99,6 +105,38 @@ class Guard:
                 f"{self.majority_count} to rule out a conflicting command. "
                 f"No response from {format_routers(self.silent_sites)}"
             )
+        self._check_outcomes()
+        models = self._build_recovered_models()
+        if self.change.is_reduction and models != self.models:
+            try:
+                replace(self, models=models)._check_outcomes()
+            except InputError as error:
+                raise InputError(
+                    f"once every router, link and controller works and no slice is frozen, {error}"
+                ) from error
+
+    def _build_recovered_models(self) -> dict[str, ClusterModel]:
+        """A change outlasts the faults and freezes that hide its loss now.
+
+        A failed link between responding routers stays down if the change itself reduces it.
+        """
+        deployment, topology = self.model.deployment, self.model.deployment.network.topology
+        site_count = min(e.deployment.network.topology.site_count for e in self.models.values())
+        headends = estimate_headends(
+            deployment, [s for s in self.silent_sites if s < site_count], ()
+        )
+        failed_links = frozenset(
+            link
+            for kind, link in self.change.proposals
+            if kind is IntentKind.LINK_PROPOSAL
+            and link < topology.link_count
+            and self.silent_sites.isdisjoint(
+                [topology.link_source[link], topology.link_target[link]]
+            )
+        )
+        return {name: each.end_faults(headends, failed_links) for name, each in self.models.items()}
+
+    def _check_outcomes(self) -> None:
         for before, after in self._outcomes:
             if self.change.is_reduction:
                 self._check_joint_outcome(before, after)
@@ -130,7 +168,9 @@ class Guard:
             ended = find_inherited_drains(self.states, *topologies)
             before, after = self.models[source.deployment_id], self.models[target.deployment_id]
             after = after.start_routers(range(*(each.site_count for each in topologies)))
-            return [(before, after.remove_drains(ended.drained_links, ended.drained_sites))]
+            after = after.remove_drains(ended.drained_links, ended.drained_sites)
+            moved = find_returning_drains(self.states, *topologies)
+            return [(before, after.add_drains(moved.drained_links, moved.drained_sites))]
         models = (self.models[each] for each in list_loaded_ids(self.states))
         return [(each, each.add_drains(change.links, change.sites)) for each in models]
 

@@ -97,6 +97,20 @@ class ClusterModel:
         down_links = state.down_links.difference(np.flatnonzero(has_site).tolist())
         return replace(self, link_state=replace(state, down_links=down_links)) if sites else self
 
+    def end_faults(
+        self, added_headends: Mapping[int, Headend], failed_links: frozenset[int]
+    ) -> "ClusterModel":
+        """Return the cluster once every controller plans, and only ``failed_links`` stay down."""
+        headends = {
+            site: each
+            if each.reaction is Reaction.NEW_PLAN
+            else replace(each, reaction=Reaction.NEW_PLAN)
+            for site, each in {**added_headends, **self.headends}.items()
+        }
+        link_state = replace(self.link_state, down_links=self.link_state.down_links & failed_links)
+        is_unchanged = headends == self.headends and link_state == self.link_state
+        return self if is_unchanged else replace(self, link_state=link_state, headends=headends)
+
     def limit_capacity(self, limits_gbps: Mapping[int, float]) -> "ClusterModel":
         """Lower both directions of each link to at most ``limits_gbps[link]``."""
         network = self.deployment.network
@@ -209,7 +223,7 @@ def build_models(
         database.set_topology(active.network.topology)
         live_sites = database.topology.fail_links(database.link_state.down_links).linked_sites
         planned_slices = set(controlled_slices) - intent.frozen_slices
-        headends |= _estimate_headends(active, live_sites.difference(headends), planned_slices)
+        headends |= estimate_headends(active, live_sites.difference(headends), planned_slices)
     settings = replace(settings, share_mode=intent.share_mode or settings.share_mode)
     for deployment_id, deployment in deployments.items():
         database.set_topology(deployment.network.topology)
@@ -217,7 +231,7 @@ def build_models(
     return models
 
 
-def _estimate_headends(
+def estimate_headends(
     deployment: Deployment, sites: Collection[int], planned_slices: Collection[int]
 ) -> dict[int, Headend]:
     """A router that forwards but does not respond counts with the peak of its traffic history."""

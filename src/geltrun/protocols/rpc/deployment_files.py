@@ -49,8 +49,8 @@ class DeploymentFileService:
         await self._context.authorize(call, [OPERATOR])
         arguments = self._context.node, message.deployment_id, message.name, message.content
         try:
-            if message.name == INVENTORY_NAME:
-                await _store_addresses(self._context, message.content, replaces_entries=True)
+            if message.content and message.name in ("", INVENTORY_NAME):
+                await _store_addresses(self._context, message.content, bool(message.name))
                 self._on_addresses_stored()
             name = await asyncio.to_thread(self._catalog.store_file, *arguments)
         except OSError as error:
@@ -151,11 +151,14 @@ async def send_deployment(
     directory: Path,
     timeout_s: float,
     added_routers: Inventory | None = None,
+    known_routers: Inventory | None = None,
 ) -> None:
-    """Send ``added_routers``, and the files of ``directory`` that the node needs and lacks."""
+    """Send ``added_routers``, and what the node lacks of ``known_routers`` and ``directory``."""
     stub = operations_pb2_grpc.DeploymentFilesStub(channel)
     request = operations_pb2.DeploymentFile(deployment_id=deployment_id)
     if added_routers:  # A node of release 0.4.0 ignores a file that it did not request.
         request.name, request.content = INVENTORY_NAME, msgspec.json.encode(added_routers)
+        await stub.StoreFile(request, timeout=timeout_s)
+    request.name, request.content = "", msgspec.json.encode(known_routers) if known_routers else b""
     while name := (await stub.StoreFile(request, timeout=timeout_s)).name:
         request.name, request.content = name, read_file(directory / Path(name).name)
