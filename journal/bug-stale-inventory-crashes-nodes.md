@@ -10,4 +10,4 @@
 
 **Cost.** None.
 
-**Test.** `tests/ops/operations/test_added_site.py`.
+**Test.** `tests/ops/operations/test_added_site.py`, also with `--gnmi-reads`, where a controller calls every router.
