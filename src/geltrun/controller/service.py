@@ -233,7 +233,8 @@ class ControllerRuntime:
                 await asyncio.sleep(RETRY_DELAY_S)
                 continue
             schedule.record_read(read, node_clock.read_time())
-            self._last_read_cycle = read.last_cycle
+            if samples:
+                self._last_read_cycle = read.last_cycle
             # After a pause the reply is outdated. Planning from it would waste a rollout.
             is_outdated = self._settings.get_cycle(node_clock.read_time()) > read.last_cycle
             is_catching_up = is_outdated and not is_catching_up
@@ -256,7 +257,7 @@ class ControllerRuntime:
                 timeout_s = min(settings.cycle_s / 4, REQUEST_TIMEOUT_S)
                 calls = (router.get_state(timeout_s) for router in self._routers.values())
                 replies = await asyncio.gather(*calls, return_exceptions=True)
-                has_routers = not all(isinstance(reply, Exception) for reply in replies)
+                has_routers = any(map(_is_router_reply, replies))
                 has_reads = self._last_read_cycle >= cycle
                 self._log(ControllerIdle(node_clock.read_time(), cycle, has_reads, has_routers))
 
@@ -312,6 +313,13 @@ def load_kernels(config: ControllerConfig, settings: ClusterSettings) -> None:
 def _check_sender(site: int, reported_site: int) -> None:
     if reported_site != site:
         raise InputError(f"the address of router-{site} responded as router-{reported_site}")
+
+
+def _is_router_reply(outcome: object) -> bool:
+    """``UNKNOWN`` is an exception in the router's handler, as when its device cannot be read."""
+    if isinstance(outcome, grpc.aio.AioRpcError):
+        return outcome.code() is grpc.StatusCode.UNKNOWN
+    return not isinstance(outcome, Exception)
 
 
 def _log_failure(operation: str, error: Exception) -> None:

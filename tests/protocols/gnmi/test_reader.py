@@ -275,3 +275,12 @@ def test_a_read_that_no_router_answers_is_no_telemetry():
     channel.unary_unary = channel.stream_stream = lambda *_, **__: call_get
     gnmi_reader = reader.GnmiReader([channel] * 4, ClusterSettings(), max_timeout_s=0.0)
     assert asyncio.run(gnmi_reader.read(0, 0, 60)) == []
+
+
+@pytest.mark.parametrize("cache_s", [3, 7, 9.7])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_cached_counter_has_its_rate_after_one_window(estimate_rates, cache_s):
+    def get_response(time_s):
+        return build_response(time_s, count_bytes(time_s - (time_s - 0.3) % cache_s))
+
+    assert np.allclose(estimate_rates(get_response)[22:], EXPECTED_GBPS, 0.05)

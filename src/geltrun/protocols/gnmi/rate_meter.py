@@ -33,6 +33,7 @@ _COUNTER = np.dtype(
         ("last_live", _POINT),  # the last one that gave a rate while the counter was live
         ("bytes_per_s", np.float64),  # the last accepted rate
         ("suspect_bytes_per_s", np.float64),
+        ("step_bytes_per_s", np.float64),  # between its last two changes, while it is not live
         ("cache_s", np.float64),  # between its last two changes; 0 if live, NaN before any
         ("is_live", np.bool_),
     ]
@@ -91,7 +92,7 @@ class RateMeter:
         new_key = np.setdiff1d(key, self.key, assume_unique=True)
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
         absent = np.nan, np.nan
-        new_counter = np.array((zero, absent, zero, absent, 0.0, 0.0, np.nan, False), _COUNTER)
+        new_counter = np.array((zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False), _COUNTER)
         self.key = np.insert(self.key, position, new_key)
         self._counters = np.insert(self._counters, position, new_counter)
 
@@ -130,13 +131,22 @@ class RateMeter:
         has_changed = is_listed & (point["byte_count"] != last_change["byte_count"])
         is_cached = has_changed & ~is_live & (last_change["byte_count"] > 0)
         self._measure_cache_lifetimes(point, is_cached)
+        # A cached counter has no rate within a burst, so an earlier step supports its first rate.
+        # Behind a cache that outlives a read, the first value is too old for that.
+        has_support = is_cached & (counters["bytes_per_s"] == 0) & (counters["cache_s"] == 0)
+        step_rate = np.where(has_support, counters["step_bytes_per_s"], 0.0)
+        np.copyto(
+            counters["step_bytes_per_s"], _compute_rates(last_change, point, 0.0), where=is_cached
+        )
         np.copyto(last_change, point, where=has_changed)
 
         window_s = np.where(is_live, 0.0, CACHED_WINDOW_S)
         earlier = np.stack([counters["trusted"], counters["suspect"]])
         candidates = _compute_rates(earlier, point, window_s)
         expected_rate = np.maximum(counters["bytes_per_s"], burst_rate)
-        max_rate = MAX_RATE_GROWTH * np.fmax(expected_rate, counters["suspect_bytes_per_s"])
+        max_rate = MAX_RATE_GROWTH * np.fmax(
+            expected_rate, np.fmax(counters["suspect_bytes_per_s"], step_rate)
+        )
         error = np.where(candidates <= max_rate, np.abs(candidates - expected_rate), np.inf)
         # A repeated value may be a whole lifetime of the cache old.
         is_current = has_changed | is_live
