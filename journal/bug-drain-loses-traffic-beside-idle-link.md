@@ -13,3 +13,6 @@ first.
 capacity.
 
 **Test.** `test_the_link_of_a_drained_site_is_lent_for_its_own_traffic` in `tests/router/shares/test_lending.py`.
+
+Another model that tested the running cluster found the same bug as `core/drained-site-cannot-borrow`, at 70% of central, and also after a
+restart of the drained site's router. `test_a_drained_site_borrows_again_after_its_router_restarts` covers that.

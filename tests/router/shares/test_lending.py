@@ -111,6 +111,17 @@ def test_the_link_of_a_drained_site_is_lent_for_its_own_traffic():
     assert cluster.routers[0].core.synchronizer.database.link_state.drained_sites == {3}
 
 
+def test_a_drained_site_borrows_again_after_its_router_restarts():
+    cluster = start_cluster({(1, 3): [5], (2, 3): [85]}, site_slice=(0, 0, 1, 1))
+    cluster.scheduler.run_until(50)
+    router, write = cluster.routers[3], build_write(IntentKind.SITE_DRAIN, 2)
+    router.run_step(lambda now_s: router.core.receive_intent(write, now_s))
+    cluster.scheduler.run_until(60)
+    cluster.stop_router(2)
+    cluster.start_router(2)
+    assert measure_admitted_gbps(cluster, [(2, 3)], 70, 120) > 0.99 * 85
+
+
 def test_noisy_readings_of_a_lender_do_not_end_its_loans():
     links = [(1, 0, 100, 59), (0, 3, 100, 17), (0, 4, 100, 36), (2, 1, 300, 25)]
     links += [(1, 3, 300, 9), (2, 3, 100, 54), (4, 3, 100, 18)]
