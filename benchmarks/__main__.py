@@ -48,6 +48,7 @@ BENCHMARKS = {
     ),
     "process_recovery": Arguments("", "--seconds 4"),
     "provisioning": Arguments("", "--tables deployments --workloads demo --workers 1"),
+    "random_networks": Arguments("--jobs 16", "--first-seed 6 --networks 1"),
     "regularization": Arguments("", "demo --cycles 10"),
     "roofline": Arguments("", "--workload demo --repeats 1"),
     "router_memory": Arguments("{deployment}", "{deployment} --relay --flows 1000"),
