@@ -15,6 +15,6 @@ manifest of a run that writes them, and inside their directories only known name
 which leaves the hidden lock file.
 
 **Cost.** The copies are hashed at each rerun. An edited copy needs another `--output`. Release 0.4.0 left the lock file empty, so in its
-directories the scenario and the deployment still count as copies, for one rerun.
+directories the deployment still counts as a copy, for one rerun, and [the scenario needs other evidence](bug-rerun-overwrites-edited-scenario-of-release-4.md).
 
 **Test.** `tests/storage/test_run_replacement.py`.

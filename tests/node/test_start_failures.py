@@ -4,6 +4,8 @@ import errno
 import json
 import shutil
 import socket
+import subprocess
+import sys
 from contextlib import ExitStack
 from dataclasses import replace
 from pathlib import Path
@@ -140,3 +142,44 @@ def test_damaged_files_of_the_first_deployment_are_fetched(cluster, node, start_
     for name in names:
         paths = machine / "deployment" / name, cluster / "deployment" / name
         assert paths[0].read_bytes() == paths[1].read_bytes()
+
+
+READ_ONLY_MAIN = """
+import errno, io, sys
+from geltrun.cli.main import main
+
+def open_read_only(file, mode="r", *arguments, open_file=io.open, **options):
+    if str(file).endswith(("node.lock", "/reads")) and mode != "rb":
+        raise OSError(errno.EROFS, "Read-only file system")
+    return open_file(file, mode, *arguments, **options)
+
+io.open = open_read_only
+sys.exit(main())
+"""
+
+
+def test_node_starts_with_a_read_only_data_directory(cluster):
+    def is_listening():
+        assert process.poll() is None
+        with socket.socket() as client:
+            return client.connect_ex((entry.host, entry.port)) == 0
+
+    entry = read_inventory(cluster / "inventory.json").entries["replayer-0"]
+    (cluster / "replayer-0").mkdir()
+    (cluster / "replayer-0/node.lock").touch()
+    command = [sys.executable, "-c", READ_ONLY_MAIN, "node", cluster, "replayer-0"]
+    with subprocess.Popen(command) as process:
+        try:
+            wait_until(is_listening)
+        finally:
+            process.kill()
+
+
+def test_unwritable_node_log_is_replaced_by_standard_error(cluster):
+    (cluster / "router-0/node.log").mkdir(parents=True)
+    with start_command("start", cluster, "--host", "127.0.0.1") as machine:
+        line = next(
+            each for each in machine.stdout if "router-0" in each and "Starting" not in each
+        )
+        assert json.loads(line)["node"] == "router-0"
+        wait_until(lambda: list_events(cluster, ROUTER, RouterStarted))

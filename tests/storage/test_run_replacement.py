@@ -66,8 +66,21 @@ def test_the_input_of_an_earlier_run_is_not_replaced(earlier_run, tmp_path, simu
 
 def test_a_run_of_an_earlier_release_is_replaced(output_directory, simulate):
     (output_directory / ".geltrun.lock").write_text("")
+    traffic = (output_directory / "scenario/traffic.npz").read_bytes()
     assert [simulate(output_directory), simulate(output_directory)] == [0, 0]
     assert not (output_directory / "trace").exists()
+    backups = output_directory.glob("scenario.previous-*/traffic.npz")
+    assert [path.read_bytes() for path in backups] == [traffic]
+
+
+def test_an_edited_scenario_in_a_run_of_an_earlier_release_is_kept(output_directory, simulate):
+    (output_directory / ".geltrun.lock").write_text("")
+    path = output_directory / "scenario/scenario.toml"
+    path.write_text(content := path.read_text() + "# edited\n")
+    assert simulate(output_directory) == 2
+    assert run_command("simulate", path.parent, "--cycles", 1, "--output", output_directory) == 0
+    assert simulate(output_directory) == 2
+    assert path.read_text() == content
 
 
 def test_a_run_as_processes_is_replaced_whole(output_directory, simulate):

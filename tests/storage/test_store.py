@@ -296,3 +296,34 @@ def test_damaged_store_opens_and_takes_the_next_record(path, damage_content):
         assert store.load() in (None, RECORD)
         store.save(bytes(10_000))
     assert load_record(path) == bytes(10_000)
+
+
+def test_one_failed_read_does_not_discard_the_store(path, monkeypatch):
+    """SQLite reports EIO as corruption."""
+
+    def fail_once(store, connection):
+        monkeypatch.undo()
+        raise sqlite3.DatabaseError("database disk image is malformed")
+
+    monkeypatch.setattr(SqliteStore, "_load_tables", fail_once)
+    assert load_record(path) == RECORD
+    assert not list(path.parent.glob("*.corrupt-*"))
+
+
+def test_store_is_kept_while_its_reads_fail(path, monkeypatch):
+    def raise_error(error, *_):
+        raise error
+
+    with monkeypatch.context() as patch:
+        corruption = sqlite3.DatabaseError("database disk image is malformed")
+        patch.setattr(SqliteStore, "_load_tables", lambda *_: raise_error(corruption))
+        patch.setattr(
+            type(path),
+            "read_bytes",
+            lambda each: (
+                b"boot" if each.name == "boot_id" else raise_error(OSError(5, "I/O error"))
+            ),
+        )
+        with pytest.raises(StoreError, match="I/O error"):
+            SqliteStore(path)
+    assert load_record(path) == RECORD

@@ -1,5 +1,6 @@
 """Bounded reads of input files, staged writes, locks, and fsync by path."""
 
+import errno
 import fcntl
 import os
 import tempfile
@@ -77,7 +78,13 @@ def replace_file(path: Path, content: bytes) -> None:
 def hold_lock(path: Path) -> Iterator[None]:
     """Lock the file ``path`` during the block. Raise ``RunError`` if it is locked already."""
     path.parent.mkdir(parents=True, exist_ok=True)
-    with path.open("ab") as file:
+    try:
+        file = path.open("ab")  # NFS locks only a file that is open for writing.
+    except OSError as error:
+        if error.errno != errno.EROFS:
+            raise
+        file = path.open("rb")
+    with file:
         try:
             fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError as error:

@@ -10,12 +10,14 @@ import fcntl
 import hashlib
 import os
 import re
+import shutil
+import tempfile
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from pathlib import Path
 
 from geltrun.model.errors import InputError, RunError
-from geltrun.storage.files import create_directory, hold_lock
+from geltrun.storage.files import create_directory, hold_lock, stage_files
 from geltrun.storage.run_directory import NODE_LOCK_NAME, RUN_SUPERVISOR_NAME, RunDirectory
 
 # It has a line in the format of ``sha256sum`` for each copy. Release 0.4.0 left it empty.
@@ -60,11 +62,28 @@ class OutputLock:
 
     def record_copies(self, staged_run: RunDirectory) -> None:
         """The earlier copies stay listed, since the replacement can be interrupted."""
-        checksums = self._checksums | _compute_checksums(staged_run, _list_copies(staged_run))
+        checksums = _compute_checksums(staged_run, _list_copies(staged_run))
+        if os.fstat(self._descriptor).st_size == 0:
+            self._protect_inputs(staged_run, checksums)
+        checksums |= self._checksums
         content = b"".join(sorted(checksums))
         os.pwrite(self._descriptor, content, 0)
         os.ftruncate(self._descriptor, len(content))
         os.fsync(self._descriptor)
+
+    def _protect_inputs(self, staged_run: RunDirectory, staged_checksums: set[bytes]) -> None:
+        """Release 0.4.0 did not record whether the scenario was its copy, or the user's input."""
+        run = self._directory
+        scenario_checksums = _compute_checksums(run, [run.scenario_directory])
+        if staged_run.scenario_directory.exists() and not scenario_checksums <= staged_checksums:
+            with stage_files(
+                Path(tempfile.mkdtemp(prefix="scenario.previous-", dir=run.root))
+            ) as backup_directory:
+                shutil.copytree(run.scenario_directory, backup_directory, dirs_exist_ok=True)
+        if not staged_run.scenario_directory.exists():
+            self._checksums -= scenario_checksums
+        if not staged_run.deployment_directory.exists():
+            self._checksums -= _compute_checksums(run, [run.deployment_directory])
 
     def _check_ownership(self, input_paths: Collection[Path]) -> None:
         directory = self._directory
@@ -124,8 +143,20 @@ def _read_checksums(run: RunDirectory) -> set[bytes]:
         return set()
     checksums = _compute_checksums(run, _list_copies(run))
     if not (content := lock_path.read_bytes()) and _list_own_results(run):
+        if _is_scenario_edited(run):
+            return checksums - _compute_checksums(run, [run.scenario_directory])
         return checksums
     return checksums.intersection(content.splitlines(keepends=True))
+
+
+def _is_scenario_edited(run: RunDirectory) -> bool:
+    """Release 0.4.0 wrote ``history.npz`` last of a scenario's files, and ``slices.csv`` later."""
+    paths = run.scenario_directory / "history.npz", run.slice_list_path
+    times_ns = [path.stat().st_mtime_ns for path in paths if path.exists()]
+    return any(
+        path.stat().st_mtime_ns > min(times_ns, default=0)
+        for path in run.scenario_directory.glob("*")
+    )
 
 
 def _compute_checksums(run: RunDirectory, entries: Iterable[Path]) -> set[bytes]:

@@ -5,8 +5,10 @@ import os
 import sqlite3
 import time
 import zlib
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 
 from geltrun.model.errors import InputError, RunError
 from geltrun.model.write_marker import WriteMarker
@@ -19,10 +21,13 @@ FORMAT_VERSION = 2
 # ``PRAGMA application_id``, and any other number is a damaged header.
 LAST_UNREPEATED_FORMAT = 3
 BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+CORRUPT_READ_COUNT = 3  # after which a store counts as corrupt
 
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB, sqlite3.SQLITE_ERROR)
 # SQLite treats a file as read-only if this byte of its header exceeds 2.
 _WRITE_VERSION_OFFSET = 18
+
+Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
 
@@ -191,7 +196,7 @@ class SqliteStore:
 
     def _open_or_reset(self) -> sqlite3.Connection:
         try:
-            return self._open_file()
+            return self._retry_corrupt_read(self._open_file)
         except _ERRORS as error:
             if not _is_corruption(error):
                 raise
@@ -203,6 +208,20 @@ class SqliteStore:
             self._count_path.unlink(missing_ok=True)
             logger.error("store %s is corrupt (%s); renamed to %s", self.path, error, backup_name)
             return self._open_file()
+
+    def _retry_corrupt_read(self, read_store: Callable[[], Result]) -> Result:
+        """SQLite reports a failed read as corruption. Reading the files here raises ``OSError``."""
+        for _ in range(CORRUPT_READ_COUNT - 1):
+            try:
+                return read_store()
+            except _ERRORS as error:
+                if not _is_corruption(error):
+                    raise
+            self.close()
+            for path in self.path, self._wal_path:
+                with suppress(FileNotFoundError):
+                    path.read_bytes()
+        return read_store()
 
     def _open_file(self) -> sqlite3.Connection:
         with suppress(FileNotFoundError), self.path.open("rb") as file:
@@ -230,10 +249,14 @@ class SqliteStore:
         is_immutable = not self._wal_path.exists()
         if os.access(self._wal_path, os.W_OK):
             sync_path(self._wal_path)  # as in ``_sync_files``
-        try:
+
+        def load_tables() -> None:
             connection = self._connect_database(f"mode=ro&vfs=unix-none&immutable={is_immutable:d}")
             connection.execute("PRAGMA locking_mode = EXCLUSIVE")
             self._load_tables(connection)
+
+        try:
+            self._retry_corrupt_read(load_tables)
         except _ERRORS as error:
             if not _is_corruption(error):
                 raise

@@ -1,10 +1,13 @@
 """The replayer process: one slice's true traffic, link signals and telemetry feed."""
 
 import asyncio
+import io
+import logging
 import struct
 from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 from typing import BinaryIO
 
 from geltrun.clock import node_clock
@@ -25,6 +28,8 @@ MAX_PENDING_CONDITIONS = 6
 # The reads inside cycles, from which a restarted replayer recomputes the same counters.
 READ_LOG_NAME = "reads"
 _READ_RECORD = struct.Struct("<dqd")  # epoch_s of the run, cycle, offset_s
+
+logger = logging.getLogger(__name__)
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
@@ -49,7 +54,7 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     log_path = context.data_directory / READ_LOG_NAME
     # The feed is not thread-safe, and a cancelled call leaves its read running.
     with (
-        log_path.open("a+b", buffering=0) as read_log,
+        _open_read_log(log_path) as read_log,
         ThreadPoolExecutor(1) as executor,
         ThreadPoolExecutor(1) as write_executor,
     ):
@@ -59,6 +64,17 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
             for site in sites:
                 tasks.create_task(_stream_conditions(context, schedule, site))
+
+
+def _open_read_log(path: Path) -> BinaryIO:
+    """On a disk that refuses writes, return a copy in memory."""
+    try:
+        return path.open("a+b", buffering=0)
+    except OSError as error:
+        logger.warning("cannot record the reads in %s: %s", path, error)
+        copy = io.BytesIO(path.read_bytes() if path.exists() else b"")
+        copy.seek(0, io.SEEK_END)
+        return copy
 
 
 def _load_reads(read_log: BinaryIO, epoch_s: float) -> list[tuple[int, float]]:

@@ -5,7 +5,7 @@ import os
 import sys
 from collections import Counter
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from datetime import UTC, datetime
 from logging.handlers import QueueListener, RotatingFileHandler
 from pathlib import Path
@@ -80,7 +80,10 @@ def configure_logging(node: NodeId, log_path: Path | None = None) -> Counter[str
         message_counts[record.levelname.lower()] += 1
         return True
 
-    handler = _LogFileHandler(log_path) if log_path else logging.StreamHandler()
+    handler: logging.Handler = logging.StreamHandler()
+    if log_path:
+        with suppress(OSError):  # A node also starts on a read-only disk.
+            handler = _LogFileHandler(log_path)
     handler.setFormatter(JsonFormatter(node))
     handler.addFilter(count_message)
     logging.basicConfig(level=logging.INFO, handlers=[handler])
