@@ -327,3 +327,22 @@ def test_store_is_kept_while_its_reads_fail(path, monkeypatch):
         with pytest.raises(StoreError, match="I/O error"):
             SqliteStore(path)
     assert load_record(path) == RECORD
+
+
+@pytest.mark.parametrize("is_confirmed", [True, False])
+def test_confirmed_record_loads_while_fsync_fails(path, tmp_path, monkeypatch, is_confirmed):
+    def fail_sync(_):
+        raise OSError(5, "I/O error")
+
+    with closing(SqliteStore(path)) as store:
+        count = path.with_name("store-count").read_bytes()
+        store.save(b"later plan")
+        crashed_path = shutil.copytree(tmp_path, tmp_path / "crashed") / "store"
+    monkeypatch.setattr("os.fsync", fail_sync)
+    monkeypatch.setattr(SqliteStore, "_open_for_writing", fail_sync)
+    if is_confirmed:
+        assert load_record(crashed_path) == b"later plan"
+    else:  # The process was killed before the commit's fsync had returned.
+        crashed_path.with_name("store-count").write_bytes(count)
+        with pytest.raises(StoreError, match="I/O error"):
+            SqliteStore(crashed_path)

@@ -7,6 +7,7 @@ import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
+from typing import BinaryIO
 
 from geltrun.model import limits
 from geltrun.model.errors import InputError, RunError
@@ -79,7 +80,7 @@ def hold_lock(path: Path) -> Iterator[None]:
     """Lock the file ``path`` during the block. Raise ``RunError`` if it is locked already."""
     path.parent.mkdir(parents=True, exist_ok=True)
     try:
-        file = path.open("ab")  # NFS locks only a file that is open for writing.
+        file: BinaryIO = path.open("ab")  # NFS locks only a file that is open for writing.
     except OSError as error:
         if error.errno != errno.EROFS:
             raise

@@ -247,8 +247,6 @@ class SqliteStore:
         if not self.path.exists():
             return
         is_immutable = not self._wal_path.exists()
-        if os.access(self._wal_path, os.W_OK):
-            sync_path(self._wal_path)  # as in ``_sync_files``
 
         def load_tables() -> None:
             connection = self._connect_database(f"mode=ro&vfs=unix-none&immutable={is_immutable:d}")
@@ -263,6 +261,10 @@ class SqliteStore:
             logger.error("store %s is corrupt (%s)", self.path, error)
         finally:
             self.close()
+        # A counted write is durable already, so it loads even if the disk now fails each fsync.
+        is_counted = self._write_count <= int.from_bytes(self._read_count_file()[:8], "little")
+        if not is_counted and os.access(self._wal_path, os.W_OK):
+            sync_path(self._wal_path)  # as in ``_sync_files``
 
     def _connect_database(self, query: str) -> sqlite3.Connection:
         uri = f"{self.path.resolve().as_uri()}?{query}"
