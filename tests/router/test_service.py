@@ -10,6 +10,7 @@ import pytest
 from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.lab.dataplane.service import EmulatedRouterService
+from geltrun.model.clock import NodeClock
 from geltrun.model.events import NeighbourLost
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
@@ -45,7 +46,7 @@ READERS = ["controller-0", OBSERVER, OPERATOR]
 # By method: a node that serves it, and every caller that this node accepts.
 METHODS = {
     "Router/SendRequest": ("router-0", ["controller-0"]),
-    "Router/WatchStatus": ("router-0", READERS),
+    "Router/WatchStatus": ("router-0", [*READERS, "replayer-0"]),
     "Router/GetState": ("router-0", READERS),
     "Forwarding/StreamFlows": ("router-0", ["router-1", "router-2"]),
     "Forwarding/StreamLinkState": ("router-0", ["router-1", "router-2"]),
@@ -378,4 +379,19 @@ async def test_a_restarted_router_reports_an_unknown_signal_until_its_conditions
         assert (await stub.ExchangeLinkState(request, metadata=metadata)).is_signal_unknown
         cluster.start_node("replayer-0")
         while (await stub.ExchangeLinkState(request, metadata=metadata)).is_signal_unknown:
+            await asyncio.sleep(0.02)
+
+
+@pytest.mark.parametrize("error_s", [-1000.0, 1000.0])
+@run_in_event_loop
+async def test_a_replayer_with_a_wrong_clock_takes_the_time_of_its_routers(
+    tmp_path, monkeypatch, error_s
+):
+    clock = NodeClock(time.monotonic, lambda: time.time() + error_s)
+    for module in "replayer", "router_time":
+        monkeypatch.setattr(f"geltrun.lab.emulator.{module}.node_clock", clock)
+    monkeypatch.setattr("geltrun.lab.emulator.router_time.POLL_INTERVAL_S", 0.1)
+    async with LoopbackCluster(tmp_path, [*ROUTERS, "replayer-0"]) as cluster:
+        await cluster.wait_for_state("router-0", lambda state: state.offered_gbps.any())
+        while abs(clock.read_time() - time.time()) > 1:
             await asyncio.sleep(0.02)

@@ -51,7 +51,7 @@ class NodeClock:
     ) -> None:
         self.read_boot_clock = read_boot_clock
         self.read_wall_clock = read_wall_clock
-        self.peers: PeerClocks | None = None  # a replayer has none
+        self.peers: PeerClocks | None = None  # a replayer only makes corrections
         self._has_wall_fault = False  # the wall clock is more than MAX_WALL_OFFSET_S off
         self.reset_offset()
 

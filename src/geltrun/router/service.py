@@ -142,7 +142,8 @@ class RouterService:
             await call.abort(grpc.StatusCode.RESOURCE_EXHAUSTED, str(error))
 
     async def WatchStatus(self, _: object, call: Call) -> AsyncIterator[control_pb2.RouterStatus]:
-        await self._context.authorize(call, [self._controller, OBSERVER, OPERATOR])
+        replayer = NodeId(Role.REPLAYER, self._controller.index)
+        await self._context.authorize(call, [self._controller, replayer, OBSERVER, OPERATOR])
         await self._runtime.is_synchronized.wait()
         async for status in self._runtime.watch_status():
             yield encode_status(status)

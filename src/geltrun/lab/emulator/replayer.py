@@ -13,6 +13,7 @@ from typing import BinaryIO
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.conditions import ConditionSchedule
 from geltrun.lab.emulator.feed import TelemetryFeed
+from geltrun.lab.emulator.router_time import correct_clock
 from geltrun.model.flows import SiteConditions
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
@@ -62,8 +63,13 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         feed = TelemetryFeed(scenario, network.site_slice, index, earlier_reads)
         service = TelemetryService(context, read_samples)
         async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
-            for site in sites:
-                tasks.create_task(_stream_conditions(context, schedule, site))
+            while True:
+                streams = [
+                    tasks.create_task(_stream_conditions(context, schedule, s)) for s in sites
+                ]
+                await correct_clock(context, sites)
+                for stream in streams:
+                    stream.cancel()
 
 
 def _open_read_log(path: Path) -> BinaryIO:
