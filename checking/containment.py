@@ -12,7 +12,6 @@ its members may hold the allowance, so that revocation must still take effect.
 import math
 
 from checking.invariants import CheckedCluster, InvariantError
-from checking.random_environment import RandomEnvironment
 from geltrun.lab.simulation.processes import RouterProcess
 from geltrun.model.clock import ClockState
 from geltrun.model.messages import Generation
@@ -21,9 +20,8 @@ STABLE_S = 5.0
 
 
 class ContainmentChecker:
-    def __init__(self, cluster: CheckedCluster, environment: RandomEnvironment) -> None:
+    def __init__(self, cluster: CheckedCluster) -> None:
         self._cluster = cluster
-        self._environment = environment
         self._checked_length = 0  # of the history
         self._up_since_s: dict[tuple[int, int], float] = {}  # by site and connected neighbour
         self._exempt_until_s: dict[int, float] = {}  # by site
@@ -31,8 +29,7 @@ class ContainmentChecker:
 
     def check_state(self) -> None:
         cluster, now_s = self._cluster, self._cluster.scheduler.now_s
-        has_migration = self._environment.disturbed_until_s == math.inf
-        if self._checked_length == len(cluster.history) or has_migration:
+        if self._checked_length == len(cluster.history):
             return
         speakers = cluster.link_layer.speakers
         down_links = cluster.link_layer.failed_links.union(
@@ -78,6 +75,8 @@ class ContainmentChecker:
             self._protected_routers.discard(router)
         elif router.core.allowance.fraction.any():
             self._protected_routers.add(router)
+        elif self._cluster.is_admitting(router):  # It is promised no allowance.
+            self._protected_routers.discard(router)
         elif router in self._protected_routers:
             detail = f"{router.node} is {router.status.kind} and has stopped admitting traffic"
             raise InvariantError("containment", self._cluster.scheduler.now_s, detail)

@@ -25,13 +25,16 @@ from geltrun.lab.simulation.environment import Machine
 from geltrun.lab.simulation.processes import ControllerProcess
 from geltrun.lab.simulation.scheduler import Action
 from geltrun.model.deployment import Deployment
+from geltrun.model.events import FaultChanged
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
+from geltrun.router.liveness import MAX_HOLD_TIME_S, PAUSE_DETECTION_DELAY_S
 
 # Short cycles make a clock error and a retry a large part of a lease.
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=300.0, clock_error_s=1.0)
 MAX_RECOVERY_CYCLES = 2
+SAVE_TIME_S = 1.5  # until every neighbour has saved a write's sequence
 
 # Returns the action that ends the fault, if one is needed.
 StartFault = Callable[[], Action | None]
@@ -66,7 +69,7 @@ class FaultSchedule:
         self.cluster: CheckedCluster = self._build_cluster(seed, network)
         self.liveness = LivenessChecker(self.cluster, self.environment)
         self.cluster.extra_checks.append(self.liveness.check_state)
-        containment = ContainmentChecker(self.cluster, self.environment)
+        containment = ContainmentChecker(self.cluster)
         self.cluster.extra_checks.append(containment.check_state)
         self._spares = {
             index: replace(self.cluster.machines[NodeId(Role.CONTROLLER, index)])
@@ -106,6 +109,8 @@ class FaultSchedule:
             "second_instance": lambda: self._start_second_instance(self._choose_slice()),
             "split_brain": self._split_slice,
             "lost_fence": self._lose_fence,
+            "slow_detection": partial(self._pause_router, MAX_HOLD_TIME_S),
+            "late_image_restore": partial(self._restore_image, is_delayed=True),
         }
 
     def _draw_probabilities(self) -> dict[str, float]:
@@ -198,11 +203,26 @@ class FaultSchedule:
         self._take_backups()
         return restore_nodes
 
-    def _restore_image(self) -> Action | None:
+    def _restore_image(self, is_delayed: bool = False) -> Action | None:
         """Restore one router's whole disk, with its write marker.
 
         Only its witnesses can expose that, so all of its neighbours must have run since the backup.
+        With ``is_delayed`` the router is down for a while, and they can fail in any way meanwhile.
+        It keeps its disk if one of them cannot have saved its last write, or loses that.
         """
+
+        def keep_disk_unless_witnessed(record: bytes | None, history_length: int) -> None:
+            (crashed_at_s, *_), *later = cluster.history[history_length:]
+            is_unsaved = self.environment.disturbed_until_s > crashed_at_s - SAVE_TIME_S
+            if is_unsaved or any(
+                isinstance(event, FaultChanged)
+                and event.kind.role is not Role.CONTROLLER
+                and (
+                    time_s < crashed_at_s + SAVE_TIME_S or event.kind is FaultKind.ROUTER_DISK_LOSS
+                )
+                for time_s, _, event in later
+            ):
+                machine.record = machine.marked_record = record
 
         def restore_router() -> None:
             is_witnessed = speakers.items() <= link_layer.speakers.items() and not (
@@ -212,7 +232,13 @@ class FaultSchedule:
                 self.environment.backups[machine] = image
                 self.environment.restored_machines.add(machine)
                 cluster.erase_memory(machine.node)
-                cluster.crash_process(router, delay_s=0.0)
+                delay_s = self.environment.draw_duration() if is_delayed else 0.0
+                if is_delayed:
+                    state = machine.record, len(cluster.history)
+                    cluster.scheduler.call_later(
+                        delay_s, partial(keep_disk_unless_witnessed, *state)
+                    )
+                cluster.crash_process(router, delay_s)
                 machine.marked_record = marked_record
 
         cluster, link_layer = self.cluster, self.cluster.link_layer
@@ -221,12 +247,12 @@ class FaultSchedule:
         speakers = {other: each for other, each in link_layer.speakers.items() if other != site}
         return restore_router if len(speakers) == cluster.scenario.topology.site_count - 1 else None
 
-    def _pause_router(self) -> Action | None:
+    def _pause_router(self, max_hold_time_s: float = PAUSE_DETECTION_DELAY_S) -> Action | None:
         """Its timers are late, by a fraction of a second or by more than a lease."""
         if not (routers := [each for each in self.cluster.routers.values() if not each.is_paused]):
             return None
         set_paused = partial(self.cluster.set_process_paused, self._generator.choice(routers))
-        set_paused(True)
+        set_paused(True, max_hold_time_s - PAUSE_DETECTION_DELAY_S)
         return partial(set_paused, False)
 
     def _pause_controller(self) -> Action | None:

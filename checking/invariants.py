@@ -128,14 +128,16 @@ class CheckedCluster(SimulatedCluster):
         detail = f"routers {stale_sites} have no full lease {max_cycle_count} cycles after healing"
         raise InvariantError("liveness", self.scheduler.now_s, detail)
 
-    def set_process_paused(self, process: Process, is_paused: bool) -> None:
+    def set_process_paused(
+        self, process: Process, is_paused: bool, extra_hold_time_s: float = 0.0
+    ) -> None:
         node = process.node
         if process.is_alive and process.is_paused != is_paused:
             kind = FaultKind(f"{node.role}_pause")
             self.log_external_fault(kind, node.index, is_paused, node.instance)
             self._paused_until_s[process] = math.inf if is_paused else self.scheduler.now_s
             if node.role is Role.ROUTER:
-                self.link_layer.set_paused(node.index, is_paused)
+                self.link_layer.set_paused(node.index, is_paused, extra_hold_time_s)
             else:
                 process.set_paused(is_paused)
 
@@ -156,6 +158,13 @@ class CheckedCluster(SimulatedCluster):
         """Return what the router's data plane admits, whether or not its timers have run."""
         has_expired = self.scheduler.now_s >= router.expires_at_s
         return NO_ALLOWANCE if has_expired else router.core.allowance
+
+    def is_admitting(self, router: RouterProcess) -> bool:
+        """A router whose safe allowance is empty in a loaded deployment is promised no other."""
+        core = router.core
+        configs = filter(None, [core.config, core.config.other])
+        has_minimum = all(each.safe_routing.allowance.fraction.any() for each in configs)
+        return bool(core.allowance.fraction.any() if has_minimum else core.admits_traffic)
 
     def compute_usable_allowance(self, router: RouterProcess) -> FloatArray:
         """Return ``get_allowance`` by arc, with 0 where the router's traffic cannot arrive.

@@ -99,11 +99,13 @@ class LivenessChecker:
         sites_without_time = {
             s for s, each in cluster.clock_tolerances_s.items() if each == math.inf
         }
+        detected_at_s = max([cluster.scheduler.now_s, *link_layer.detected_at_s.values()])
+        detection_delay_s = max(detected_at_s - cluster.scheduler.now_s, PAUSE_DETECTION_DELAY_S)
         router_states = {
             "routers": ((speakers, down_links, set(environment.full_disks)), PLAN_DEADLINE_S),
             "clocks": (sites_without_time, PLAN_DEADLINE_S),
             "intent": (intent, PLAN_DEADLINE_S),
-            "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + PAUSE_DETECTION_DELAY_S),
+            "pauses": (set(link_layer.paused_at_s), PLAN_DEADLINE_S + detection_delay_s),
         }
         if (deadline_s := find_deadline(router_states)) > -math.inf:
             self._router_deadline_s = max(self._router_deadline_s, deadline_s)
@@ -122,7 +124,7 @@ class LivenessChecker:
         self._controller_deadline_s = max(self._controller_deadline_s, deadline_s)
 
     def _check_admission(self, router: RouterProcess) -> None:
-        site, is_admitting = router.node.index, self._is_admitting(router)
+        site, is_admitting = router.node.index, self._cluster.is_admitting(router)
         if site in self._cluster.revoked_sites:
             self._resumable_records.pop(site, None)
         if site in self._admitting_sites:
@@ -170,14 +172,11 @@ class LivenessChecker:
             if self._neighbours[router.node.index]:
                 plan = router.core.forwarding.get_leased_plan()
                 is_frozen = any(index in each.frozen_slices for each in self._states["intent"])
-                has_plan = self._is_admitting(router) and (plan is not None or is_frozen)
+                has_plan = self._cluster.is_admitting(router) and (plan is not None or is_frozen)
                 self._check_router(has_plan, "progress", router)
                 if plan:
                     nonce = plan.election_id % 2**NONCE_BITS
                     self._check_router(reach.get(nonce) == len(routers), "takeover", router)
-
-    def _is_admitting(self, router: RouterProcess) -> bool:
-        return bool(router.core.allowance.fraction.any())
 
     def _is_active(self, controller: ControllerProcess) -> bool:
         return not (
@@ -198,7 +197,7 @@ class LivenessChecker:
         if not (condition or self._lacks_time_source(router.node.index)):
             status, admission = (
                 router.status,
-                "traffic" if self._is_admitting(router) else "nothing",
+                "traffic" if self._cluster.is_admitting(router) else "nothing",
             )
             detail = (
                 f"{router.node} is {status.kind} and admits {admission}, in election "

@@ -328,7 +328,6 @@ class OperatorSchedule(FaultSchedule):
 
     def _start_migration(self, version: Version) -> None:
         generator, deployment = self._generator, self.cluster.deployment
-        self.environment.disturbed_until_s = inf  # Some safe allowances are then empty.
         target_id = generator.choice(list(deployment.deployments))
         steps = [step for step in Step if generator.random() < 0.6]
         slices = generator.choice([[0], [1], [0, 1], [0, 1]])

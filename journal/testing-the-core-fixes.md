@@ -14,6 +14,7 @@ A model that tested the running cluster compared 122abb7 with the release 9ade12
 
 - `test_generation_revokes_the_plan_until_the_next_one` and the reservation model are as strict as before.
 - `test_verify_detects_a_planted_bug` has the same assertions but excludes erasures, so it no longer exposes that `verify` misses one in simulated logs.
+  Simulated routers have since come to log `StoreOpened`, and the test includes erasures again.
 - The shortfall test is weaker by design: it requires the static load, not the whole share. It adds an upper bound.
 - The tests of a fall's retention protect the lender less. The new "overdue" case asserts the expiry that causes the burst regression.
 - The block-size test covered removed code. A relay's memory at 1,000 sites is unmeasured.

@@ -22,9 +22,10 @@ WRITE_BACK_DELAY_S = 5.0
 
 def acknowledge_before_fsync(monkeypatch):
     def write_to_page_cache(process, record, outcome):
-        process.schedule_step(
-            WRITE_BACK_DELAY_S, lambda _: setattr(process.machine, "record", record)
-        )
+        def write_back(_):
+            process.machine.record = process.machine.marked_record = record
+
+        process.schedule_step(WRITE_BACK_DELAY_S, write_back)
         return True
 
     monkeypatch.setattr(RouterProcess, "_complete_write", write_to_page_cache)

@@ -185,12 +185,7 @@ def test_verify_detects_a_planted_bug(monkeypatch, tmp_path, capsys, plant_bug, 
     def is_promise_broken(seed):
         if promise == "overload":
             return has_observable_overload(seed, kinds)
-        try:
-            FaultSchedule(seed, kinds=kinds).run()
-        except InvariantError as error:
-            # A simulated log has no StoreOpened, so an erasure looks like a detected restore.
-            return error.invariant == invariant and "is_erasure=True" not in str(error)
-        return False
+        return find_broken_invariant(seed, kinds=kinds) == invariant
 
     seed = next(filter(is_promise_broken, COMPLETE_SEEDS))
     faulty_run = write_unchecked_run(seed, kinds, tmp_path / "faulty")

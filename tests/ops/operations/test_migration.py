@@ -4,8 +4,10 @@ import numpy as np
 import pytest
 
 from checking import operator
+from checking.containment import ContainmentChecker
 from checking.contended_network import build_contended_network
 from checking.invariants import InvariantError
+from checking.liveness import LivenessChecker
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.events import MigrationStepApplied
@@ -63,6 +65,8 @@ def test_many_migration_steps_complete_safely_under_short_faults():
 )
 def test_each_rule_of_a_migration_is_needed(monkeypatch, module, name, replacement):
     monkeypatch.setattr(module, name, replacement)
+    for checker in ContainmentChecker, LivenessChecker:  # An outage can precede the overload.
+        monkeypatch.setattr(checker, "check_state", lambda _: None)
     with pytest.raises(InvariantError, match=r"capacity|policer"):
         run_schedules(operator.MigrationSchedule)
 

@@ -157,6 +157,7 @@ class SimulatedCluster:
         """Discard what survives a restart of the process, but no power loss of its machine."""
         if node in self.machines:
             self.machines[node].has_rebooted = True
+            self.machines[node].boot_count += 1
 
     def step_wall_clock(self, node: NodeId, step_s: float) -> None:
         self.machines[node].wall_clock_error_s += step_s

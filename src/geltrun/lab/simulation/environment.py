@@ -18,6 +18,7 @@ class Machine:
     record: bytes | None  # the content of the disk
     marked_record: bytes | None = None  # the last one written; only a disk image restores this
     has_rebooted: bool = False  # since the last write
+    boot_count: int = 0
     wall_clock_error_s: float = 0.0  # the sum of its steps
 
     @property

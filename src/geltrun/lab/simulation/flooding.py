@@ -72,6 +72,7 @@ class LinkLayer:
         ] = {}  # the token of each one's adjacency
         self.failed_links: set[int] = set()
         self.paused_at_s: dict[int, float] = {}  # by site
+        self.detected_at_s: dict[int, float] = {}  # by paused site, until its hold time expires
         self._unresponsive_sites: set[int] = set()
         self.adjacency_change_count = 0
 
@@ -86,6 +87,7 @@ class LinkLayer:
     def detach_speaker(self, site: int) -> None:
         del self.speakers[site]
         self.paused_at_s.pop(site, None)
+        self.detected_at_s.pop(site, None)
         self._unresponsive_sites.discard(site)
         self._update_neighbours(site)
 
@@ -95,20 +97,29 @@ class LinkLayer:
         if source != target:
             self._update_adjacency(source, target)
 
-    def set_paused(self, site: int, is_paused: bool) -> None:
-        """Pause or resume a running router. Its neighbours notice after their hold time."""
+    def set_paused(self, site: int, is_paused: bool, extra_hold_time_s: float = 0.0) -> None:
+        """Pause or resume a running router. Its neighbours notice after their hold time.
 
-        def expire_hold_time() -> None:
-            if self.paused_at_s.get(site) == now_s:
-                self.set_unresponsive(site, True)
+        That is longer only while it is the one paused router.
+        """
+
+        def expire_hold_times() -> None:
+            for each, detected_at_s in list(self.detected_at_s.items()):
+                if detected_at_s <= self._scheduler.now_s:
+                    del self.detected_at_s[each]
+                    self.set_unresponsive(each, True)
 
         if is_paused == (site in self.paused_at_s):
             return
         speaker, now_s = self.speakers[site], self._scheduler.now_s
         if is_paused:
+            at_s = now_s + PAUSE_DETECTION_DELAY_S + extra_hold_time_s * (not self.paused_at_s)
             self.paused_at_s[site] = now_s
-            self._scheduler.call_later(PAUSE_DETECTION_DELAY_S, expire_hold_time)
+            self.detected_at_s = {s: min(each, at_s) for s, each in self.detected_at_s.items()}
+            self.detected_at_s[site] = at_s
+            self._scheduler.call_at(at_s, expire_hold_times)
         else:
+            self.detected_at_s.pop(site, None)
             del self.paused_at_s[site]
             self._scheduler.call_later(0.0, partial(self.set_unresponsive, site, False))
         speaker.set_paused(is_paused)

@@ -20,7 +20,7 @@ from geltrun.lab.simulation.flooding import Step
 from geltrun.lab.simulation.scheduler import TIMER_RESOLUTION_S
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
-from geltrun.model.events import CycleTimed, Event, RolloutFinished
+from geltrun.model.events import CycleTimed, Event, RolloutFinished, StoreOpened
 from geltrun.model.messages import (
     Advertisement,
     LinkStateUpdate,
@@ -30,6 +30,7 @@ from geltrun.model.messages import (
 )
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.shares import ShareMessage
+from geltrun.model.write_marker import WriteMarker
 from geltrun.router.core import Router
 from geltrun.router.sequencer import QueueFullError, Sequencer
 from geltrun.router.throttle import AdvertisementThrottle
@@ -143,6 +144,8 @@ class RouterProcess(Process):
             partial(cluster.load_router_config, config.site),
             machine.marker,
         )
+        has_valid_marker = machine.marker is not WriteMarker.INVALID
+        machine.log(StoreOpened(now_s, str(machine.boot_count), has_valid_marker, ""))
         self.synchronizer = self.core.synchronizer
         self._throttle = AdvertisementThrottle(self.synchronizer.database)
         self.slice_index = config.slice_index
