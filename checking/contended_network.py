@@ -75,6 +75,7 @@ class AdversarialPlanner:
         available_share: FloatArray,
         sites: list[int],
         drained_sites: frozenset[int],
+        unusable_links: frozenset[int],
     ) -> SliceRouting:
         rotation = estimate.cycle + self._instance_nonce
         generator = random.Random(rotation)

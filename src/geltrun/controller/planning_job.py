@@ -37,6 +37,7 @@ class RoutingPlanner(Protocol):
         available_share: FloatArray,
         sites: list[int],
         drained_sites: frozenset[int],
+        unusable_links: frozenset[int],
         /,
     ) -> SliceRouting: ...
 
@@ -114,8 +115,15 @@ class PlanningJob:
             share[routing.allowance.arc] -= routing.allowance.fraction
         share[share < _SHARE_TOLERANCE * self.available_share] = 0.0
         sites = [site for site in self.sites if site not in kept]
+        link_state = self.inputs.link_state
+        unusable_links = link_state.down_links | link_state.drained_links
         solution = planner.compute_routings(
-            self.estimate, self.capacity_gbps, share, sites, self.inputs.link_state.drained_sites
+            self.estimate,
+            self.capacity_gbps,
+            share,
+            sites,
+            link_state.drained_sites,
+            unusable_links,
         )
         return planner, SliceRouting(
             dict(sorted((kept | solution.routings).items())), solution.diagnostics

@@ -155,7 +155,11 @@ class Forwarding:
         self.allowance = allowance if admits_traffic else NO_ALLOWANCE
         network = migration.build_forwarding_config(config).network
         measured_gbps = resize_with_zeros(self._measured_gbps, network.topology.site_count)
-        policies = fit_policies(routing.policies, self._compute_budget(), measured_gbps, network)
+        unusable_links = self._inputs.link_state.down_links | self.get_avoided_links()
+        budget_gbps = self._compute_budget(unusable_links)
+        policies = fit_policies(
+            routing.policies, budget_gbps, measured_gbps, network, unusable_links
+        )
         if kind is ForwardingKind.REPAIR and (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
@@ -174,8 +178,7 @@ class Forwarding:
             return Routing(routing.policies, routing.allowance.compute_minimum(safe_allowance))
         return routing
 
-    def _compute_budget(self) -> FloatArray:
-        unusable_links = self._inputs.link_state.down_links | self.get_avoided_links()
+    def _compute_budget(self, unusable_links: frozenset[int]) -> FloatArray:
         config, plan = self._inputs.config, self.get_leased_plan()
         deployment_id = (plan or config).deployment_id
         capacity_gbps = migration.compute_usable_capacity(config, deployment_id, unusable_links)

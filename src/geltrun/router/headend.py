@@ -65,12 +65,14 @@ def fit_policies(
     budget_gbps: FloatArray,
     offered_gbps: FloatArray,
     network: Network | None = None,
+    unusable_links: frozenset[int] = frozenset(),
 ) -> PolicyTable:
     """Return policies that fit ``budget_gbps[arc]`` and admit the most, in order of class.
 
     Outside mode budgeted, ``budget_gbps`` is inf on live arcs and 0 on dead arcs. Without
-    ``network``, all paths count as equally long. The result is ``policies`` itself if nothing needs
-    to change.
+    ``network``, all paths count as equally long. ``unusable_links`` set their bundles' latency,
+    for the bound of interactive traffic. The result is ``policies`` itself if nothing needs to
+    change.
     """
     if policies.paths.path_count == 0:
         return policies
@@ -85,12 +87,18 @@ def fit_policies(
     # An infinite limit becomes a finite one that still exceeds every budget.
     limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
     limit_load_gbps = paths.compute_arc_load(limit_gbps[paths.path_demand] * split, len(used_arcs))
-    is_within_budget = bool(np.all(limit_load_gbps <= budget_gbps))
-    if is_within_budget and np.all(demand_gbps <= limit_gbps):
+    can_keep_plan = bool(np.all(limit_load_gbps <= budget_gbps))
+    arc_latency_ms = network.topology.arc_latency_ms[used_arcs] if network else 0 * budget_gbps
+    if network and unusable_links and policies.has_classes:
+        # During a migration, the link state can name links of a later topology.
+        known_links = [link for link in unusable_links if link < network.topology.link_count]
+        live_ms = network.topology.compute_arc_latency(known_links)[used_arcs]
+        can_keep_plan &= np.allclose(live_ms, arc_latency_ms)
+        arc_latency_ms = live_ms
+    if can_keep_plan and np.all(demand_gbps <= limit_gbps):
         return policies
 
     budget_gbps = budget_gbps * USABLE_FRACTION
-    arc_latency_ms = network.topology.arc_latency_ms[used_arcs] if network else 0 * budget_gbps
     # Rounding the weights down costs a policy less than one unit per path.
     routed_gbps = demand_gbps * (1 + np.diff(paths.demand_offset) / WEIGHT_TOTAL)
     traffic = _Traffic(paths, split, paths.sum_along_paths(arc_latency_ms), routed_gbps)
@@ -108,7 +116,7 @@ def fit_policies(
         flow_gbps = serve_floors(
             paths, traffic.add_flows(0 * split, budget_gbps), min_gbps, budget_gbps
         )
-    if is_within_budget:
+    if can_keep_plan:
         served_gbps = np.minimum(paths.sum_by_demand(flow_gbps), demand_gbps) * (1 - LOSS_TOLERANCE)
         floor_gbps = np.minimum(served_gbps, floor_gbps)
         gain_gbps = np.bincount(policies.policy_class, served_gbps - admitted_gbps).cumsum()

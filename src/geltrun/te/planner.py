@@ -37,7 +37,8 @@ class Planner:
         mode: Mode,
         settings: PlannerSettings = DEFAULT_PLANNER_SETTINGS,
     ) -> None:
-        self._network = config.network
+        self._topology = config.network.topology  # with every link up
+        self._network = config.network  # with the arc latencies of the last call
         self._model = config.planning_model
         self._mode = mode
         if mode is Mode.LP:
@@ -55,14 +56,19 @@ class Planner:
         available_share: FloatArray,
         sites: Sequence[int],
         drained_sites: frozenset[int] = frozenset(),
+        unusable_links: frozenset[int] = frozenset(),
     ) -> SliceRouting:
-        """Return a routing for each of ``sites``, or raise ``PlanningError``."""
+        """Return a routing for each of ``sites``, or raise ``PlanningError``.
+
+        ``capacity_gbps`` already excludes ``unusable_links``. They set their bundles' latency.
+        """
         _require_non_negative(
             rate_gbps=estimate.demands.rate_gbps,
             log_deviation=estimate.log_deviation,
             capacity_gbps=capacity_gbps,
             available_share=available_share,
         )
+        self._update_latency(unusable_links)
         if self._mode is not Mode.BUDGETED:
             solution = self.solve_network(estimate.demands, capacity_gbps, drained_sites)
             return SliceRouting(
@@ -125,6 +131,13 @@ class Planner:
         self._network_solution = finish_solve(solution, settings.network_solver)
         self._path_inputs = inputs
         return self._network_solution
+
+    def _update_latency(self, unusable_links: frozenset[int]) -> None:
+        """Keep the topology object while its latencies hold, so that cached paths stay valid."""
+        latency_ms = self._topology.compute_arc_latency(unusable_links)
+        if not np.allclose(latency_ms, self._network.topology.arc_latency_ms):
+            topology = self._topology.fail_links(unusable_links)
+            self._network, self._path_inputs = replace(self._network, topology=topology), ()
 
     def _build_unlimited_routings(
         self,

@@ -60,6 +60,7 @@ class _RoguePlanner:
         available_share: FloatArray,
         sites: list[int],
         drained_sites: frozenset[int],
+        unusable_links: frozenset[int],
     ) -> SliceRouting:
         share = self._config.share
         self._intensity = min(self._intensity + self._intensity_step, 1.0)
