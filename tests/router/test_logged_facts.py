@@ -6,7 +6,9 @@ import time
 from types import SimpleNamespace
 
 import numpy as np
+import pytest
 
+from geltrun.controller import pause_detection
 from geltrun.model import events
 from geltrun.router import driver_readings
 from geltrun.router.runtime import RouterRuntime
@@ -56,12 +58,58 @@ async def test_a_drivers_readings_are_logged_when_they_change(monkeypatch):
             delivered_gbps=0.0,
         )
 
-    monkeypatch.setattr(driver_readings, "SAMPLE_INTERVAL_S", 0)
+    monkeypatch.setattr(driver_readings, "SAMPLE_INTERVAL_S", 0.001)
     task = asyncio.create_task(driver_readings.log_driver_readings(get_state, log.append))
     await is_done.wait()
     task.cancel()
-    start, first_rates, load, gap, second_rates = log
-    assert (type(start), type(gap)) == (events.DriverStarted, events.LogGap)
+    start, first_rates, load, failure, recovery, second_rates = log
+    assert type(start) is events.DriverStarted
+    assert (failure.is_readable, recovery.is_readable) == (False, True)
     assert (first_rates.offered_gbps[1], second_rates.offered_gbps[1]) == (40, 50)
     assert load.slice_load_gbps.sum() == 130
     assert math.isnan(load.delivered_gbps)
+
+
+@run_in_event_loop
+async def test_a_driver_is_read_again_soon_after_a_member_fails(monkeypatch):
+    capacities_gbps, delays_s = [200.0, 100.0, 100.0, 100.0], []
+
+    def get_state():
+        return SimpleNamespace(
+            time_s=0.6 * len(delays_s),
+            offered_gbps=np.zeros(2),
+            capacity_gbps=np.array([capacities_gbps[len(delays_s)]]),
+            slice_load_gbps=np.array([[150.0]]),
+            policer_drop_gbps=np.zeros((1, 1)),
+            delivered_gbps=0.0,
+        )
+
+    async def record_delay(delay_s):
+        delays_s.append(delay_s)
+        if len(delays_s) == len(capacities_gbps):
+            raise StopAsyncIteration
+
+    monkeypatch.setattr(driver_readings, "asyncio", SimpleNamespace(sleep=record_delay))
+    monkeypatch.setattr(driver_readings, "node_clock", SimpleNamespace(read_time=lambda: 7.25))
+    with pytest.raises(StopAsyncIteration):
+        await driver_readings.log_driver_readings(get_state, lambda _: None)
+    assert delays_s == [0.75, 0.05, 0.05, 0.75]
+
+
+@pytest.mark.parametrize(("cpu_s", "expected_count"), [(0.2, 1), (4.0, 0)])
+@run_in_event_loop
+async def test_a_controller_logs_a_pause_but_not_its_own_work(monkeypatch, cpu_s, expected_count):
+    times_s, log = {"uptime": 0.0, "cpu": 0.0}, []
+
+    async def advance_clocks(_):
+        if times_s["uptime"]:
+            raise StopAsyncIteration
+        times_s.update(uptime=5.25, cpu=cpu_s)
+
+    clocks = SimpleNamespace(process_time=lambda: times_s["cpu"])
+    monkeypatch.setattr(pause_detection, "time", clocks)
+    monkeypatch.setattr(pause_detection, "_read_uptime", lambda: times_s["uptime"])
+    monkeypatch.setattr(pause_detection, "asyncio", SimpleNamespace(sleep=advance_clocks))
+    with pytest.raises(StopAsyncIteration):
+        await pause_detection.log_pauses(log.append)
+    assert [each.time_s - each.due_at_s for each in log] == pytest.approx([5] * expected_count)

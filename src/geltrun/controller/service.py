@@ -15,6 +15,7 @@ from geltrun.controller.core import BuildController, Controller
 from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.operations_service import OperationsService
+from geltrun.controller.pause_detection import log_pauses
 from geltrun.controller.planning_job import PlanningJob
 from geltrun.controller.read_schedule import ReadSchedule
 from geltrun.model.deployment import ControllerConfig
@@ -144,6 +145,7 @@ async def _serve_deployment(
         runtime = ControllerRuntime(core, context.settings, routers, feed, log, announcer)
         heartbeat_task = asyncio.create_task(context.event_log.log_heartbeats(context.settings))
         stack.callback(heartbeat_task.cancel)
+        stack.callback(asyncio.create_task(log_pauses(context.event_log.append)).cancel)
         cache_write = asyncio.to_thread(_cache_selection, context, config.deployment_id)
         stack.callback(asyncio.create_task(cache_write).cancel)
         await runtime.run(partial(wait_for_new_address, context, lambda: config.network))

@@ -104,7 +104,7 @@ class NeighbourLost(Event, frozen=True):
 
 
 class TimerDelayed(Event, frozen=True):
-    """A router process ran a timer more than the clock error after it was due."""
+    """A router ran a timer more than the clock error late, or a controller was paused."""
 
     due_at_s: float
 
@@ -136,8 +136,16 @@ class OfferedRatesChanged(Event, frozen=True):
     offered_gbps: FloatArray  # [site] or [class, site]
 
 
-class ConditionsReceived(Event, frozen=True):
-    """A router process got its first offered rates. Until then it was offered no traffic."""
+class DriverStatusChanged(Event, frozen=True):
+    """A driver stopped or resumed answering reads. After a ``DriverStarted`` it is readable."""
+
+    is_readable: bool
+
+
+class ConditionsApplied(Event, frozen=True):
+    """An emulated router's traffic and link signals are now those of one time of the scenario."""
+
+    effective_at_s: float  # -inf until its replayer sends any: it has no traffic, and all signals
 
 
 class SharesChanged(Event, frozen=True):

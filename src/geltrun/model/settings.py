@@ -26,6 +26,7 @@ MAX_READINGS_PER_CYCLE = 90  # a cycle above 15 minutes has longer intervals
 SHARE_LEASE_READINGS = 4
 # Also in a run whose cycles are compressed, the lease outlasts a stall of a busy machine.
 MIN_SHARE_LEASE_S = 30.0
+SAMPLE_INTERVAL_S = 1.0  # between two logged readings of a driver
 TIME_TOLERANCE_S = 1e-6  # above the rounding error of a sum of scenario seconds
 # However much a run compresses its cycles, messages and solves take real time.
 MIN_REACTION_SCALE = 0.05

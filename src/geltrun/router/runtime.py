@@ -11,7 +11,7 @@ from dataclasses import replace
 from geltrun.clock import node_clock
 from geltrun.model.arrays import FloatArray
 from geltrun.model.deployment import RouterConfig
-from geltrun.model.events import ConditionsReceived, NeighbourLost, TimerDelayed
+from geltrun.model.events import NeighbourLost, TimerDelayed
 from geltrun.model.intent import IntentWrite, OperationalState
 from geltrun.model.messages import (
     Advertisement,
@@ -92,7 +92,6 @@ class RouterRuntime:
         self._is_log_synced = asyncio.Event()
         self._is_log_synced.set()
         self._signalless_links: frozenset[int] = frozenset()
-        self._has_conditions = False
         self._status = self._core.get_status()
         self._down_links: frozenset[int] = frozenset()  # anywhere, as of that status
         self._status_changed = asyncio.Event()
@@ -135,9 +134,6 @@ class RouterRuntime:
 
     def set_conditions(self, offered_gbps: FloatArray, failed_links: Collection[int]) -> None:
         now_s = self._read_clock()
-        if not self._has_conditions:
-            self._has_conditions = True
-            self._log.append(ConditionsReceived(now_s))
         self._core.set_offered(offered_gbps, now_s)
         self._signalless_links = frozenset(failed_links)
         for adjacency in self.adjacencies.values():

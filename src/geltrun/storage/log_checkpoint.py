@@ -7,6 +7,8 @@ import msgspec
 
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.events import (
+    ConditionsApplied,
+    DriverStatusChanged,
     Event,
     GrantsChanged,
     IntentChanged,
@@ -19,7 +21,9 @@ from geltrun.model.events import (
 )
 
 StateEvent = (
-    GrantsChanged
+    ConditionsApplied
+    | DriverStatusChanged
+    | GrantsChanged
     | IntentChanged
     | LinkLoadChanged
     | LinkStatusChanged

@@ -1,5 +1,7 @@
 """A verdict rests on records that exist. Where they end, the state of a router is unknown."""
 
+import math
+
 import numpy as np
 import pytest
 from pytest import approx
@@ -144,16 +146,18 @@ def test_a_stopped_routers_last_reading_does_not_hold(tmp_path):
     assert run.compute_report(has_baselines=False).cycles[0].measured_gbps == approx(30)
 
 
-@pytest.mark.parametrize(("offered_at_s", "expected_gbps"), [(75, 40), (25, 30)])
+@pytest.mark.parametrize(("offered_at_s", "expected_gbps"), [(75, 30), (25, 40)])
 def test_traffic_that_no_replayer_offered_is_not_lost(tmp_path, offered_at_s, expected_gbps):
     run = RecordedRun(tmp_path, [[20, 20]], is_simulated=False)
-    run.log_router(0, events.ConditionsReceived(-4))
+    run.log_router(0, events.ConditionsApplied(0, 0))
     run.log_fault(FaultKind.ROUTER_RESTART, 0, 25, 25)
     run.log_router(0, events.RouterStarted(25, True, 0, ""))
-    run.log_router(0, events.ConditionsReceived(offered_at_s))
+    run.log_router(0, events.ConditionsApplied(25, -math.inf))
+    run.log_router(0, events.ConditionsApplied(offered_at_s, 0))
     for time_s, delivered_gbps in (0, 40), (25, 20), (75, 40):
         log_reading(run, 3, time_s, [100, 40], [0, 0], delivered_gbps)
-    assert run.compute_report(has_baselines=False).delivered_gbps == approx(expected_gbps)
+    [cycle] = run.compute_report(has_baselines=False).cycles
+    assert (cycle.offered_gbps, cycle.delivered_gbps) == approx((expected_gbps, 30))
 
 
 @pytest.mark.parametrize(("stopped_site", "expected_gbps"), [(None, 40), (1, 20), (3, 0)])

@@ -191,7 +191,7 @@ def test_events_lists_what_overlaps_a_period(incident, capsys):
         *[(kind, 1.1, 3.2) for kind in ("drain", "drain", "freeze")],
         ("link_down", 2, 3),
     ]
-    assert list_entries("--since", "00:06", "--until", "00:10")[1:] == [("fallback", 4, None)]
+    assert list_entries("--since", "00:06", "--until", "00:10")[1:] == [("fallback", 4, 7)]
 
 
 def test_the_report_of_a_period_leaves_the_files_alone(incident, capsys):

@@ -14,6 +14,7 @@ from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.errors import InputError
+from geltrun.model.events import ConditionsApplied
 from geltrun.model.flows import FlowUpdate, SiteConditions
 from geltrun.model.link_state import select_own_links
 from geltrun.model.messages import RouterState, RouterStatus
@@ -63,6 +64,8 @@ class EmulatedDataPlane(DataPlane):
         )
 
     async def run(self, listener: DataPlaneListener) -> None:
+        log = self.context.event_log.append
+        log(ConditionsApplied(node_clock.read_time(), self.conditions.effective_at_s))
         while True:
             now_s, forwarder = node_clock.read_time(), self.forwarder
             # A paused router forwards nothing, although it is still offered its traffic.
@@ -71,6 +74,7 @@ class EmulatedDataPlane(DataPlane):
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self.conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
+                    log(ConditionsApplied(now_s, effective_at_s))
                     listener.set_conditions(conditions.offered_gbps, conditions.down_links)
             reading = self.conditions.get_reading(now_s)
             if reading and reading.arrives_at_s != self._reading_at_s:

@@ -12,24 +12,23 @@ import numpy as np
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
-    ConditionsReceived,
-    DriverStarted,
     GrantsChanged,
     LogGap,
     PlanSent,
-    RouterStarted,
 )
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, FaultKind
 from geltrun.model.settings import ClusterSettings, Mode
+from geltrun.ops.history.applied_conditions import list_conditions_periods
 from geltrun.ops.history.clock_steps import ClockCorrections
+from geltrun.ops.history.driver_traffic import list_driver_sites
 from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval, list_disconnections
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
-from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
 from geltrun.ops.history.node_logs import SelectedEvent
 from geltrun.ops.history.reading import read_corrected_events
+from geltrun.ops.history.stale_traffic import MIN_STALE_S
 from geltrun.storage.run_directory import RunDirectory
 
 FIRST_SECOND_S = 1.0  # node clock
@@ -65,8 +64,9 @@ class RunContext:
     unknown_periods: dict[int, list[LogGap]]  # by site
     clock_corrections: dict[int, ClockCorrections]
     controller_outages: list[list[tuple[float, float]]]  # [slice]
-    # By site, from each start until a replayer first offered it traffic.
+    # By site, from each start until a running replayer first offered it traffic.
     idle_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
+    driver_sites: Collection[int] = ()
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -94,6 +94,7 @@ class RunContext:
             {site: history.logs.get_router_log(site).clock_corrections for site in history.states},
             list(map(history.find_controller_outages, range(history.network.slice_count))),
             {site: _list_idle_periods(history, site) for site in history.states},
+            list_driver_sites(history),
         )
 
     @property
@@ -204,16 +205,12 @@ class RunContext:
 
 
 def _list_idle_periods(history: History, site: int) -> list[LogGap]:
-    log = history.logs.get_router_log(site)
-    if not log.event_counts[ConditionsReceived] or log.event_counts[DriverStarted]:
-        return []
-    events = [*log.select_events(RouterStarted, ConditionsReceived), NO_RESTART]
-    events = [e for e in events if not (isinstance(e, RouterStarted) and e.is_erasure)]
-    first = list(map(type, events)).index(ConditionsReceived)  # Release 0.4 logs none.
+    """The replay omits the traffic of the longer ones."""
     return [
-        LogGap(following.time_s, event.time_s)
-        for event, following in itertools.pairwise(events[max(first - 1, 0) :])
-        if isinstance(event, RouterStarted)
+        LogGap(end_s, start_s)
+        for start_s, end_s, at_s in list_conditions_periods(history.logs.get_router_log(site))
+        if at_s == -math.inf
+        and end_s - max(start_s, history.manifest.settings.epoch_s) < MIN_STALE_S
     ]
 
 

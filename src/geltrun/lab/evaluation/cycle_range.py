@@ -29,6 +29,7 @@ from geltrun.lab.evaluation.measurements import (
 )
 from geltrun.lab.evaluation.network_events import LossTimeline
 from geltrun.lab.evaluation.network_state import Configuration, NetworkState
+from geltrun.lab.evaluation.offered_traffic import OfferedTrafficReader
 from geltrun.lab.evaluation.recovery import FailureRecovery, compute_recovery
 from geltrun.lab.evaluation.replay import CycleReplay, CycleTraffic
 from geltrun.lab.evaluation.trace import write_cycle_trace
@@ -40,6 +41,7 @@ from geltrun.model.plan import ForwardingKind
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import TrafficSeries
 from geltrun.ops.history.interruptions import merge_gaps, sum_gaps
+from geltrun.ops.history.stale_traffic import StaleTraffic
 from geltrun.storage.run_directory import RunDirectory
 
 STARVED_FRACTION = 0.01  # a pair that gets less of its demand in a cycle is starved
@@ -90,6 +92,7 @@ class CycleRange:
     has_measurements: bool
     has_telemetry_lag: bool
     has_statistics: bool
+    stale_traffic: list[StaleTraffic]
 
     def evaluate_cycles(self) -> RangeResult:
         directory, context = self.run_directory, self.context
@@ -103,8 +106,9 @@ class CycleRange:
         if self.has_statistics:
             estimates = EstimateReader(directory, context, self.cycles, self.traffic)
         measurements = MeasurementReader(directory, context, self.cycles)
+        offered = OfferedTrafficReader(directory, context, self.cycles, self.stale_traffic)
         for index, cycle in enumerate(self.cycles):
-            traffic = self._get_traffic(cycle)
+            traffic = offered.split_rows(self._get_traffic(cycle))
             evaluation = _CycleEvaluation(self, result, traffic, configuration)
             evaluation.replay_changes(stream, [] if cycle else changes)
             configuration = evaluation.configuration
@@ -190,7 +194,7 @@ class _CycleEvaluation:
             max_utilization=max(self.summary.max_utilization, measured.max_utilization),
             measured_gbps=measured.delivered_gbps,
         )
-        # No router can deliver the traffic that a stopped replayer did not offer.
+        # No router can deliver the traffic that a replayer had not offered yet.
         unoffered_gbps = self._sum_offered_traffic(self._context.idle_periods)
         if measured.sustained_gbps + unoffered_gbps < (1 - MEASUREMENT_TOLERANCE) * replayed_gbps:
             delivered_gbps = measured.delivered_gbps + unoffered_gbps

@@ -103,9 +103,14 @@ class MeasurementReader:
         )
         has_failed = np.diff(capacity_gbps, axis=0, prepend=0) < 0
         failed_at_s = np.maximum.accumulate(np.where(has_failed, time_s[:, None], -math.inf))
-        counted_s = (boundary_s[1:, None] - failed_at_s - FIRST_SECOND_S).clip(
-            0, duration_s[:, None]
+        until_s = boundary_s[1:].copy()
+        for gap in self._context.unknown_periods.get(site, ()):  # A reading ends with the records.
+            is_cut = (time_s <= gap.since_s) & (until_s <= gap.time_s)
+            until_s[is_cut] = np.minimum(until_s[is_cut], gap.since_s)
+        counted_s = until_s[:, None] - np.maximum(
+            failed_at_s + FIRST_SECOND_S, boundary_s[:-1, None]
         )
+        counted_s = counted_s.clip(0, duration_s[:, None])
         is_rogue = self._find_rogue_slices(time_s)
         load_gbps = np.einsum("tsa->ta", load_gbps, dtype=np.float64)
         rogue_drop_gbps, healthy_drop_gbps = (

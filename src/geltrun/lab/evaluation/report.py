@@ -56,6 +56,7 @@ from geltrun.ops.history.reading import (
     read_history_events,
 )
 from geltrun.ops.history.spilled_log import SpilledLog
+from geltrun.ops.history.stale_traffic import list_stale_traffic
 from geltrun.solver.paths import compute_distances
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
@@ -327,6 +328,11 @@ class _Evaluation:
         ranges = _split_into_ranges(selected_cycles, length)
         positions = [list(find_positions(history, site, ranges)) for site in history.states]
         timeline_cycles = list_timeline_cycles(context, history.end_s)
+        stale_traffic = [
+            each
+            for site in history.states
+            for each in list_stale_traffic(self.scenario, history, site)
+        ]
         jobs = []
         for index, cycles in enumerate(ranges):
             first_row = min(max(cycles.start * row_count - 1, 0), traffic.row_count - 1)
@@ -348,6 +354,7 @@ class _Evaluation:
                 has_statistics=self.options.has_statistics,
                 has_measurements=not history.manifest.is_simulated,
                 has_telemetry_lag=self.scenario.telemetry.model is TelemetryModel.COUNTERS,
+                stale_traffic=stale_traffic,
             )
             jobs.append(cycle_range.evaluate_cycles)
         return functools.reduce(RangeResult.add_result, self._run_jobs(jobs, "Evaluating cycles"))

@@ -12,6 +12,7 @@ from geltrun.model.events import (
     LogGap,
     PlanAccepted,
     PlanSent,
+    TimerDelayed,
 )
 from geltrun.model.node import NodeId
 from geltrun.model.settings import ClusterSettings
@@ -33,17 +34,25 @@ class ControllerActivity:
         return any(start_s <= time_s < end_s for time_s in self._unlogged_plan_times_s)
 
     def list_outages(self, node: NodeId, until_s: float) -> Iterator[tuple[float, float]]:
-        """Yield when ``node`` logged no heartbeat for a cycle, or while another one took over."""
+        """Yield when ``node`` was paused, or lacks heartbeats.
+
+        A silence that ended counts if it lasted a cycle, or if another instance took over.
+        """
         log, settings = self._logs.get_log(node), self._settings
         if not log.event_counts[Heartbeat]:  # Release 0.3 logs none.
             return
+        pauses = [(each.due_at_s, each.time_s) for each in log.select_events(TimerDelayed)]
+        yield from pauses
         changes = self.merged_log.select_events(LeadershipChanged)
         for last, event in itertools.pairwise([Event(-math.inf), *log.events, Event(math.inf)]):
             start_s, end_s = max(last.time_s, settings.epoch_s), min(event.time_s, until_s)
             if end_s - start_s <= MAX_RECORD_INTERVAL_S or isinstance(event, LogGap):
                 continue
+            if any(start_s < resumed_s and paused_s < end_s for paused_s, resumed_s in pauses):
+                continue
             was_replaced = any(start_s < e.time_s < end_s and not e.is_standby for e in changes)
-            is_outage = was_replaced or end_s - start_s >= settings.cycle_s
+            is_last = event.time_s == math.inf
+            is_outage = was_replaced or is_last or end_s - start_s >= settings.cycle_s
             if is_outage and not self.has_unlogged_plan(start_s + MAX_RECORD_INTERVAL_S, end_s):
                 yield start_s, event.time_s
 

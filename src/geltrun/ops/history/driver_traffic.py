@@ -11,6 +11,8 @@ from geltrun.model.arrays import FloatArray, resize_with_zeros
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, TrafficClass
 from geltrun.model.events import (
     DriverStarted,
+    DriverStatusChanged,
+    Event,
     LinkLoadChanged,
     LogGap,
     OfferedRatesChanged,
@@ -20,6 +22,7 @@ from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import Scenario
 from geltrun.model.traffic import Demands, compute_pair_keys, split_pair_keys
 from geltrun.ops.history.history import History
+from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import read_corrected_events
 from geltrun.storage.event_log import read_events
 from geltrun.storage.run_directory import RunDirectory
@@ -27,26 +30,39 @@ from geltrun.storage.run_directory import RunDirectory
 
 def add_unmeasured_periods(history: History, directory: RunDirectory) -> History:
     """The emulated data plane logs a reading at its start. A driver of release 0.4 logs none."""
-    if not directory.inventory_path.exists():
-        return history
-    periods = {}
-    for site in range(history.network.topology.site_count):
+    periods = {
+        site: list_unreadable_periods(history.logs.get_router_log(site))
+        for site in range(history.network.topology.site_count)
+    }
+    for site in periods if directory.inventory_path.exists() else ():
         path = directory.get_event_log_path(NodeId(Role.ROUTER, site))
         events = read_events(path, [LinkLoadChanged, DriverStarted])
         first = next((e for e in events if not isinstance(e, LogGap)), DriverStarted(math.inf))
         starts = history.logs.get_router_log(site).select_events(RouterStarted)
         if starts and isinstance(first, DriverStarted):
             drivers = history.logs.get_router_log(site).select_events(DriverStarted)
-            periods[site] = LogGap((drivers or [first])[0].time_s, starts[0].time_s)
+            periods[site].append(LogGap((drivers or [first])[0].time_s, starts[0].time_s))
     return replace(history, unmeasured_periods=periods)
+
+
+def list_unreadable_periods(log: NodeLog) -> list[LogGap]:
+    changes = log.select_events(DriverStarted, DriverStatusChanged)
+    return [
+        LogGap(following.time_s, change.time_s)
+        for change, following in itertools.pairwise([*changes, Event(math.inf)])
+        if isinstance(change, DriverStatusChanged) and not change.is_readable
+    ]
+
+
+def list_driver_sites(history: History) -> list[int]:
+    logs = map(history.logs.get_router_log, range(history.network.topology.site_count))
+    return [site for site, log in enumerate(logs) if log.event_counts[DriverStarted]]
 
 
 def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDirectory) -> Scenario:
     """Return ``scenario`` with each driver's mean offered rates in the logged cycles' rows."""
     site_count, settings = history.network.topology.site_count, history.manifest.settings
-    logs = map(history.logs.get_router_log, range(site_count))
-    sites = [site for site, log in enumerate(logs) if log.event_counts[DriverStarted]]
-    if not sites or not history.logged_cycles:
+    if not (sites := list_driver_sites(history)) or not history.logged_cycles:
         return scenario
     pairs, row_count = _list_pairs(scenario, sites, site_count), scenario.rows_per_cycle
     rows = [cycle * row_count + row for cycle in history.logged_cycles for row in range(row_count)]
@@ -65,8 +81,7 @@ def apply_driver_traffic(scenario: Scenario, history: History, directory: RunDir
         own_pairs, cleared_rows = pairs.select_pairs(own), set()
         last = OfferedRatesChanged(math.inf, np.zeros(0))
         for reading, following in itertools.pairwise(itertools.chain(readings, [last])):
-            offered_gbps = resize_with_zeros(reading.offered_gbps, site_count)
-            offered_gbps = _select_rates(offered_gbps, own_pairs)
+            offered_gbps = select_rates(reading.offered_gbps, own_pairs, site_count)
             first = max(bisect_right(starts_s, reading.time_s) - 1, 0)
             for index in range(first, bisect_left(starts_s, following.time_s)):
                 row, start_s = rows[index], starts_s[index]
@@ -91,8 +106,9 @@ def _list_pairs(scenario: Scenario, sources: list[int], site_count: int) -> Dema
     return Demands(source, target, np.zeros(len(source)), pair_class if has_classes else NO_CLASSES)
 
 
-def _select_rates(offered_gbps: FloatArray, pairs: Demands) -> FloatArray:
+def select_rates(offered_gbps: FloatArray, pairs: Demands, site_count: int) -> FloatArray:
     """``offered_gbps`` is ``[site]`` or ``[class, site]``, and ``pairs`` have a single source."""
+    offered_gbps = resize_with_zeros(offered_gbps, site_count)
     if offered_gbps.ndim == 2 and pairs.has_classes:
         return offered_gbps[pairs.pair_class, pairs.target]
     total_gbps = np.atleast_2d(offered_gbps).sum(axis=0)

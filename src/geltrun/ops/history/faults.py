@@ -9,13 +9,12 @@ from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass
 from typing import Literal
 
-import numpy as np
-
 from geltrun.model.deployment import Network
 from geltrun.model.events import (
     ClockStepped,
     ControllerIdle,
     ControllerStarted,
+    DriverStarted,
     FaultChanged,
     Heartbeat,
     LinkStatusChanged,
@@ -30,9 +29,10 @@ from geltrun.model.events import (
 )
 from geltrun.model.link_state import select_own_links
 from geltrun.model.node import NodeId, Role
-from geltrun.model.scenario import ROUTER_CRASHES, Fault, FaultKind
+from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
+from geltrun.ops.history.applied_conditions import list_applied_periods
 from geltrun.ops.history.controller_activity import ControllerActivity
 from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
@@ -45,6 +45,7 @@ CONTROLLER_FAULTS = frozenset(kind for kind in FaultKind if kind.role is Role.CO
 PROCESS_FAULTS = ROUTER_FAULTS | CONTROLLER_FAULTS
 _EXITS = ROUTER_CRASHES | {FaultKind.CONTROLLER_KILL}
 INFERRED_STEPS_PER_CYCLE = 50
+MAX_INFERRED_STEP_S = 1.0
 PAUSE_DETECTION_DELAY_S = 0.5  # a supervisor finds a stopped router by polling
 MIN_UNOBSERVED_PAUSE_S = 3.0  # the longest hold time of a neighbour that is not short of CPU time
 MAX_WITHDRAWAL_DELAY_S = 0.25  # from a resumed router's first record to its zero rate limits
@@ -84,11 +85,7 @@ def find_faults(
 ) -> list[FaultInterval]:
     """Return the faults that overlap the run, ascending in start time."""
     settings = manifest.settings
-    faults = [
-        _build_scheduled_interval(fault, network, settings, logs)
-        for fault in scheduled_faults
-        if fault.kind not in PROCESS_FAULTS
-    ]
+    faults = []
     skew_s = 2 * settings.clock_error_s
     for fault in _pair_fault_changes(logs):
         if fault.kind is FaultKind.CONTROLLER_ROGUE and not manifest.is_simulated:
@@ -96,10 +93,16 @@ def find_faults(
         faults.append(_correct_end(fault, logs, manifest))
     faults = _merge_failed_starts(faults)
     faults += list(_infer_router_outages(interruptions, faults, settings.epoch_s))
+    faults[:0] = [
+        applied
+        for fault in scheduled_faults
+        if fault.kind not in PROCESS_FAULTS
+        for applied in _list_applied_intervals(fault, network, settings, logs, faults)
+    ]
     if not manifest.is_simulated:
         topology = network.topology
         losses = _list_all_signal_losses(topology, logs)
-        faults += list(_infer_link_failures(topology, settings, losses, faults))
+        faults += list(_infer_link_failures(topology, settings, logs, losses, faults))
         faults += list(_infer_pauses(topology, logs, losses, faults))
         faults = [_extend_pause(fault, topology, logs, losses, faults) for fault in faults]
     for index in range(network.slice_count):
@@ -131,54 +134,100 @@ def find_slice_outages(
     return [period_s for period_s in itertools.pairwise(times_s) if is_down(period_s[0])]
 
 
-def _build_scheduled_interval(
-    fault: Fault, network: Network, settings: ClusterSettings, logs: NodeLogs
-) -> FaultInterval:
+def list_outages(faults: Iterable[FaultInterval], site: int) -> list[LogGap]:
+    """Return when the router of ``site`` forwards nothing."""
+    own_faults = (f for f in faults if f.kind in ROUTER_FAULTS and f.target == site)
+    return [LogGap(fault.end_s, fault.start_s) for fault in own_faults]
+
+
+def _list_applied_intervals(
+    fault: Fault,
+    network: Network,
+    settings: ClusterSettings,
+    logs: NodeLogs,
+    known_faults: Sequence[FaultInterval],
+) -> Iterator[FaultInterval]:
+    """A fault that a replayer imposes is in effect only while some router has it."""
     start_s = settings.get_time(fault.start_cycle, fault.offset_s)
     end_s = (
         math.inf if fault.end_cycle is None else settings.get_time(fault.end_cycle, fault.offset_s)
     )
-    if fault.kind is not FaultKind.LINK_DOWN:
-        return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
-    # A machine whose clock is ahead restores the link early, and routers then use it.
-    earliest_end_s = max(start_s, end_s - settings.clock_error_s)
-    for site in (
-        network.topology.link_source[fault.target],
-        network.topology.link_target[fault.target],
-    ):
-        for event in logs.get_router_log(int(site)).select_events(LinkStatusChanged):
-            if event.link == fault.target and event.is_up and event.time_s > earliest_end_s:
-                end_s = min(end_s, event.time_s)
-    return FaultInterval(fault.kind, fault.target, start_s, end_s, "scenario")
+    topology, periods = network.topology, [LogGap(end_s, start_s)]
+    sites = network.find_slice_sites(fault.target) if fault.kind in SHARE_FAULTS else []
+    if fault.kind is FaultKind.LINK_DOWN:
+        sites = [int(topology.link_source[fault.target]), int(topology.link_target[fault.target])]
+    if (router_logs := list(map(logs.get_router_log, sites))) and start_s < end_s:
+        applied = (
+            period
+            for site, log in zip(sites, router_logs, strict=True)
+            for period in list_applied_periods(log, periods[0], list_outages(known_faults, site))
+        )
+        periods = merge_gaps(applied, -math.inf, math.inf)
+    for period in periods:
+        # A machine whose clock is ahead restores the link early, and routers then use it.
+        earliest_end_s = max(period.since_s, period.time_s - settings.clock_error_s)
+        restored_at_s = [
+            event.time_s
+            for log in (router_logs if fault.kind is FaultKind.LINK_DOWN else ())
+            for event in log.select_events(LinkStatusChanged)
+            if event.link == fault.target and event.is_up and event.time_s > earliest_end_s
+        ]
+        end_s = min([period.time_s, *restored_at_s])
+        yield FaultInterval(fault.kind, fault.target, period.since_s, end_s, "scenario")
+
+
+def _list_common_losses(
+    topology: Topology, settings: ClusterSettings, logs: NodeLogs, losses: Sequence[SignalLosses]
+) -> Iterator[FaultInterval]:
+    """Yield the times when both ends had lost a link.
+
+    A partition takes hundreds of links. Moving close times inward makes them fail together.
+    """
+    step_s = min(settings.cycle_s / INFERRED_STEPS_PER_CYCLE, MAX_INFERRED_STEP_S)
+    periods_s = []
+    for link, ends in enumerate(zip(topology.link_source, topology.link_target, strict=True)):
+        has_driver = any(logs.get_router_log(site).event_counts[DriverStarted] for site in ends)
+        for first, second in itertools.product(*(losses[site][link] for site in ends)):
+            start_s, end_s = max(first[0], second[0]), min(first[1], second[1])
+            # Emulated routers also lack their links for an instant whenever they reconnect.
+            if end_s > start_s + (0.0 if has_driver else step_s):
+                periods_s.append((link, start_s, end_s))
+    starts_s = _group_times(sorted((start_s for _, start_s, _ in periods_s), reverse=True), step_s)
+    ends_s = _group_times(sorted(end_s for *_, end_s in periods_s), step_s)
+    for link, start_s, end_s in periods_s:
+        if starts_s[start_s] < ends_s[end_s]:
+            start_s, end_s = starts_s[start_s], ends_s[end_s]
+        yield FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
+
+
+def _group_times(times_s: Iterable[float], max_distance_s: float) -> dict[float, float]:
+    """Map each of the sorted ``times_s`` to the first of its group."""
+    groups, first_s = {}, math.nan
+    for time_s in times_s:
+        groups[time_s] = first_s = first_s if abs(time_s - first_s) <= max_distance_s else time_s
+    return groups
 
 
 def _infer_link_failures(
     topology: Topology,
     settings: ClusterSettings,
+    logs: NodeLogs,
     losses: Sequence[SignalLosses],
     known_faults: list[FaultInterval],
 ) -> Iterator[FaultInterval]:
-    """Yield the unscheduled times when both ends had lost a link, as across a network partition."""
-    # A partition takes hundreds of links. Rounding inward makes them fail at a few instants.
-    step_s = settings.cycle_s / INFERRED_STEPS_PER_CYCLE
+    """Yield the unscheduled failures, as with a driver or across a network partition."""
     unscheduled, scheduled = defaultdict(list), []  # the first by bundle
-    for link, (source, target) in enumerate(
-        zip(topology.link_source, topology.link_target, strict=True)
-    ):
-        for first, second in itertools.product(losses[source][link], losses[target][link]):
-            start_s = float(np.ceil(max(first[0], second[0]) / step_s) * step_s)
-            end_s = float(np.floor(min(first[1], second[1]) / step_s) * step_s)
-            is_known = any(
-                (fault.kind, fault.target) == (FaultKind.LINK_DOWN, link)
-                and fault.compute_overlap(start_s, end_s) > 0
-                for fault in known_faults
-            )
-            failure = FaultInterval(FaultKind.LINK_DOWN, link, start_s, end_s, "inferred")
-            if is_known:
-                scheduled.append(failure)
-            elif start_s < end_s:
-                unscheduled[topology.link_bundle[link]].append(failure)
-                yield failure
+    for failure in _list_common_losses(topology, settings, logs, losses):
+        is_known = any(
+            (fault.kind, fault.target) == (FaultKind.LINK_DOWN, failure.target)
+            and fault.compute_overlap(failure.start_s, failure.end_s) > 0
+            for fault in known_faults
+        )
+        if is_known:
+            scheduled.append(failure)
+        else:
+            unscheduled[topology.link_bundle[failure.target]].append(failure)
+            yield failure
     # A partition also takes the members whose scheduled failures cover only a part of it.
     for failure in scheduled:
         intervals = {

@@ -61,8 +61,8 @@ class History:
     capacity_changes: list[CapacityChange]
     unknown_periods: dict[int, list[LogGap]]  # by site, when no record shows the router's state
     read_at_s: float = math.inf  # inf if the cluster had stopped
-    # By site, when it had a driver whose traffic it did not log, as in release 0.4.
-    unmeasured_periods: Mapping[int, LogGap] = field(default_factory=dict)
+    # By site, when it had a driver whose traffic it could not read, or in release 0.4 did not log.
+    unmeasured_periods: Mapping[int, list[LogGap]] = field(default_factory=dict)
 
     @classmethod
     def from_logs(
@@ -179,8 +179,8 @@ class History:
 
     def list_traffic_gaps(self, site: int) -> list[LogGap]:
         """Return when the logs lack the router's policies or its traffic."""
-        gaps = [*self.unknown_periods.get(site, ()), self.unmeasured_periods.get(site)]
-        return merge_gaps(filter(None, gaps), self.manifest.settings.epoch_s, self.end_s)
+        gaps = [*self.unknown_periods.get(site, ()), *self.unmeasured_periods.get(site, ())]
+        return merge_gaps(gaps, self.manifest.settings.epoch_s, self.end_s)
 
     def find_router_faults(self, site: int) -> list[FaultInterval]:
         return [

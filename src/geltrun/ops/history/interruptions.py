@@ -132,6 +132,14 @@ def merge_gaps(gaps: Iterable[LogGap], start_s: float, end_s: float) -> list[Log
     return merged
 
 
+def subtract_gaps(period: LogGap, gaps: Iterable[LogGap]) -> list[LogGap]:
+    """Return the ascending parts of ``period`` that none of ``gaps`` covers."""
+    gaps = merge_gaps(gaps, period.since_s, period.time_s)
+    ends_s = [*(gap.since_s for gap in gaps), period.time_s]
+    parts = map(LogGap, ends_s, [period.since_s, *(gap.time_s for gap in gaps)])
+    return [part for part in parts if part.since_s < part.time_s]
+
+
 def sum_gaps(gaps: Iterable[LogGap]) -> float:
     """Return the seconds that at least one of ``gaps`` covers."""
     return math.fsum(gap.time_s - gap.since_s for gap in merge_gaps(gaps, -math.inf, math.inf))

@@ -33,6 +33,7 @@ from geltrun.ops.history.reading import (
     read_control_logs,
     read_corrected_events,
 )
+from geltrun.ops.history.stale_traffic import StaleTraffic, list_stale_traffic
 from geltrun.ops.inspection.offered_traffic import OfferedTraffic
 from geltrun.ops.inspection.snapshot import Cluster, RouterSnapshot, Snapshot
 from geltrun.ops.inspection.times import Calendar
@@ -267,7 +268,7 @@ class Recording:
             raise InputError(f"router-{site} used links of a deployment that migration/ lacks")
         plans = self.history.logs.get_router_log(site).select_events(events.PlanAccepted)
         if (offered_gbps := sample.offered_gbps) is None:
-            offered_gbps = self.traffic.find_rates(site, snapshot)
+            offered_gbps = self._find_emulated_rates(site, snapshot)
         grants = self._find_grants(site, time_s)
         is_added = site >= self.cluster.network.topology.site_count
         return RouterSnapshot(
@@ -281,6 +282,19 @@ class Recording:
             share_mode=grants.mode,
             ungranted_arc_count=grants.ungranted_arc_count,
         )
+
+    def _find_emulated_rates(self, site: int, snapshot: Snapshot) -> FloatArray:
+        for stale in self._stale_traffic.get(site, ()):
+            if self.scenario and stale.start_s <= snapshot.time_s < stale.end_s:
+                return self.scenario.select_site_rates(site, stale.rate_gbps)
+        return self.traffic.find_rates(site, snapshot)
+
+    @cached_property
+    def _stale_traffic(self) -> dict[int, list[StaleTraffic]]:
+        if not (scenario := self.scenario):
+            return {}
+        sites = range(self.history.network.topology.site_count)
+        return {site: list(list_stale_traffic(scenario, self.history, site)) for site in sites}
 
     def _find_grants(self, site: int, time_s: float) -> events.GrantsChanged:
         changes = self.history.logs.get_router_log(site).select_events(events.GrantsChanged)

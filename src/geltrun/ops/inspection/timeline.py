@@ -12,9 +12,11 @@ from typing import Literal, NamedTuple
 
 from geltrun.model import events
 from geltrun.model.node import NodeId, Role
-from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval
+from geltrun.ops.history.driver_traffic import list_unreadable_periods
+from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval, list_outages
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent
+from geltrun.ops.history.interruptions import subtract_gaps
 from geltrun.ops.history.rollouts import list_overdue_series
 from geltrun.ops.inspection.recording import Recording
 
@@ -71,6 +73,13 @@ def list_timeline(
         for writer, log in history.logs.by_writer.items()
         for gap in log.select_events(events.LogGap)
     ]
+    intervals += [
+        _Interval(
+            gap.since_s, gap.time_s, "log_gap", "log", 0, f"router-{site} could not read its driver"
+        )
+        for site in range(history.network.topology.site_count)
+        for gap in list_unreadable_periods(history.logs.get_router_log(site))
+    ]
     since_s, until_s = max(since_s, recording.settings.epoch_s), min(until_s, history.end_s)
     return [
         _build_entry(recording, each)
@@ -126,10 +135,11 @@ def _list_slice_intervals(history: History, slice_index: int) -> Iterator[tuple[
         plans = log.select_events(events.PlanAccepted)
         renewed_at_s = [*(plan.time_s for plan in plans[1:]), math.inf]
         gaps = history.deleted_periods[site]
+        router_outages = list_outages(history.faults + history.absences, site)
         for plan, next_at_s in zip(plans, renewed_at_s, strict=False):
             end_s = min([next_at_s, *(gap.since_s for gap in gaps if gap.time_s > plan.time_s)])
-            if plan.safe_at_s < end_s:
-                yield build_interval("fallback", "lease expired", plan.safe_at_s, end_s), site
+            for each in subtract_gaps(events.LogGap(end_s, plan.safe_at_s), router_outages):
+                yield build_interval("fallback", "lease expired", each.since_s, each.time_s), site
         for start_s, end_s in outages:
             yield build_interval("telemetry_outage", "no counter reads", start_s, end_s), site
         for revocation in controller_log.select_events(events.RoutersRevoked):

@@ -1,0 +1,89 @@
+"""The rows of a cycle, split wherever a router was offered other traffic than the scenario's."""
+
+import math
+from collections.abc import Iterator
+
+import numpy as np
+
+from geltrun.lab.evaluation.conditions import RunContext
+from geltrun.lab.evaluation.replay import CycleTraffic
+from geltrun.model.arrays import FloatArray
+from geltrun.model.events import OfferedRatesChanged
+from geltrun.model.settings import SAMPLE_INTERVAL_S
+from geltrun.model.traffic import Demands, Pairs
+from geltrun.ops.history.driver_traffic import select_rates
+from geltrun.ops.history.stale_traffic import StaleTraffic
+from geltrun.storage.run_directory import RunDirectory
+
+
+class OfferedTrafficReader:
+    """Reads ``cycles`` in order, and holds one reading of each driver."""
+
+    def __init__(
+        self,
+        directory: RunDirectory,
+        context: RunContext,
+        cycles: range,
+        stale_traffic: list[StaleTraffic],
+    ) -> None:
+        since_s = context.settings.get_cycle_start(cycles.start)
+        self._site_count = context.network.topology.site_count
+        self._stale_traffic = stale_traffic
+        self._drivers = {
+            site: _Driver(context.read_router_events(directory, site, OfferedRatesChanged, since_s))
+            for site in context.driver_sites
+        }
+        self._previous_row: Demands | None = None
+
+    def split_rows(self, traffic: CycleTraffic) -> CycleTraffic:
+        """Each driver's reading in the middle of a second applies to all of that second."""
+        start_s, end_s = traffic.period_s
+        stale = [s for s in self._stale_traffic if s.start_s < end_s and start_s < s.end_s]
+        previous_row, self._previous_row = self._previous_row or traffic.previous_row, None
+        if not (stale or self._drivers):
+            return CycleTraffic(traffic.cycle, traffic.boundary_s, traffic.rows, previous_row)
+        times_s = {*traffic.boundary_s, *(at_s for s in stale for at_s in (s.start_s, s.end_s))}
+        if self._drivers:
+            steps = range(
+                math.ceil(start_s / SAMPLE_INTERVAL_S), int(end_s / SAMPLE_INTERVAL_S) + 1
+            )
+            times_s.update(step * SAMPLE_INTERVAL_S for step in steps)
+        boundary_s: list[float] = []
+        rows: list[Demands] = []
+        for time_s in sorted(each for each in times_s if start_s <= each < end_s):
+            row = self._build_row(traffic.rows[traffic.find_row(time_s)], time_s, stale)
+            if time_s in traffic.boundary_s or (row.rate_gbps != rows[-1].rate_gbps).any():
+                boundary_s.append(time_s)
+                rows.append(row)
+        self._previous_row = rows[-1]
+        return CycleTraffic(traffic.cycle, [*boundary_s, end_s], rows, previous_row)
+
+    def _build_row(self, row: Demands, time_s: float, stale: list[StaleTraffic]) -> Demands:
+        rate_gbps = row.rate_gbps.copy()
+        for each in stale:
+            if each.start_s <= time_s < each.end_s:
+                own = _find_site_pairs(row, each.site)
+                rate_gbps[own] = each.rate_gbps[own]
+        sampled_at_s = (time_s // SAMPLE_INTERVAL_S + 0.5) * SAMPLE_INTERVAL_S
+        for site, driver in self._drivers.items():
+            if (offered_gbps := driver.read_rates(sampled_at_s)) is not None:
+                own = _find_site_pairs(row, site)
+                rate_gbps[own] = select_rates(offered_gbps, row.select_pairs(own), self._site_count)
+        return row.build_demands(rate_gbps)
+
+
+class _Driver:
+    def __init__(self, readings: Iterator[OfferedRatesChanged]) -> None:
+        self._readings, self._next_reading = readings, next(readings, None)
+        self._offered_gbps: FloatArray | None = None
+
+    def read_rates(self, time_s: float) -> FloatArray | None:
+        """Return the last reading until ``time_s``, which must not decrease between calls."""
+        while (reading := self._next_reading) and reading.time_s <= time_s:
+            self._offered_gbps = reading.offered_gbps
+            self._next_reading = next(self._readings, None)
+        return self._offered_gbps
+
+
+def _find_site_pairs(pairs: Pairs, site: int) -> slice:
+    return slice(*np.searchsorted(pairs.source, [site, site + 1]))

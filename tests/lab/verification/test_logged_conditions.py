@@ -1,0 +1,132 @@
+"""Verdicts and past states follow the logged traffic and faults, not the schedule."""
+
+import math
+
+import numpy as np
+import pytest
+from pytest import approx
+
+from geltrun.lab.evaluation.report import EvaluationOptions, check_run
+from geltrun.model import events
+from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.inspection.timeline import list_timeline
+from tests.lab.verification.test_history import build_run, list_periods, read_recording
+from tests.recorded_runs import RecordedRun, build_table
+
+
+def check_promises(run):
+    return check_run(run.write_directory(), EvaluationOptions()).promises
+
+
+def log_offered_rate(run, site, time_s, rate_gbps):
+    run.log_router(site, events.OfferedRatesChanged(time_s, np.array([0, 0, 0, rate_gbps], float)))
+
+
+def log_link_failure(run, link, start_s, end_s, sites=(2, 3)):
+    for site in sites:
+        run.log_router(site, events.LinkStatusChanged(start_s, link, is_up=False))
+        run.log_router(site, events.LinkStatusChanged(end_s, link, is_up=True))
+
+
+def test_drivers_that_take_turns_lose_what_their_rate_limits_drop(tmp_path):
+    run = build_run(tmp_path, 1)
+    for site in 0, 1:
+        run.log_router(site, events.DriverStarted(-1))
+        run.install_plan(site, 0, 50)
+        run.log_estimate(site, 0, [45, 45])
+        for turn in range(50):
+            log_offered_rate(run, site, 2 * turn + 0.01, 90 * (turn % 2 == site))
+    verdict = check_promises(run)["throughput"]
+    assert verdict.status == "violated"
+    assert run.compute_report().delivered_gbps == approx(50)
+
+
+def test_a_drivers_bursts_above_all_capacity_are_no_loss(tmp_path):
+    run = RecordedRun(tmp_path, [[0, 90]], is_simulated=False)
+    run.log_router(1, events.DriverStarted(-1))
+    run.deployment.share[:] = [[0], [1]]
+    run.install_plan(1, 0, build_table(140, (1, 2, 3), (1, 2, 0, 3), weights=[100, 40]))
+    run.change_table(0, 0, run.deployment.safe_routings[2].policies)
+    run.log_estimate(1, 0, [0, 90])
+    log_offered_rate(run, 1, 0, 180)
+    log_offered_rate(run, 1, 50, 0)
+    assert check_promises(run)["throughput"].status == "held"
+
+
+@pytest.mark.parametrize(("end_s", "expected_s"), [(None, 385), (60, 45)])
+def test_an_unreadable_driver_is_unknown(tmp_path, end_s, expected_s):
+    run = build_run(tmp_path)
+    run.log_router(0, events.DriverStarted(-1))
+    log_offered_rate(run, 0, 0, 20)
+    run.log_router(0, events.DriverStatusChanged(15, is_readable=False))
+    if end_s:
+        run.log_router(0, events.DriverStatusChanged(end_s, is_readable=True))
+    [interval] = check_run(run.write_directory(), EvaluationOptions()).unknown_intervals
+    assert (interval.sites, interval.duration_s) == (["s0"], expected_s)
+    assert 0 not in read_recording(run).read_snapshot(30).routers
+
+
+def test_a_reading_does_not_hold_while_its_driver_is_unreadable(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_router(2, events.DriverStarted(-1))
+    for time_s, gbps in (0, 100), (10, 50):
+        load_gbps = np.array([[0, 0, 80.0], [0, 0, 0]])
+        arrays = np.array([400.0, 400, gbps]), load_gbps, 0 * load_gbps
+        run.log_router(2, events.LinkLoadChanged(time_s, *arrays, math.nan))
+    run.log_router(2, events.DriverStatusChanged(10.1, is_readable=False))
+    assert check_promises(run)["overload"].status == "held"
+
+
+def test_routers_keep_their_traffic_and_links_without_a_replayer(tmp_path):
+    rates_gbps = [[25, 30], [5, 5], [1, 1], [2, 2]]
+    run = RecordedRun(
+        tmp_path, rates_gbps, is_simulated=False, faults=(Fault(FaultKind.LINK_DOWN, 2, 1, 3),)
+    )
+    for site in range(4):
+        for time_s, effective_at_s in (-4, -math.inf), (0.01, 0), (250, 200), (300.01, 300):
+            run.log_router(site, events.ConditionsApplied(time_s, effective_at_s))
+    assert list_periods(run, FaultKind.LINK_DOWN) == [(250, 300)]
+    assert read_recording(run).read_snapshot(150).routers[0].offered_gbps.sum() == 25
+    cycles = run.compute_report(has_baselines=False).cycles
+    assert [cycle.offered_gbps for cycle in cycles] == approx([55, 55, 28.5, 4])
+    assert cycles[1].max_utilization == approx(0.55)
+
+
+def test_drivers_do_not_have_the_scenarios_link_failures(tmp_path):
+    run = build_run(tmp_path, faults=(Fault(FaultKind.LINK_DOWN, 2, 1, 3),))
+    for site in range(4):
+        run.log_router(site, events.DriverStarted(-1))
+    assert list_periods(run, FaultKind.LINK_DOWN) == []
+
+
+@pytest.mark.parametrize("period_s", [(37, 46), (36.5, 36.6)])
+def test_a_drivers_link_failure_has_its_logged_times(tmp_path, period_s):
+    run = build_run(tmp_path)
+    for site in range(4):
+        run.log_router(site, events.DriverStarted(-1))
+    log_link_failure(run, 2, *period_s)
+    assert list_periods(run, FaultKind.LINK_DOWN) == [period_s]
+
+
+def test_a_controllers_logged_pause_excludes_its_cycle(tmp_path):
+    run = build_run(tmp_path, 1)
+    heartbeats = [events.Heartbeat(time_s) for time_s in (*range(0, 30, 5), *range(45, 100, 5))]
+    heartbeats.insert(6, events.TimerDelayed(41, 27))
+    run.events["controller-0"] += heartbeats
+    assert list_periods(run, FaultKind.CONTROLLER_PAUSE) == [(27, 41)]
+    assert not run.compute_report().cycles[0].are_controllers_up
+
+
+def test_a_controller_whose_heartbeats_have_stopped_is_down(tmp_path):
+    run = build_run(tmp_path, 1)
+    run.log_estimate(0, 0, [20, 20])
+    run.events["controller-0"] += map(events.Heartbeat, range(5, 55, 5))
+    assert (50, math.inf) in list_periods(run, FaultKind.CONTROLLER_KILL)
+
+
+def test_a_router_that_is_down_does_not_fall_back(tmp_path):
+    run = build_run(tmp_path, 6)
+    run.install_plan(0, 1, 20)
+    run.log_fault(FaultKind.ROUTER_PAUSE, 0, 50, 500, is_external=True)
+    entries = [each for each in list_timeline(read_recording(run)) if each.kind == "fallback"]
+    assert [each.start_cycle for each in entries] == [5]
