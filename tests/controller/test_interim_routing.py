@@ -1,12 +1,21 @@
 """A slice starts after the epoch without stores. Each event also checks the invariants."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from checking import contended_network
 from checking.invariants import CheckedCluster
+from geltrun.controller.interim_routing import build_interim_routing
 from geltrun.lab.simulation.environment import Environment
+from geltrun.model.classes import TrafficClass
+from geltrun.model.link_state import LinkState
 from geltrun.model.node import NodeId, Role
+from geltrun.model.plan import Allowance
 from geltrun.model.settings import ClusterSettings
+from tests.te.test_planner import build_config, build_estimate
+from tests.topologies import build_topology
 
 SOLVE_DURATION_S = 20.0
 SITES = (2, 3, 4)
@@ -50,3 +59,29 @@ def test_a_slice_without_stores_admits_traffic_before_its_first_solve_ends(time_
 
 def test_no_router_admits_traffic_while_an_unreachable_one_may_hold_a_plan():
     assert restart_without_stores(400, SITES[:2], NodeId(Role.ROUTER, SITES[2])) == ()
+
+
+@pytest.mark.parametrize(
+    ("forecast_pair", "drained_links", "max_segment_depth", "expected_ms"),
+    [
+        pytest.param((0, 1), [], 8, 10, id="forecast pair"),
+        pytest.param((0, 2), [], 8, 10, id="unseen pair"),
+        pytest.param((0, 1), [1], 8, 80, id="drained link"),
+        pytest.param((0, 1), [], 1, 80, id="segment depth"),
+    ],
+)
+def test_interactive_traffic_is_split_only_over_paths_within_its_latency_bound(
+    forecast_pair, drained_links, max_segment_depth, expected_ms
+):
+    topology = build_topology([(0, 1, 100, 80), (0, 2, 100, 5), (2, 1, 100, 5)])
+    config = build_config(topology, build_estimate({forecast_pair: 30}), 2, max_segment_depth)
+    config = replace(
+        config,
+        planning_model=replace(config.planning_model, class_fraction=np.full((3, 1), 1 / 3)),
+        safe_allowances={0: Allowance.from_dense(np.ones(topology.arc_count))},
+    )
+    drains = LinkState(drained_links=frozenset(drained_links))
+    policies = build_interim_routing(config, 0, drains).policies
+    is_selected = (policies.endpoint == 1) & (policies.policy_class == TrafficClass.INTERACTIVE)
+    is_used = is_selected[policies.paths.path_demand] & (policies.weight > 0)
+    assert list(policies.paths.sum_along_paths(topology.arc_latency_ms)[is_used]) == [expected_ms]

@@ -15,6 +15,7 @@ from geltrun.controller.core import Controller
 from geltrun.controller.service import ControllerRuntime
 from geltrun.lab.emulator.feed import TelemetryFeed
 from geltrun.lab.simulation.cluster import SimulatedCluster
+from geltrun.model.events import DemandEstimated
 from geltrun.model.node import Instance
 from geltrun.model.scenario import TelemetrySettings
 from geltrun.model.settings import ClusterSettings
@@ -60,3 +61,21 @@ def test_the_process_reads_every_half_second_of_a_short_cycle():
         asyncio.run(asyncio.wait_for(runtime.run(), 4.5))
     assert core.read_times_s[:7] == pytest.approx(range(0, 301, 50), abs=40)
     assert np.diff(core.read_times_s).min() > 9.999
+
+
+@pytest.mark.parametrize("error_s", [8, 100, 240])
+def test_a_read_that_is_dated_later_in_its_cycle_changes_no_estimate(error_s):
+    settings, logged = ClusterSettings(), []
+    traffic = replace(SCENARIO.traffic, rate_gbps=np.full_like(SCENARIO.traffic.rate_gbps, 5.0))
+    feed = TelemetryFeed(replace(SCENARIO, traffic=traffic), DEPLOYMENT.network.site_slice, 0, 10)
+    config = DEPLOYMENT.build_controller_config(0)
+    core = Controller(config, settings, logged.append, settings.epoch_s, Instance(1))
+    core.receive_telemetry(feed.read(-12, -1), settings.epoch_s)
+    (sample,) = feed.read(0, 0)
+    sample.read_time_s[:] += error_s
+    core.receive_telemetry([sample], settings.epoch_s)
+    core.receive_telemetry(feed.read(0, 0, 10), settings.epoch_s + 10)
+    core.start_planning(settings.epoch_s + 10)
+    first, second = (each for each in logged if isinstance(each, DemandEstimated))
+    assert second.demands.rate_gbps == pytest.approx(5.0, rel=0.2)
+    assert not np.array_equal(first.demands.rate_gbps, second.demands.rate_gbps)

@@ -133,9 +133,10 @@ class Controller:
 
     def receive_telemetry(self, samples: Iterable[Telemetry], now_s: float) -> None:
         """Take samples, oldest first. Those before cycle 0 only warm up the estimator."""
-        cycle = self._estimated_cycle
+        settings, cycle = self._settings, self._estimated_cycle
+        max_time_s = settings.to_scenario_seconds(now_s + 2 * settings.clock_error_s)
         for sample in samples:
-            self._estimator.update(sample)
+            self._estimator.update(sample, max_time_s)
             cycle = max(cycle, sample.cycle)
         if cycle >= 0:
             estimate = self._estimator.compute_estimate(cycle)

@@ -6,6 +6,10 @@ value. The next read tells them apart: it is differenced against both, and the p
 is nearer to the current level is the measurement. Once a pair has been idle, its unchanged counter
 is no longer suspect, so one plan can give its capacity to the pairs that start at the same time.
 
+A corrupt value also looks like a surge. A step beyond the source's capacity waits for the next
+read. A smaller one is followed at once, and *retracted* if the next read cancels it: the mean rate
+over both intervals is then the earlier level.
+
 Filtering. The log rate is observed with noise of variance R. The Kalman gain is ``1 - R / V``,
 where V is the variance of the innovation. At a constant rate V is ``R * (1 + last gain)``, so the
 level becomes the mean of ever more reads. V is larger in a read in which the pairs of one source
@@ -61,10 +65,11 @@ _FILTER = np.dtype(
         ("measurement_count", np.int64),
         ("omission_count", np.int64),
         ("has_been_idle", np.bool_),
+        ("has_suspect_surge", np.bool_),
     ],
     align=True,
 )
-_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0, 0, False), _FILTER)
+_NEW_FILTER = np.array((0.0, _INITIAL_VARIANCE, 1.0, 0, 0, False, False), _FILTER)
 _RecordArray = np.ndarray[tuple[int, ...], np.dtype[np.void]]
 _Record = Any  # one element of a _RecordArray
 
@@ -87,12 +92,16 @@ class Estimator:
         self._key = forecast.pair_keys
         self._trusted_read = np.full(len(self._key), _NO_READ)
         self._suspect_read = np.full(len(self._key), _NO_READ)
+        # The state before the last measurement. Without a read, that one cannot be retracted.
+        self._earlier_read = np.full(len(self._key), _NO_READ)
+        self._earlier_filter = np.full(len(self._key), _NEW_FILTER)
         self._filter = np.full(len(self._key), _NEW_FILTER)
         self._filter["level_gbps"] = forecast.rate_gbps
 
-    def update(self, telemetry: Telemetry) -> None:
+    def update(self, telemetry: Telemetry, max_time_s: float = math.inf) -> None:
+        """A read after the scenario time ``max_time_s`` is dated in the future."""
         if isinstance(telemetry, CounterReads):
-            self._update_counters(telemetry)
+            self._update_counters(telemetry, max_time_s)
         elif self._view is None or telemetry.cycle >= self._view.cycle:
             self._view = telemetry
 
@@ -112,15 +121,18 @@ class Estimator:
         )
         return DemandEstimate(cycle, demands, log_deviation)
 
-    def _update_counters(self, reads: CounterReads) -> None:
+    def _update_counters(self, reads: CounterReads, max_time_s: float) -> None:
         site_count = len(self._site_capacity_gbps)
         self._has_classes |= reads.has_classes
-        # A timestamp from the future would make every later read look late.
+        # A timestamp from the future would make every later read look late. A cycle's first
+        # read is requested early.
+        start_s = reads.cycle * self._interval_s
+        max_time_s = min(max(max_time_s, start_s), start_s + self._interval_s)
         is_valid = (
             (np.minimum(reads.source, reads.target) >= 0)
             & (np.maximum(reads.source, reads.target) < site_count)
             & np.isfinite(reads.read_time_s)
-            & (reads.read_time_s <= (reads.cycle + 1) * self._interval_s)
+            & (reads.read_time_s <= max_time_s)
         )
         key = reads.pair_keys[is_valid]
         pairs = self._register_pairs(key)
@@ -132,6 +144,7 @@ class Estimator:
         score_sums = np.zeros((2, site_count))
         _measure_rates(
             self._key, self._filter, self._trusted_read, self._suspect_read,
+            self._earlier_filter, self._earlier_read,
             read_index, reads.byte_count.astype(np.uint64), reads.read_time_s.astype(np.float64),
             has_reported, self._site_capacity_gbps, _MIN_ELAPSED_CYCLES * self._interval_s,
             measured_gbps, innovation, score_sums,
@@ -152,6 +165,8 @@ class Estimator:
         self._key = np.insert(self._key, position, new_key)
         self._trusted_read = np.insert(self._trusted_read, position, _NO_READ)
         self._suspect_read = np.insert(self._suspect_read, position, _NO_READ)
+        self._earlier_read = np.insert(self._earlier_read, position, _NO_READ)
+        self._earlier_filter = np.insert(self._earlier_filter, position, _NEW_FILTER)
         self._filter = np.insert(self._filter, position, _NEW_FILTER)
         return np.searchsorted(self._key, key)
 
@@ -220,6 +235,20 @@ def _compute_score(state: _Record, innovation: float) -> float:
     return float(innovation * innovation / (_NOISE_VARIANCE * (1 + state["gain"])))
 
 
+@compile_inline
+def _is_outlier(state: _Record, rate_gbps: float) -> bool:
+    """Return whether noise cannot explain ``rate_gbps``, or it is NaN."""
+    innovation = _compute_log_ratio(rate_gbps, state["level_gbps"])
+    return not _compute_score(state, innovation) <= _MAX_SCORE
+
+
+@compile_inline
+def _copy_filter(origin: _Record, destination: _Record) -> None:
+    destination["level_gbps"] = origin["level_gbps"]
+    destination["variance"] = origin["variance"]
+    destination["gain"] = origin["gain"]
+
+
 @compile_in_place
 def _update_filters(
     key: IntArray,
@@ -257,6 +286,8 @@ def _measure_rates(
     filters: _RecordArray,
     trusted_reads: _RecordArray,
     suspect_reads: _RecordArray,
+    earlier_filters: _RecordArray,
+    earlier_reads: _RecordArray,
     read_index: IntArray,
     byte_count: IntArray,
     read_time_s: FloatArray,
@@ -287,9 +318,23 @@ def _measure_rates(
             _compute_plausible_rate(suspect, count, time_s, level_gbps, capacity_gbps),
             state,
         )
-        if math.isnan(rate_gbps):
+        earlier_state, earlier = earlier_filters[pair], earlier_reads[pair]
+        is_paused = count == trusted["byte_count"]  # which neither is nor cancels a corrupt value
+        if not (math.isnan(earlier["time_s"]) or is_paused):
+            earlier_gbps = earlier_state["level_gbps"]
+            mean_gbps = _compute_plausible_rate(earlier, count, time_s, earlier_gbps, capacity_gbps)
+            if _is_outlier(earlier_state, rate_gbps) and not _is_outlier(earlier_state, mean_gbps):
+                _copy_filter(earlier_state, state)
+                level_gbps, rate_gbps = earlier_gbps, mean_gbps
+        max_gbps = max(capacity_gbps, level_gbps * math.exp(_STEP_INNOVATION))
+        state["has_suspect_surge"] = rate_gbps > max_gbps and not state["has_suspect_surge"]
+        if math.isnan(rate_gbps) or state["has_suspect_surge"]:
             suspect["byte_count"], suspect["time_s"] = count, time_s
             continue
+        is_retractable = not is_paused and _is_outlier(state, rate_gbps)
+        earlier["byte_count"] = trusted["byte_count"]
+        earlier["time_s"] = trusted["time_s"] if is_retractable else math.nan
+        _copy_filter(state, earlier_state)
         trusted["byte_count"], trusted["time_s"] = count, time_s
         suspect["byte_count"], suspect["time_s"] = 0, math.nan
         measured_gbps[pair], innovation[pair] = rate_gbps, _compute_log_ratio(rate_gbps, level_gbps)

@@ -11,7 +11,7 @@ import numpy as np
 from msgspec import UNSET
 
 from geltrun.model.arrays import BoolArray, FloatArray
-from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.deployment import ControllerConfig, Network
 from geltrun.model.limits import MAX_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
@@ -52,15 +52,46 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
     rate_gbps = np.full((topology.site_count, len(fraction)), UNSEEN_RATE_GBPS)
     rate_gbps[targets] = (model.forecast.rate_gbps[pairs] * fraction).T
     limit_gbps, endpoint = rate_gbps[endpoint].ravel(), endpoint.repeat(len(fraction))
-    paths = PathSet.from_lists(
-        [site_paths[each][:MAX_PATHS_PER_POLICY] for each in endpoint.tolist()]
-    )
-    weight = np.ones(paths.path_count, np.uint32)
+    policy_paths = [site_paths[each] for each in endpoint.tolist()]
+    is_interactive: BoolArray = np.zeros(len(endpoint), bool)
+    if model.class_fraction is not UNSET:
+        is_interactive = traffic_class == TrafficClass.INTERACTIVE
+        fastest_paths = _find_fastest_paths(config.network, site, is_usable)
+        for index in np.flatnonzero(is_interactive).tolist():
+            if fastest := fastest_paths.get(int(endpoint[index])):
+                policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
+    paths = PathSet.from_lists([each[:MAX_PATHS_PER_POLICY] for each in policy_paths])
+    is_bounded = _find_bounded_paths(config.network, paths, is_usable)
+    weight = (is_bounded | ~is_interactive[paths.path_demand]).astype(np.uint32)
     return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)
 
 
 def find_transit_paths(topology: Topology, paths: PathSet, sites: frozenset[int]) -> BoolArray:
     return paths.sum_along_paths(np.isin(topology.arc_tail, list(sites)).astype(np.float64)) > 0
+
+
+def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) -> BoolArray:
+    """The bound is that of each policy's lowest-latency usable path, and inf without one."""
+    latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
+    usable_paths = np.flatnonzero(paths.compute_path_minimum(is_usable.astype(np.float64)))
+    lowest_ms = np.full(paths.demand_count, np.inf)
+    np.minimum.at(lowest_ms, paths.path_demand[usable_paths], latency_ms[usable_paths])
+    return latency_ms <= network.compute_latency_bound(lowest_ms)[paths.path_demand]
+
+
+def _find_fastest_paths(network: Network, site: int, is_allowed: BoolArray) -> dict[int, list[int]]:
+    """Return, by target, the arcs of a path of the lowest latency within the segment depth."""
+    topology, arcs = network.topology, np.flatnonzero(is_allowed)
+    tail, head = topology.arc_tail[arcs], topology.arc_head[arcs]
+    latency_ms = np.where(np.arange(topology.site_count) == site, 0.0, np.inf)
+    paths: dict[int, list[int]] = {site: []}
+    for _ in range(network.max_segment_depth):  # Each round of Bellman-Ford adds one hop.
+        via_ms = latency_ms[tail] + topology.arc_latency_ms[arcs]
+        improving = np.flatnonzero(via_ms < latency_ms[head])
+        improving = improving[np.argsort(-via_ms[improving])].tolist()
+        paths |= {int(head[i]): [*paths[tail[i]], int(arcs[i])] for i in improving}
+        np.minimum.at(latency_ms, head, via_ms)
+    return paths
 
 
 def _find_shortest_paths(

@@ -14,6 +14,7 @@ from msgspec import Meta
 
 from geltrun.model.limits import MAX_TIME_S, MIN_INTERVAL_S
 from geltrun.model.shares import ShareMode
+from geltrun.model.traffic import MIN_READ_INTERVAL_S
 
 # A plan of cycle t expires at the start of cycle t + LEASE_CYCLES.
 LEASE_CYCLES = 4
@@ -66,6 +67,11 @@ class ClusterSettings:
     def reaction_scale(self) -> float:
         """Node seconds per scenario second, for the timers of reactions inside a cycle."""
         return max(self.cycle_s / self.interval_s, MIN_REACTION_SCALE)
+
+    @property
+    def read_interval_s(self) -> float:
+        """Scenario seconds between a controller's scheduled reads."""
+        return MIN_READ_INTERVAL_S * self.reaction_scale * self.interval_s / self.cycle_s
 
     @property
     def share_reading_interval_s(self) -> float:

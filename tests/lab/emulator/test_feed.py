@@ -28,11 +28,11 @@ def build_scenario(row_gbps, faults=(), rows_per_cycle=1, **telemetry):
     )
 
 
-def build_feeds(row_gbps=(2.0,) * 40, slice_count=3, earlier_reads=(), **options):
+def build_feeds(row_gbps=(2.0,) * 40, slice_count=3, read_interval_s=None, **options):
     scenario = build_scenario(row_gbps, **options)
     site_slice = np.arange(SITE_COUNT) % slice_count
     return [
-        TelemetryFeed(scenario, site_slice, index, earlier_reads) for index in range(slice_count)
+        TelemetryFeed(scenario, site_slice, index, read_interval_s) for index in range(slice_count)
     ]
 
 
@@ -103,26 +103,37 @@ def test_own_pairs_are_at_one_extreme(model, expected):
 
 
 def test_each_read_inside_a_cycle_has_fresh_noise_and_only_past_traffic():
-    feed = build_feeds([2.0, 8.0], rows_per_cycle=10, peak_read_loss=0)[0]
+    feed = build_feeds([2.0, 8.0], read_interval_s=10, rows_per_cycle=10, peak_read_loss=0)[0]
     reads = [feed.read(0, 0, offset_s)[0] for offset_s in (0, 10, 20, 30, 40)]
     error = np.log(30 * compute_raw_rates(reads) / [[2], [2], [2], [8]])
     assert error.mean(axis=1) == pytest.approx(0, abs=0.005)
     assert np.diff(error, axis=0).std() == pytest.approx(0.042 * 2**0.5, rel=0.05)
 
 
-def test_a_read_within_ten_seconds_of_another_repeats_the_one_before():
-    feed = build_feeds()[0]
-    reads = [feed.read(1, 1, offset_s)[0] for offset_s in (9, 12, 21, 22, 291)]
-    assert [each.read_time_s[0] for each in reads] == [300, 312, 312, 322, 322]
-    assert encode_value(reads[1]) == encode_value(reads[2])
+def test_reads_within_one_interval_have_the_same_noise():
+    feed = build_feeds(read_interval_s=10, peak_read_loss=0)[0]
+    reads = [feed.read(1, 1, offset_s)[0] for offset_s in (10, 12, 16, 20)]
+    assert [each.read_time_s[0] for each in reads] == [310, 312, 316, 320]
+    first, second, third = compute_raw_rates(reads)
+    np.testing.assert_allclose([second, third], [2 * first] * 2, rtol=1e-6)
 
 
-def test_a_restarted_feed_continues_the_same_counters():
-    feed, earlier_reads = build_feeds()[0], [(0, 15.0), (2, 40.0), (2, 45.0), (2, 80.0)]
-    for cycle, offset_s in earlier_reads:
-        feed.read(cycle, cycle, offset_s)
-    restarted_feed = build_feeds(earlier_reads=earlier_reads)[0]
-    assert encode_value(restarted_feed.read(3, 3)) == encode_value(feed.read(3, 3))
+@pytest.mark.parametrize(
+    "other_reads",
+    [
+        pytest.param([(0, 15.0), (2, 40.0), (2, 45.0), (2, 80.0)], id="before a restart"),
+        pytest.param([(3, 0.0)], id="standby in the next cycle"),
+        pytest.param([(2, 250.0)], id="standby ahead in the same cycle"),
+    ],
+)
+def test_a_sample_does_not_depend_on_other_reads(other_reads):
+    used_feed, fresh_feed = (build_feeds(read_interval_s=10)[0] for _ in range(2))
+    for cycle, offset_s in other_reads:
+        used_feed.read(cycle, cycle, offset_s)
+    for cycle, offset_s in (2, 93.0), (3, 0.0):
+        (sample,) = used_feed.read(cycle, cycle, offset_s)
+        assert sample.read_time_s[0] == 300 * cycle + offset_s
+        assert encode_value([sample]) == encode_value(fresh_feed.read(cycle, cycle, offset_s))
 
 
 def test_counters_restart_from_zero_inside_a_cycle():

@@ -1,15 +1,15 @@
 """One controller's noisy, lossy view of a scenario's true traffic.
 
-Every random draw is keyed by (seed, stream, slice, time). Each increment between two reads has its
-own noise, so the counters also depend on the reads inside earlier cycles, which the feed records.
+Every random draw is keyed by (seed, stream, slice, time). Each interval between two scheduled reads
+has its own noise. A sample depends only on its time, so neither another reader nor a restart can
+change it.
 
-A cluster outlives its scenario, at constant traffic. From ``steady_cycle`` on, the counters are a
-function of time alone, so that a restart does not recompute the cluster's whole age.
+A cluster outlives its scenario, at constant traffic. From ``steady_cycle`` on, the counters have a
+closed form, so that a restart does not recompute the cluster's whole age.
 """
 
 import math
-from collections import defaultdict, deque
-from collections.abc import Iterable
+from collections import deque
 from dataclasses import dataclass
 
 import numpy as np
@@ -29,7 +29,6 @@ from geltrun.model.scenario import ROUTER_CRASHES, Scenario, TelemetryModel
 from geltrun.model.settings import TIME_TOLERANCE_S
 from geltrun.model.traffic import (
     BYTES_PER_GIGABIT,
-    MIN_READ_INTERVAL_S,
     CounterReads,
     DemandView,
     Telemetry,
@@ -48,6 +47,7 @@ class _CounterState:
     cycle: int
     offset_s: float
     byte_count: IntArray  # [pair], uint64
+    bias: FloatArray  # [pair], of the log rate during ``cycle``
 
 
 class TelemetryFeed:
@@ -56,9 +56,9 @@ class TelemetryFeed:
         scenario: Scenario,
         site_slice: IntArray,
         slice_index: int,
-        earlier_reads: Iterable[tuple[int, float]] = (),
+        read_interval_s: float | None = None,
     ) -> None:
-        """``earlier_reads`` has the (cycle, offset_s) of a previous instance's reads."""
+        """``read_interval_s`` is in scenario seconds. The default is one read per cycle."""
         self.steady_cycle = scenario.cycle_count + STEADY_DELAY_CYCLES
         self._scenario = scenario
         self._traffic = scenario.traffic
@@ -66,34 +66,18 @@ class TelemetryFeed:
         self._slice_count = int(site_slice.max()) + 1
         self._is_own_pair = site_slice[self._traffic.source] == slice_index
         self._router_crashes = [fault for fault in scenario.faults if fault.kind in ROUTER_CRASHES]
-        self._read_offsets_s: dict[int, list[float]] = defaultdict(list)  # by cycle, without 0
-        self._latest_cycle = FIRST_CYCLE
-        for cycle, offset_s in earlier_reads:
-            self._admit_read(cycle, offset_s)
+        self._read_interval_s = read_interval_s or scenario.cycle_s
         self._initialize_counters()
 
     def read(self, first_cycle: int, last_cycle: int, offset_s: float = 0.0) -> list[Telemetry]:
         """Return one sample per cycle of an inclusive range, without those before FIRST_CYCLE.
 
-        The last is taken ``offset_s`` into its cycle. If that is within ``MIN_READ_INTERVAL_S`` of
-        another read, or in the past, it repeats the read before it.
+        The last is taken ``offset_s`` into its cycle.
         """
-        offset_s = self._admit_read(last_cycle, offset_s)
         has_counters = self._scenario.telemetry.model is TelemetryModel.COUNTERS
         take_sample = self._read_counters if has_counters else self._build_view
         cycles = range(max(first_cycle, FIRST_CYCLE), last_cycle + 1)
         return [take_sample(cycle, offset_s * (cycle == last_cycle)) for cycle in cycles]
-
-    def _admit_read(self, cycle: int, offset_s: float) -> float:
-        """Return the offset of the read that serves a request for ``offset_s``."""
-        if cycle >= self.steady_cycle:
-            return offset_s
-        self._latest_cycle = max(self._latest_cycle, cycle)
-        offsets_s = self._read_offsets_s[cycle]
-        spacing_s = min(offset_s - max(offsets_s, default=0.0), self._scenario.cycle_s - offset_s)
-        if cycle == self._latest_cycle and spacing_s >= MIN_READ_INTERVAL_S - TIME_TOLERANCE_S:
-            offsets_s.append(offset_s)
-        return max((each for each in offsets_s if each <= offset_s), default=0.0)
 
     def _create_generator(self, stream: Stream, cycle: int, offset_s: float) -> np.random.Generator:
         slice_index = 0 if stream is Stream.VIEW_EXTREMES else self._slice_index
@@ -133,22 +117,40 @@ class TelemetryFeed:
             cycle,
             traffic.source[is_read],
             traffic.target[is_read],
-            self._find_state(cycle, offset_s).byte_count[is_read],
+            self._compute_counts(cycle, offset_s)[is_read],
             np.full(np.count_nonzero(is_read), float(cycle * scenario.cycle_s + offset_s)),
             select_classes(traffic.traffic_class, is_read),
         )
 
-    def _find_state(self, cycle: int, offset_s: float) -> _CounterState:
+    def _compute_counts(self, cycle: int, offset_s: float) -> IntArray:
         if cycle >= self.steady_cycle:
-            return _CounterState(cycle, offset_s, self._compute_steady_counts(cycle, offset_s))
-        for state in self._cycle_states:
-            if (state.cycle, state.offset_s) == (cycle, offset_s):
-                return state
-        if (cycle, offset_s) < (self._state.cycle, self._state.offset_s):
+            return self._compute_steady_counts(cycle, offset_s)
+        if cycle < self._cycle_states[0].cycle:
             self._initialize_counters()
-        while (self._state.cycle, self._state.offset_s) < (cycle, offset_s):
-            self._advance_counters()
-        return self._state
+        state = max(
+            (
+                each
+                for each in (*self._cycle_states, self._state)
+                if (each.cycle, each.offset_s) <= (cycle, offset_s + TIME_TOLERANCE_S)
+            ),
+            key=lambda each: (each.cycle, each.offset_s),
+        )
+        while state.cycle < cycle or self._get_interval_end(state) <= offset_s + TIME_TOLERANCE_S:
+            state = self._advance_counters(state, self._get_interval_end(state))
+            if state.cycle > self._cycle_states[-1].cycle:
+                self._cycle_states.append(state)
+            if state.cycle > cycle:  # ``offset_s`` is within the tolerance of the cycle's end.
+                return state.byte_count
+        self._state = state
+        if offset_s > state.offset_s + TIME_TOLERANCE_S:
+            state = self._advance_counters(state, offset_s)
+        return state.byte_count
+
+    def _get_interval_end(self, state: _CounterState) -> float:
+        """Return the offset of the next scheduled read. Before cycle 0 there is one per cycle."""
+        cycle_s, interval_s = self._scenario.cycle_s, self._read_interval_s
+        end_s = (round(state.offset_s / interval_s) + 1) * interval_s
+        return end_s if state.cycle >= 0 and end_s < cycle_s - TIME_TOLERANCE_S else cycle_s
 
     def _compute_steady_counts(self, cycle: int, offset_s: float) -> IntArray:
         """Each counter runs at the true rate, on a clock with a slow and a fast error."""
@@ -184,32 +186,31 @@ class TelemetryFeed:
             generator.integers(2**64, size=pair_count, dtype=np.uint64),
         )
         self._initial_byte_count = byte_count
-        self._state = _CounterState(FIRST_CYCLE, 0.0, byte_count)  # the newest
-        self._bias: FloatArray = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
-        self._cycle_states = deque([self._state], maxlen=1 - FIRST_CYCLE)  # at cycles' starts
+        bias = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
+        # At the start of the last read's interval, and of the latest cycles.
+        self._state: _CounterState = _CounterState(FIRST_CYCLE, 0.0, byte_count, bias)
+        self._cycle_states: deque[_CounterState] = deque([self._state], maxlen=1 - FIRST_CYCLE)
 
-    def _advance_counters(self) -> None:
-        """Add the increment up to the next read."""
-        scenario, cycle, start_s = self._scenario, self._state.cycle, self._state.offset_s
-        offset_s = next((each for each in self._read_offsets_s[cycle] if each > start_s), 0.0)
-        next_cycle, end_s = (cycle, offset_s) if offset_s else (cycle + 1, scenario.cycle_s)
-        generator = self._create_generator(Stream.INCREMENT, cycle, offset_s)
-        factor = np.exp(self._bias + generator.normal(0, LOG_ERROR_DEVIATION, len(self._bias)))
+    def _advance_counters(self, state: _CounterState, end_s: float) -> _CounterState:
+        """Add the increment up to ``end_s``, which is at most the next scheduled read."""
+        scenario, cycle, start_s, bias = self._scenario, state.cycle, state.offset_s, state.bias
+        next_cycle, offset_s = (cycle, end_s) if end_s < scenario.cycle_s else (cycle + 1, 0.0)
+        noise_offset_s = self._get_interval_end(state) % scenario.cycle_s
+        generator = self._create_generator(Stream.INCREMENT, cycle, noise_offset_s)
+        factor = np.exp(bias + generator.normal(0, LOG_ERROR_DEVIATION, len(bias)))
 
         def count_bytes_since(since_s: float) -> IntArray:
             rate_gbps = scenario.compute_mean_rates(cycle, since_s, end_s)
             return _count_bytes(rate_gbps * factor, end_s - since_s)
 
-        byte_count = self._state.byte_count + count_bytes_since(start_s)
+        byte_count = state.byte_count + count_bytes_since(start_s)
         for fault in sorted(self._router_crashes, key=lambda fault: fault.end):
             if (cycle, start_s) < fault.end <= (next_cycle, offset_s):
                 is_reset = self._traffic.source == fault.target
                 byte_count[is_reset] = count_bytes_since(fault.offset_s or end_s)[is_reset]
-        self._state = _CounterState(next_cycle, offset_s, byte_count)
         if next_cycle > cycle:
-            innovation = generator.normal(0, LOG_ERROR_DEVIATION, len(self._bias))
-            self._bias = advance_bias(self._bias, innovation)
-            self._cycle_states.append(self._state)
+            bias = advance_bias(bias, generator.normal(0, LOG_ERROR_DEVIATION, len(bias)))
+        return _CounterState(next_cycle, offset_s, byte_count, bias)
 
 
 def _count_bytes(rate_gbps: FloatArray, duration_s: float) -> IntArray:

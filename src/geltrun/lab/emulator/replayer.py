@@ -1,14 +1,9 @@
 """The replayer process: one slice's true traffic, link signals and telemetry feed."""
 
 import asyncio
-import io
-import logging
-import struct
 from collections import deque
 from collections.abc import AsyncGenerator
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
-from typing import BinaryIO
 
 from geltrun.clock import node_clock
 from geltrun.lab.emulator.conditions import ConditionSchedule
@@ -26,11 +21,6 @@ from geltrun.storage.deployment import read_network
 
 # Conditions are sent up to half a cycle ahead. A router holds a few more than this many.
 MAX_PENDING_CONDITIONS = 6
-# The reads inside cycles, from which a restarted replayer recomputes the same counters.
-READ_LOG_NAME = "reads"
-_READ_RECORD = struct.Struct("<dqd")  # epoch_s of the run, cycle, offset_s
-
-logger = logging.getLogger(__name__)
 
 
 async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
@@ -40,10 +30,6 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
         settings = context.settings
         # The last sample is prepared early, which keeps it off the cycle's critical path.
         await sleep_until(settings.get_time(cycle, offset_s) - settings.cycle_s / 2)
-        if offset_s and cycle < feed.steady_cycle:
-            # Not awaited: a full or stalled disk costs one wrong increment after a restart.
-            record = _READ_RECORD.pack(settings.epoch_s, cycle, offset_s)
-            write_executor.submit(read_log.write, record)
         loop = asyncio.get_running_loop()
         samples = await loop.run_in_executor(executor, feed.read, first_cycle, cycle, offset_s)
         await sleep_until(settings.get_time(cycle, offset_s))
@@ -52,15 +38,9 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
     network, index = read_network(context.deployment_directory), context.node.index
     sites = network.find_slice_sites(index)
     schedule = ConditionSchedule(scenario, context.settings, sites, index)
-    log_path = context.data_directory / READ_LOG_NAME
+    feed = TelemetryFeed(scenario, network.site_slice, index, context.settings.read_interval_s)
     # The feed is not thread-safe, and a cancelled call leaves its read running.
-    with (
-        _open_read_log(log_path) as read_log,
-        ThreadPoolExecutor(1) as executor,
-        ThreadPoolExecutor(1) as write_executor,
-    ):
-        earlier_reads = _load_reads(read_log, context.settings.epoch_s)
-        feed = TelemetryFeed(scenario, network.site_slice, index, earlier_reads)
+    with ThreadPoolExecutor(1) as executor:
         service = TelemetryService(context, read_samples)
         async with context.serve(service.add_to_server), asyncio.TaskGroup() as tasks:
             while True:
@@ -70,24 +50,6 @@ async def serve_replayer(context: NodeContext, scenario: Scenario) -> None:
                 await correct_clock(context, sites)
                 for stream in streams:
                     stream.cancel()
-
-
-def _open_read_log(path: Path) -> BinaryIO:
-    """On a disk that refuses writes, return a copy in memory."""
-    try:
-        return path.open("a+b", buffering=0)
-    except OSError as error:
-        logger.warning("cannot record the reads in %s: %s", path, error)
-        copy = io.BytesIO(path.read_bytes() if path.exists() else b"")
-        copy.seek(0, io.SEEK_END)
-        return copy
-
-
-def _load_reads(read_log: BinaryIO, epoch_s: float) -> list[tuple[int, float]]:
-    read_log.truncate(read_log.tell() - read_log.tell() % _READ_RECORD.size)
-    read_log.seek(0)
-    records = _READ_RECORD.iter_unpack(read_log.read())
-    return [(cycle, offset_s) for run_epoch_s, cycle, offset_s in records if run_epoch_s == epoch_s]
 
 
 async def _stream_conditions(context: NodeContext, schedule: ConditionSchedule, site: int) -> None:

@@ -66,7 +66,10 @@ class SimulatedCluster:
             )
         self._replays_shares = False
         self.slice_sites = {index: network.find_slice_sites(index) for index in slices}
-        self.feeds = {index: TelemetryFeed(scenario, network.site_slice, index) for index in slices}
+        self.feeds = {
+            index: TelemetryFeed(scenario, network.site_slice, index, settings.read_interval_s)
+            for index in slices
+        }
         self.routers: dict[int, RouterProcess] = {}  # the running ones, by site
         self.controllers: dict[int, list[ControllerProcess]] = {index: [] for index in slices}
         self.partitioned_controllers: set[NodeId] = set()

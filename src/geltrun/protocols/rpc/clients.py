@@ -9,6 +9,7 @@ from dataclasses import replace
 
 import grpc
 
+from geltrun.model.errors import InputError
 from geltrun.model.messages import (
     Advertisement,
     ControllerState,
@@ -76,9 +77,13 @@ class TelemetryClient:
         )
         call = self._stub.Read(request, timeout=timeout_s, wait_for_ready=True)
         try:
-            return [decode_telemetry(message, self._site_count) async for message in call]
+            samples = [decode_telemetry(message, self._site_count) async for message in call]
         finally:
             call.cancel()
+        # A controller would plan nothing until that cycle.
+        if (cycle := max((each.cycle for each in samples), default=last_cycle)) > last_cycle:
+            raise InputError(f"a sample has cycle {cycle}; expected at most {last_cycle}")
+        return samples
 
 
 async def fetch_controller_state(
