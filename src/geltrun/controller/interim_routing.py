@@ -55,7 +55,7 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
     policy_paths = [site_paths[each] for each in endpoint.tolist()]
     is_interactive: BoolArray = np.zeros(len(endpoint), bool)
     if model.class_fraction is not UNSET:
-        is_interactive = traffic_class == TrafficClass.INTERACTIVE
+        is_interactive[TrafficClass.INTERACTIVE :: CLASS_COUNT] = True
         fastest_paths = _find_fastest_paths(config.network, site, is_usable)
         for index in np.flatnonzero(is_interactive).tolist():
             if fastest := fastest_paths.get(int(endpoint[index])):
@@ -71,11 +71,12 @@ def find_transit_paths(topology: Topology, paths: PathSet, sites: frozenset[int]
 
 
 def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) -> BoolArray:
-    """The bound is that of each policy's lowest-latency usable path, and inf without one."""
+    """Select the usable paths within the latency bound; all paths of a policy without any."""
+    is_usable_path = paths.compute_path_minimum(is_usable.astype(np.float64)) > 0
     latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
-    usable_paths = np.flatnonzero(paths.compute_path_minimum(is_usable.astype(np.float64)))
+    latency_ms = np.where(is_usable_path, latency_ms, np.inf)
     lowest_ms = np.full(paths.demand_count, np.inf)
-    np.minimum.at(lowest_ms, paths.path_demand[usable_paths], latency_ms[usable_paths])
+    np.minimum.at(lowest_ms, paths.path_demand, latency_ms)
     return latency_ms <= network.compute_latency_bound(lowest_ms)[paths.path_demand]
 
 

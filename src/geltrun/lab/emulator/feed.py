@@ -67,6 +67,7 @@ class TelemetryFeed:
         self._is_own_pair = site_slice[self._traffic.source] == slice_index
         self._router_crashes = [fault for fault in scenario.faults if fault.kind in ROUTER_CRASHES]
         self._read_interval_s = read_interval_s or scenario.cycle_s
+        self._state: _CounterState
         self._initialize_counters()
 
     def read(self, first_cycle: int, last_cycle: int, offset_s: float = 0.0) -> list[Telemetry]:
@@ -188,7 +189,7 @@ class TelemetryFeed:
         self._initial_byte_count = byte_count
         bias = generator.normal(0, LOG_ERROR_DEVIATION, pair_count)
         # At the start of the last read's interval, and of the latest cycles.
-        self._state: _CounterState = _CounterState(FIRST_CYCLE, 0.0, byte_count, bias)
+        self._state = _CounterState(FIRST_CYCLE, 0.0, byte_count, bias)
         self._cycle_states: deque[_CounterState] = deque([self._state], maxlen=1 - FIRST_CYCLE)
 
     def _advance_counters(self, state: _CounterState, end_s: float) -> _CounterState:
