@@ -22,13 +22,17 @@ def reproduce(directory, is_control):
     with Cluster(directory, network, controllers_per_slice=2, has_namespaces=True) as cluster:
         cluster.configure(15)
         cluster.start_nodes()
-        cluster.sleep_until(5)
-        (standby,) = {"controller-0", "controller-0-1"} - {leader := read_leader()}
+        instances, time_s = {"controller-0", "controller-0-1"}, 5
+        cluster.sleep_until(time_s)
+        while (leader := read_leader()) not in instances:  # The first election is in progress.
+            assert (time_s := time_s + 2) < 60, f"the leader is {leader!r}; expected one instance"
+            cluster.sleep_until(time_s)
+        (standby,) = instances - {leader}
         if is_control:
             cluster.kill_node(leader)
         else:
             cluster.set_blackholes([(leader, router) for router in cluster.routers], True)
-        cluster.sleep_until(55)  # The last lease that the old leader granted has ended.
+        cluster.sleep_until(time_s + 50)  # The last lease that the old leader granted has ended.
         states = cluster.read_states(network.find_slice_sites(0))
         assert states and all(each.status.kind == "plan" for each in states.values()), (
             "the standby sends no plans"
