@@ -25,7 +25,8 @@ def reproduce(directory, is_control):
         instances, time_s = {"controller-0", "controller-0-1"}, 5
         cluster.sleep_until(time_s)
         while (leader := read_leader()) not in instances:  # The first election is in progress.
-            assert (time_s := time_s + 2) < 60, f"the leader is {leader!r}; expected one instance"
+            time_s += 2
+            assert time_s < 60, f"the leader is {leader!r}; expected one instance"
             cluster.sleep_until(time_s)
         (standby,) = instances - {leader}
         if is_control:
