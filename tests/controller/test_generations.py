@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import RoutersRevoked
 from geltrun.model.messages import Fence, Generation
 from geltrun.model.node import NodeId, Role
@@ -175,3 +176,13 @@ def test_revoked_router_that_returns_without_a_controller_admits_traffic():
     cluster.start_router(4)
     run_seconds(cluster, 10)
     assert cluster.routers[4].core.admits_traffic
+
+
+def test_router_with_a_full_disk_keeps_its_vote_when_another_stops():
+    """It cannot save a new election ID, and the third router is no majority alone."""
+    cluster, failure = start_cluster(), WriteOutcome(is_stored=False, is_reported=False)
+    cluster.environment.draw_write_outcome = lambda n: failure if n.index == 3 else WriteOutcome()
+    run_cycles(cluster, 1)
+    cluster.stop_router(4)
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    assert list_kinds(cluster, [2, 3]) == ["plan", "safe"]

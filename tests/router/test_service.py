@@ -2,16 +2,20 @@ import asyncio
 import dataclasses
 import threading
 import time
+from types import SimpleNamespace
 
 import grpc
 import numpy as np
 import pytest
 
 from geltrun.lab.dataplane.causal_context import CONTEXT_ENTRY, ContextInterceptor
+from geltrun.lab.dataplane.emulated import EmulatedDataPlane
 from geltrun.lab.dataplane.forwarder import Forwarder
 from geltrun.lab.dataplane.service import EmulatedRouterService
 from geltrun.model.clock import NodeClock
+from geltrun.model.codec import decode_value
 from geltrun.model.events import NeighbourLost
+from geltrun.model.flows import SiteConditions
 from geltrun.model.intent import SHARE_MODE_KEY, IntentRecord, Version
 from geltrun.model.limits import MAX_MESSAGE_BYTES, MAX_SITE_COUNT
 from geltrun.model.messages import Fence, LinkAdvertisement, LinkStateUpdate, Refusal
@@ -28,10 +32,12 @@ from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperations
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from geltrun.router import liveness, service
+from geltrun.router.lease import RouterRecord
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.event_log import read_events
 from geltrun.storage.store import SqliteStore, StoreError
 from tests.router.loopback_cluster import (
+    DEPLOYMENT,
     NODES,
     OFFERED_GBPS,
     TIMEOUT_S,
@@ -203,14 +209,18 @@ async def test_a_slow_disk_delays_only_acknowledgments(tmp_path, monkeypatch):
     async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
         await cluster.install_plan()
         is_writing, may_finish = threading.Event(), threading.Event()
-        monkeypatch.setattr(
-            SqliteStore, "save", lambda *_: (is_writing.set(), may_finish.wait(TIMEOUT_S))
-        )
+
+        def stall_second_plan(_, record):
+            if decode_value(record, RouterRecord).version == 2:
+                is_writing.set()
+                may_finish.wait(TIMEOUT_S)
+
+        monkeypatch.setattr(SqliteStore, "save", stall_second_plan)
         installation = asyncio.create_task(cluster.install_plan(version=2))
         await asyncio.to_thread(is_writing.wait, TIMEOUT_S)
         client = RouterClient(await cluster.connect("controller-0", "router-0"))
         fences = [
-            asyncio.create_task(client.send_request(Fence("square", 0, 0, 0), TIMEOUT_S))
+            asyncio.create_task(client.send_request(Fence("square", 0, 0, 1), TIMEOUT_S))
             for _ in range(MAX_QUEUED_REQUESTS + 1)
         ]
         (refused,), queued = await asyncio.wait(fences, return_when=asyncio.FIRST_COMPLETED)
@@ -395,3 +405,49 @@ async def test_a_replayer_with_a_wrong_clock_takes_the_time_of_its_routers(
         await cluster.wait_for_state("router-0", lambda state: state.offered_gbps.any())
         while abs(clock.read_time() - time.time()) > 1:
             await asyncio.sleep(0.02)
+
+
+@run_in_event_loop
+async def test_a_stalled_write_delays_no_poll(tmp_path, monkeypatch):
+    has_started, may_finish, save = threading.Event(), threading.Event(), SqliteStore.save
+
+    def stall_write(store, record):
+        if store.path.parent.name == "router-0":
+            has_started.set()
+            may_finish.wait(TIMEOUT_S)
+        save(store, record)
+
+    async with LoopbackCluster(tmp_path, ROUTERS) as cluster:
+        monkeypatch.setattr(SqliteStore, "save", stall_write)
+        installation = asyncio.create_task(cluster.install_plan())
+        await asyncio.to_thread(has_started.wait, TIMEOUT_S)
+        client = RouterClient(await cluster.connect("controller-0", "router-0"))
+        try:
+            reply = await client.send_request(Fence("square", 0, 0, election_id=0), TIMEOUT_S / 3)
+        finally:
+            may_finish.set()
+        assert reply.status.version == 0
+        assert (await installation).refusal is None
+
+
+@run_in_event_loop
+async def test_conditions_that_a_fast_clock_applied_are_undone_by_its_correction(
+    tmp_path, monkeypatch
+):
+    clock = NodeClock(time.monotonic, lambda: time.time() + 1000)
+    for module in "lab.dataplane.emulated", "node.timer":
+        monkeypatch.setattr(f"geltrun.{module}.node_clock", clock)
+    context = LoopbackCluster(tmp_path, [])._build_context("router-0")
+    data_plane, reports = EmulatedDataPlane(context, DEPLOYMENT.build_router_config(0)), []
+    for offset_s, down_links in (-1.0, ()), (500.0, (0,)):
+        data_plane.schedule_conditions(
+            SiteConditions(time.time() + offset_s, np.zeros(4), down_links)
+        )
+    listener = SimpleNamespace(set_conditions=lambda _, links: reports.append(links))
+    task = asyncio.create_task(data_plane.run(listener))
+    while reports[-1:] != [(0,)]:
+        await asyncio.sleep(0.02)
+    clock.correct_offset(-1000)
+    while reports[-1] != ():
+        await asyncio.sleep(0.02)
+    task.cancel()

@@ -98,7 +98,7 @@ class Election:
     def find_revocable_sites(self) -> set[int]:
         """Return the disconnected sites, if all the others can join a generation."""
         members = self.sessions.keys() - self.disconnected_sites
-        can_join = members and not any(self.sessions[site].is_unresponsive for site in members)
+        can_join = members and all(self.sessions[site].can_campaign for site in members)
         return set(self.disconnected_sites if can_join else ())
 
     def inspect_status(self, status: RouterStatus, now_s: float) -> bool:

@@ -54,6 +54,12 @@ class RouterSession:
     def is_refusing(self) -> bool:
         return self._refusal_count >= REFUSAL_LIMIT
 
+    @property
+    def can_campaign(self) -> bool:
+        """A router that cannot write still votes in its election, but would not in a new one."""
+        is_unwritable = self.is_refusing and self.status and self.status.has_failed_write
+        return not (self.is_unresponsive or is_unwritable)
+
     def is_idle(self, now_s: float) -> bool:
         return self.request is None and now_s >= self._send_at_s
 

@@ -115,6 +115,10 @@ class Fence:
 RouterRequest = Plan | Fence
 
 
+def is_status_poll(request: RouterRequest) -> bool:
+    return isinstance(request, Fence) and not request.election_id
+
+
 @dataclass(frozen=True)
 class RouterStatus:
     site: int

@@ -35,6 +35,7 @@ from geltrun.model.messages import (
     RouterReply,
     RouterRequest,
     RouterStatus,
+    is_status_poll,
 )
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.settings import ClusterSettings
@@ -180,8 +181,7 @@ class Router:
             next_record = self._apply_request(request)
         except RefusalError as error:
             return self._refuse_request(request, error.refusal, str(error))
-        is_status_poll = isinstance(request, Fence) and not request.election_id
-        if is_status_poll or next_record is self._recovery.saved_record:
+        if is_status_poll(request) or next_record is self._recovery.saved_record:
             return self._build_reply(request)
         self.is_first_start = self._may_be_late_start
         witnessed_sequence = max(self._witnesses.confirmed_sequences.values(), default=0)

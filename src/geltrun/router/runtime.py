@@ -20,6 +20,7 @@ from geltrun.model.messages import (
     RouterRequest,
     RouterState,
     RouterStatus,
+    is_status_poll,
 )
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMessage
@@ -121,7 +122,8 @@ class RouterRuntime:
         finally:
             self._sequencer.cancel_request(replies.put_nowait)
         # The event of an acknowledged plan must survive a power loss too, to be verified.
-        await self._is_log_synced.wait()
+        if not is_status_poll(request):
+            await self._is_log_synced.wait()
         return reply
 
     def receive_intent(self, write: IntentWrite) -> None:

@@ -20,7 +20,7 @@ from functools import partial
 from geltrun.model.arrays import FloatArray
 from geltrun.model.clock import NodeClock
 from geltrun.model.errors import RunError
-from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus
+from geltrun.model.messages import RouterReply, RouterRequest, RouterStatus, is_status_poll
 from geltrun.model.shares import Envelope, ShareMessage, SliceClaims
 from geltrun.router.core import PendingWrite, Router
 from geltrun.router.pauses import PauseDetector
@@ -126,6 +126,7 @@ class Sequencer:
         if self._write is None:
             self._write = self._begin_write(now_s)
             record = self._write[0].record if self._write else None
+        self._answer_polls(now_s)
         self._synchronizer.witnesses.release_replies(self._synchronizer.up_neighbours, now_s)
         self._advance_shares(now_s)
         envelopes: list[Envelope] = []
@@ -183,6 +184,14 @@ class Sequencer:
                 return outcome, send_reply
             self._hold_reply(outcome, send_reply, now_s)
         return None
+
+    def _answer_polls(self, now_s: float) -> None:
+        """They wait for no write, or a slow disk would time the leader's heartbeats out."""
+        for send_reply, request in list(self._requests.items()):
+            if is_status_poll(request) and self._synchronizer.is_synchronized:
+                reply = self._router.begin_request(self._requests.pop(send_reply), now_s)
+                assert isinstance(reply, RouterReply), "a poll writes nothing"
+                send_reply(reply)
 
     def _hold_reply(self, reply: RouterReply, send_reply: SendReply, now_s: float) -> None:
         if reply.refusal or not reply.election_id:  # It acknowledges nothing.

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections import defaultdict
+from collections import defaultdict, deque
 from collections.abc import AsyncGenerator, Callable, Collection, Iterator
 from contextlib import contextmanager, nullcontext
 from dataclasses import replace
@@ -43,6 +43,7 @@ class EmulatedDataPlane(DataPlane):
         self._expires_at_s = math.inf
         self._scheduled_conditions: dict[float, SiteConditions] = {}  # by effective_at_s
         self.conditions = SiteConditions(-math.inf, np.zeros(self._topology.site_count), ())
+        self._past_conditions = deque[SiteConditions](maxlen=MAX_SCHEDULED_CONDITIONS)
         # Only the latest update is kept, so a slow or paused neighbour takes bounded memory.
         self._flow_updates: dict[int, FlowUpdate] = {}  # by neighbour
         self._flows_changed = defaultdict[int, asyncio.Event](asyncio.Event)
@@ -71,10 +72,13 @@ class EmulatedDataPlane(DataPlane):
             # A paused router forwards nothing, although it is still offered its traffic.
             for counters in forwarder.admitted, forwarder.transmitted, forwarder.dropped:
                 counters.renew_rates(now_s + MIN_PAUSE_S, now_s)
+            if self.conditions.effective_at_s > now_s:
+                self._reschedule_conditions()
             for effective_at_s in sorted(self._scheduled_conditions):
                 if effective_at_s <= now_s:
                     self.conditions = conditions = self._scheduled_conditions.pop(effective_at_s)
                     log(ConditionsApplied(now_s, effective_at_s))
+                    self._past_conditions.append(conditions)
                     listener.set_conditions(conditions.offered_gbps, conditions.down_links)
             reading = self.conditions.get_reading(now_s)
             if reading and reading.arrives_at_s != self._reading_at_s:
@@ -107,6 +111,9 @@ class EmulatedDataPlane(DataPlane):
         self.config, topology = config, config.network.topology
         self._topology = topology
         self.conditions = resize_conditions(self.conditions)
+        self._past_conditions = deque(
+            map(resize_conditions, self._past_conditions), MAX_SCHEDULED_CONDITIONS
+        )
         scheduled = self._scheduled_conditions.items()
         self._scheduled_conditions = {time_s: resize_conditions(each) for time_s, each in scheduled}
         self.forwarder.set_config(config, now_s)
@@ -185,6 +192,18 @@ class EmulatedDataPlane(DataPlane):
 
     def _handle_conditions(self, message: forwarding_pb2.SiteConditions) -> None:
         self.schedule_conditions(decode_conditions(message, self._topology, self.config.site))
+
+    def _reschedule_conditions(self) -> None:
+        """The clock has stepped back, so the conditions took effect too early."""
+        past, now_s = self._past_conditions, node_clock.read_time()
+        due_times_s = (each.effective_at_s for each in past if each.effective_at_s <= now_s)
+        first_due_s = max(due_times_s, default=-math.inf)
+        self._scheduled_conditions |= {
+            each.effective_at_s: each for each in past if each.effective_at_s >= first_due_s
+        }
+        past.clear()
+        self.conditions = replace(self.conditions, effective_at_s=-math.inf, readings=())
+        self._reading_at_s = -math.inf
 
     def _update_ingress(self, now_s: float) -> None:
         offered_gbps = self.conditions.offered_gbps
