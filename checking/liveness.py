@@ -22,10 +22,10 @@ import numpy as np
 
 from checking.invariants import CheckedCluster, InvariantError
 from checking.random_environment import RandomEnvironment
-from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.session import MAX_RETRY_DELAY_S
 from geltrun.lab.simulation.flooding import PAUSE_DETECTION_DELAY_S
 from geltrun.lab.simulation.processes import ControllerProcess, RouterProcess
+from geltrun.model.messages import NONCE_BITS
 from geltrun.model.shares import decode_granted_share
 
 PLAN_DEADLINE_S = 5.0

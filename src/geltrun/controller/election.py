@@ -31,11 +31,9 @@ from geltrun.controller.reservations import ReservationTable
 from geltrun.controller.session import RouterSession, Stamp
 from geltrun.model import events
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.messages import Fence, Generation, RouterStatus
+from geltrun.model.messages import NONCE_BITS, Fence, Generation, RouterStatus
 from geltrun.model.settings import ClusterSettings
 
-# An election ID is a round number followed by this many bits of the instance's nonce.
-NONCE_BITS = 24
 # Above the usual rate of campaigns, so that a new generation's ID exceeds those of forgotten ones.
 ROUNDS_PER_CYCLE = 16
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.

@@ -12,7 +12,6 @@ import numpy as np
 
 from geltrun.clock import node_clock
 from geltrun.controller.core import BuildController, Controller
-from geltrun.controller.election import NONCE_BITS
 from geltrun.controller.estimator import Estimator
 from geltrun.controller.operations_service import OperationsService
 from geltrun.controller.pause_detection import log_pauses
@@ -21,7 +20,7 @@ from geltrun.controller.read_schedule import ReadSchedule
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.errors import InputError
 from geltrun.model.events import ControllerIdle, EventSink
-from geltrun.model.messages import RouterRequest
+from geltrun.model.messages import NONCE_BITS, RouterRequest
 from geltrun.model.migration import LoadedDeployments
 from geltrun.model.node import Instance, NodeId, Role
 from geltrun.model.plan import Plan

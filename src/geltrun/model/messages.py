@@ -9,6 +9,9 @@ from geltrun.model.intent import IntentRecord
 from geltrun.model.plan import Allowance, ForwardingKind, Plan, PolicyTable, Routing
 from geltrun.model.software import SOFTWARE_VERSION
 
+# An election ID is a round number followed by this many bits of the instance's nonce.
+NONCE_BITS = 24
+
 
 @dataclass(frozen=True)
 class LinkAdvertisement:

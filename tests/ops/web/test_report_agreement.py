@@ -74,8 +74,11 @@ def test_a_paused_router_and_a_controller_outage_agree_with_the_report(page, tmp
 
 def test_the_whole_run_has_the_worst_cycles_the_worst_link_and_each_cost(page, tmp_path):
     run_command("simulate", "--cycles", 12, "--output", tmp_path / "run")
-    assert run_command("web", tmp_path / "run", "--output", tmp_path / "page.html") == 0
     report = read_report(tmp_path / "run")
+    for baseline in "central", "optimum":  # Equal values would hide a confusion of the two keys.
+        report[f"worst_of_all_cycles_vs_{baseline}"] -= 0.01
+    (tmp_path / "run" / "report.json").write_text(json.dumps(report))
+    assert run_command("web", tmp_path / "run", "--output", tmp_path / "page.html") == 0
     page.goto((tmp_path / "page.html").as_uri())
     for label, baseline in ("a central solver", "central"), ("the optimum", "optimum"):
         worst = report[f"worst_of_all_cycles_vs_{baseline}"]

@@ -15,13 +15,12 @@ import numpy as np
 from scipy.sparse import csr_array
 from scipy.sparse.csgraph import connected_components
 
-from geltrun.controller.election import NONCE_BITS
 from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Network
 from geltrun.model.errors import InputError
 from geltrun.model.intent import Intent, IntentKind, IntentRecord
 from geltrun.model.link_state import LinkState, LinkStateDatabase
-from geltrun.model.messages import ControllerState, RouterState
+from geltrun.model.messages import NONCE_BITS, ControllerState, RouterState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.shares import decode_granted_share
 from geltrun.model.topology import Topology
