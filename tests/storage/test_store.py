@@ -4,6 +4,7 @@ import shutil
 import sqlite3
 import time
 from contextlib import closing, contextmanager
+from pathlib import Path
 
 import pytest
 
@@ -346,3 +347,14 @@ def test_confirmed_record_loads_while_fsync_fails(path, tmp_path, monkeypatch, i
         crashed_path.with_name("store-count").write_bytes(count)
         with pytest.raises(StoreError, match="I/O error"):
             SqliteStore(crashed_path)
+
+
+def test_opening_a_store_is_no_write(tmp_path):
+    path = tmp_path / "store.sqlite"
+    with closing(SqliteStore(path)) as store:
+        store.save(b"record")
+    changed_at_ns = Path(f"{path}-count").stat().st_ctime_ns
+    time.sleep(0.02)  # File times have the resolution of a scheduler tick.
+    with closing(SqliteStore(path)) as store:
+        assert store.read_write_age() >= 0.02
+    assert Path(f"{path}-count").stat().st_ctime_ns == changed_at_ns

@@ -1,5 +1,6 @@
 """The records of a node's event log, from which a run is evaluated and verified."""
 
+import math
 from collections.abc import Callable
 from typing import Literal
 
@@ -34,6 +35,9 @@ class StoreOpened(Event, frozen=True):
     boot_id: str  # of the kernel
     has_valid_marker: bool  # False for a copy of the files, and after a lost write
     corrupt_name: str  # of the last store file that was set aside as corrupt, if any
+    file_id: int = 0  # the birth time of the database file, which differs for a copy; 0 if unknown
+    # Since the count of writes last changed: by a write, or because the files were overwritten.
+    write_age_s: float = math.inf
 
 
 class RecordSaved(Event, frozen=True):
@@ -70,6 +74,14 @@ class PlanAccepted(Event, frozen=True):
     safe_at_s: float
     digest: str
     paths_digest: str = ""  # of the plan's segment lists; empty in logs of earlier releases
+    policies_digest: str = ""  # likewise, with their weights and rate limits
+
+
+class PoliciesSelected(Event, frozen=True):
+    """The policies that a router fits to its budget under a lease. It follows their first fit."""
+
+    version: int
+    digest: str
 
 
 class FenceAccepted(Event, frozen=True):

@@ -443,6 +443,7 @@ class Router:
                 plan.safe_at_s,
                 compute_digest(plan),
                 compute_digest(plan.routing.policies.paths),
+                compute_digest(plan.routing.policies),
             )
         )
 

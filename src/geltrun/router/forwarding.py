@@ -17,6 +17,7 @@ import numpy as np
 
 from geltrun.model import events
 from geltrun.model.arrays import FloatArray, resize_with_zeros
+from geltrun.model.codec import compute_digest
 from geltrun.model.deployment import RouterConfig
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import NO_ALLOWANCE, NO_POLICIES, ForwardingKind, Plan, Routing
@@ -57,7 +58,7 @@ class Forwarding:
         # What the routing and its budget were last computed from.
         self._routing_key: object = None
         self._budget_key: object = None
-        self.policies = NO_POLICIES
+        self._source_policies = self.policies = NO_POLICIES  # before and after the fit
         self.allowance = NO_ALLOWANCE
         self.next_deadline_s = math.inf
         # When the data plane must stop admitting by the policies, even if no timer has run.
@@ -160,13 +161,16 @@ class Forwarding:
         policies = fit_policies(
             routing.policies, budget_gbps, measured_gbps, network, unusable_links
         )
-        if kind is ForwardingKind.REPAIR and (
+        if kind is not ForwardingKind.REPAIR or not (
             np.array_equal(policies.weight, self.policies.weight)
             and np.array_equal(policies.rate_limit_gbps, self.policies.rate_limit_gbps)
         ):
-            return
-        self.policies = policies
-        self._log(events.ForwardingChanged(now_s, kind, record.version, policies))
+            self.policies = policies
+            self._log(events.ForwardingChanged(now_s, kind, record.version, policies))
+        source, previous = routing.policies, self._source_policies
+        self._source_policies = source
+        if source is not previous and source is not NO_POLICIES and self.get_leased_plan():
+            self._log(events.PoliciesSelected(now_s, record.version, compute_digest(source)))
 
     def _select_routing(self) -> Routing:
         """Return the routing of the lease state, in terms of the active deployment's share."""

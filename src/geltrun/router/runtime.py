@@ -98,6 +98,7 @@ class RouterRuntime:
         self._status_changed = asyncio.Event()
         self._throttle = AdvertisementThrottle(self._synchronizer.database)
         self._epoch_s = settings.epoch_s
+        self._clock_offset_s = node_clock.read_time() - node_clock.read_boot_clock()
         self._polled_at_s = time.monotonic()
         self._timer = DeadlineTimer()
         self._follow_config(now_s)
@@ -244,8 +245,11 @@ class RouterRuntime:
             self._log_delay(max(wake_at_s, now_s), woken_at_s := node_clock.read_time())
 
     def _log_delay(self, due_at_s: float, now_s: float) -> None:
-        if now_s > due_at_s + self._clock_error_s and not self._synchronizer.is_starting:
-            self._log.append(TimerDelayed(now_s, due_at_s))
+        """A correction of the node clock since the last call is no delay."""
+        offset_s = node_clock.read_time() - node_clock.read_boot_clock()
+        step_s, self._clock_offset_s = offset_s - self._clock_offset_s, offset_s
+        if now_s - max(step_s, 0.0) > due_at_s + self._clock_error_s:
+            self._log.append(TimerDelayed(now_s, due_at_s + max(step_s, 0.0)))
 
     def _follow_config(self, now_s: float) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""

@@ -54,6 +54,7 @@ from geltrun.router.liveness import HELLO_INTERVAL_S, LOCAL_HELLO_INTERVAL_S, MA
 from geltrun.router.migration import build_forwarding_config
 from geltrun.router.runtime import RouterRuntime
 from geltrun.router.sequencer import QueueFullError
+from geltrun.storage.marker_files import find_birth_time
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 from geltrun.storage.store import BOOT_ID_PATH, SqliteStore
 
@@ -298,4 +299,6 @@ def _describe_store(store: SqliteStore) -> StoreOpened:
         BOOT_ID_PATH.read_text().strip(),
         store.marker is not WriteMarker.INVALID,
         max((path.name for path in corrupt_paths), default=""),
+        find_birth_time(store.path),
+        store.read_write_age(),
     )

@@ -21,18 +21,23 @@ _STATX_FIELDS = struct.Struct("=I76xqI164x")  # stx_mask, and the seconds and ns
 _statx = getattr(ctypes.CDLL(None), "statx", None)
 
 
+def find_birth_time(path: Path) -> int:
+    """Return the birth time in ns; 0 without the file, or on a file system that keeps none."""
+    buffer = ctypes.create_string_buffer(_STATX_FIELDS.size)
+    if _statx and _statx(_AT_FDCWD, bytes(path), 0, _STATX_BTIME, buffer) == 0:
+        mask, time_s, fraction_ns = _STATX_FIELDS.unpack(buffer.raw)
+        if mask & _STATX_BTIME and time_s:
+            return int(time_s * 10**9 + fraction_ns)
+    return 0
+
+
 class MarkerFile:
     def __init__(self, store_path: Path, write_count: int) -> None:
         self._path = Path(f"{store_path}-marker-{write_count % 2}")
 
     def read_time(self) -> int:
         """Return the birth time in ns, or the change time on a file system that keeps none."""
-        buffer = ctypes.create_string_buffer(_STATX_FIELDS.size)
-        if _statx and _statx(_AT_FDCWD, bytes(self._path), 0, _STATX_BTIME, buffer) == 0:
-            mask, time_s, fraction_ns = _STATX_FIELDS.unpack(buffer.raw)
-            if mask & _STATX_BTIME and time_s:
-                return int(time_s * 10**9 + fraction_ns)
-        return self._path.stat().st_ctime_ns
+        return find_birth_time(self._path) or self._path.stat().st_ctime_ns
 
     def has_time(self, time_ns: int) -> bool:
         """Version 0.4.0 saved the change time, which no program can set either."""

@@ -91,6 +91,12 @@ class SqliteStore:
                 self.close()  # The next write checks the file, and replaces it.
             raise StoreError(f"cannot write store {self.path}: {error}") from error
 
+    def read_write_age(self) -> float:
+        """Return the seconds since a write or a restore changed the count; 0 without its file."""
+        with suppress(OSError):
+            return time.time() - self._count_path.stat().st_ctime
+        return 0.0
+
     def invalidate_marker(self) -> None:
         MarkerFile(self.path, self._write_count).delete_file()
         self.marker = WriteMarker.INVALID
@@ -174,7 +180,7 @@ class SqliteStore:
         try:
             self.path.parent.mkdir(parents=True, exist_ok=True)
             connection = self._open_or_reset()
-            self._count_path.touch()
+            self._count_path.open("ab").close()  # This keeps the change time of an existing file.
             self._sync_files()
         except BaseException:
             self.close()

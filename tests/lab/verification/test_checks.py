@@ -354,7 +354,7 @@ def test_only_its_own_fault_during_its_lease_excuses_a_routers_fallback(
         (0, ("boot", False, ""), False, "1 of them with a lost disk"),
         (0, ("boot", False, "store.sqlite.corrupt-1"), False, "restarted with a corrupt store"),
         (2, ("boot", True, ""), True, "erased an intact store after acknowledging 2"),
-        (1, ("boot", False, ""), True, "1 of them with a lost disk"),
+        (1, ("boot", False, "", 0, 1), True, "1 of them with a lost disk"),
         (1, ("boot", True, ""), True, "restarted with version 1 after acknowledging 2"),
         (1, ("next boot", False, ""), True, "restarted with version 1 after acknowledging 2"),
     ],
@@ -394,17 +394,25 @@ def test_a_plan_of_an_unloaded_deployment_gives_no_policies(run, has_migrated, e
     assert check_durability(build_history(run)).status == expected_status
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="after a reboot, restored files look like a write that was acknowledged before fsync",
+@pytest.mark.parametrize(
+    ("boot_id", "file_id", "write_age_s", "expected_status"),
+    [
+        ("boot", 8, 70, "held"),  # A copy was moved into place.
+        ("next boot", 8, 70, "held"),
+        ("boot", 7, 25, "held"),  # The files were overwritten after the router's last record.
+        ("next boot", 7, 5, "held"),
+        ("boot", 7, 30.1, "violated"),  # Only the router has written its files.
+        ("next boot", 7, 25, "violated"),  # A power loss can drop the record of that write.
+    ],
 )
-def test_a_detected_restore_after_a_reboot_is_no_violation(run):
-    run.log_router(0, events.StoreOpened(2, "boot", True, ""))
+def test_an_invalid_marker_excuses_a_lost_plan_only_in_restored_files(
+    run, boot_id, file_id, write_age_s, expected_status
+):
+    run.log_router(0, events.StoreOpened(2, "boot", True, "", 7))
     run.install_plan(0, 50, 40)
-    run.log_router(0, events.RouterStarted(60, True, 1, "d1"))
-    run.log_router(0, events.StoreOpened(60, "next boot", False, ""))
-    assert check_durability(build_history(run)).status == "held"
+    run.log_router(0, events.RouterStarted(80, True, 1, "d1"))
+    run.log_router(0, events.StoreOpened(80, boot_id, False, "", file_id, write_age_s))
+    assert check_durability(build_history(run)).status == expected_status
 
 
 @pytest.mark.parametrize(

@@ -1,6 +1,9 @@
 """Verdicts and past states follow the logged traffic and faults, not the schedule."""
 
 import math
+import os
+import tracemalloc
+from dataclasses import replace
 
 import numpy as np
 import pytest
@@ -9,9 +12,18 @@ from pytest import approx
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
 from geltrun.model.scenario import Fault, FaultKind
+from geltrun.ops.history.node_logs import NodeLog
+from geltrun.ops.history.reading import has_stopped
 from geltrun.ops.inspection.timeline import list_timeline
-from tests.lab.verification.test_history import build_run, list_periods, read_recording
-from tests.recorded_runs import RecordedRun, build_table
+from geltrun.storage.event_log import EventLogWriter
+from tests.lab.verification.test_history import (
+    build_run,
+    list_periods,
+    read_recording,
+    restart_router,
+    write_inventory,
+)
+from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
 
 
 def check_promises(run):
@@ -110,7 +122,9 @@ def test_a_drivers_link_failure_has_its_logged_times(tmp_path, period_s):
 
 def test_a_controllers_logged_pause_excludes_its_cycle(tmp_path):
     run = build_run(tmp_path, 1)
-    heartbeats = [events.Heartbeat(time_s) for time_s in (*range(0, 30, 5), *range(45, 100, 5))]
+    for site in 0, 1:
+        run.install_plan(site, 0, 30)
+    heartbeats = [events.Heartbeat(time_s) for time_s in (*range(1, 30, 5), *range(45, 100, 5))]
     heartbeats.insert(6, events.TimerDelayed(41, 27))
     run.events["controller-0"] += heartbeats
     assert list_periods(run, FaultKind.CONTROLLER_PAUSE) == [(27, 41)]
@@ -130,3 +144,95 @@ def test_a_router_that_is_down_does_not_fall_back(tmp_path):
     run.log_fault(FaultKind.ROUTER_PAUSE, 0, 50, 500, is_external=True)
     entries = [each for each in list_timeline(read_recording(run)) if each.kind == "fallback"]
     assert [each.start_cycle for each in entries] == [5]
+
+
+@pytest.mark.parametrize(("restored_at_s", "expected_status"), [(12, "held"), (60, "violated")])
+def test_a_restarted_router_must_get_its_links_back(tmp_path, restored_at_s, expected_status):
+    run = build_run(tmp_path, 1)
+    for index in 0, 1:
+        run.install_plan(index, 1, 30)
+        run.log_estimate(index, 0, [20, 20])
+    run.change_table(1, 9, SAFE_TABLES[1])
+    run.log_fault(FaultKind.ROUTER_RESTART, 1, 9, 10, is_external=True)
+    restart_router(run, 1, 10)
+    run.change_table(1, 10, build_table(0, (1, 2, 3)))
+    run.change_table(1, restored_at_s, SAFE_TABLES[1])
+    log_link_failure(run, 1, 9.5, restored_at_s, sites=[2])
+    assert check_promises(run)["throughput"].status == expected_status
+
+
+@pytest.mark.parametrize(("end_s", "expected_periods"), [(60, [(20, 60)]), (21.5, [])])
+def test_a_link_that_only_one_end_timed_out_is_down(tmp_path, end_s, expected_periods):
+    run = build_run(tmp_path, 1)
+    run.log_router(2, events.NeighbourLost(21, 1, 20))
+    log_link_failure(run, 1, 21, end_s, sites=[2])
+    run.events["router-1"] += map(events.Heartbeat, range(5, 105, 5))
+    assert list_periods(run, FaultKind.LINK_DOWN) == expected_periods
+
+
+def test_a_node_that_outlives_the_supervisors_keeps_the_cluster_running(tmp_path):
+    directory = build_run(tmp_path, 1).write_directory()
+    write_inventory(directory)
+    os.utime(directory.get_event_log_path("supervisor-router-0"), (0, 0))
+    writer = EventLogWriter(directory.get_event_log_path("router-0"))
+    assert has_stopped(directory)
+    writer.append(events.RouterStarted(130, True, 0, ""))
+    assert not has_stopped(directory)
+    writer.append(events.ProcessExited(140))
+    assert has_stopped(directory)
+
+
+def test_a_delay_on_a_wrong_clock_keeps_its_duration():
+    records = [events.RouterStarted(0, True, 0, ""), events.TimerDelayed(2, 1)]
+    log = NodeLog.from_records([*records, events.ClockStepped(3603, 3600)])
+    assert log.select_events(events.TimerDelayed) == [events.TimerDelayed(3602, 3601)]
+
+
+def test_an_evaluation_holds_no_later_traffic_rows_in_memory(tmp_path):
+    def measure_peak_bytes(row_count):
+        run = RecordedRun(tmp_path / str(row_count), np.full((row_count, 2), 20.0))
+        run.scenario = replace(run.scenario, history=build_run(tmp_path).scenario.history)
+        run.manifest = replace(run.manifest, cycle_count=2)
+        directory = run.write_directory()
+        tracemalloc.start()
+        try:
+            check_run(directory, EvaluationOptions())
+            return tracemalloc.get_traced_memory()[1]
+        finally:
+            tracemalloc.stop()
+
+    measure_peak_bytes(2)  # It loads the compiled functions.
+    assert measure_peak_bytes(100_000) - measure_peak_bytes(3) < 100_000 * 8
+
+
+@pytest.mark.parametrize(
+    ("refusing_sites", "refused_at_s", "expected_status"),
+    [([2], 30, "held"), ([2], 30.1, "violated"), ([], 30, "violated")],
+)
+def test_a_router_whose_neighbours_refuse_its_traffic_holds_no_share(
+    tmp_path, refusing_sites, refused_at_s, expected_status
+):
+    run = build_run(tmp_path, 1)
+    run.install_plan(2, 30, build_table(40, (2, 3)), slice_index=1)
+    run.change_table(1, 30.3, build_table(0, (1, 2, 3)))
+    log_link_failure(run, 1, refused_at_s, 30.4, refusing_sites)
+    assert check_promises(run)["overload"].status == expected_status
+
+
+@pytest.mark.parametrize(("end_cycle", "expected_status"), [(None, "held"), (1, "violated")])
+def test_rate_limits_hold_no_share_beyond_a_dead_link(tmp_path, end_cycle, expected_status):
+    run = build_run(tmp_path, 2, faults=(Fault(FaultKind.LINK_DOWN, 0, 0, end_cycle, offset_s=20),))
+    run.install_plan(0, 30, build_table(90, (0, 2, 3)))
+    run.change_table(0, 150, SAFE_TABLES[0])
+    assert check_promises(run)["overload"].status == expected_status
+
+
+@pytest.mark.parametrize(("is_router_down", "expected_periods"), [(False, [(0, 100)]), (True, [])])
+def test_a_controller_without_running_routers_is_not_cut_off(
+    tmp_path, is_router_down, expected_periods
+):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.ControllerIdle(50, 0, has_reads=True, has_routers=False))
+    if is_router_down:
+        run.log_fault(FaultKind.ROUTER_PAUSE, 0, 0, 100, is_external=True)
+    assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == expected_periods

@@ -110,11 +110,6 @@ def test_a_planted_bug_is_detected(monkeypatch, plant_bug, expected_text):
     assert any(expected_text in describe_violations(seed) for seed in range(100))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="durability compares a router's paths with its plan, but not their weights",
-)
 def test_a_router_that_ignores_its_plans_weights_is_detected(monkeypatch):
     select_routing = Forwarding._select_routing
 

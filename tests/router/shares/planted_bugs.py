@@ -17,7 +17,11 @@ from geltrun.router.shares.timing import ShareTiming
 
 def change_arguments(monkeypatch, target, name, change):
     method = getattr(target, name)
-    monkeypatch.setattr(target, name, lambda self, *arguments: method(self, *change(*arguments)))
+    monkeypatch.setattr(
+        target,
+        name,
+        lambda self, *arguments, **options: method(self, *change(*arguments), **options),
+    )
 
 
 def grant_without_acknowledgment(monkeypatch):

@@ -22,7 +22,12 @@ from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.ops.history.applied_conditions import list_conditions_periods
 from geltrun.ops.history.clock_steps import ClockCorrections
 from geltrun.ops.history.driver_traffic import list_driver_sites
-from geltrun.ops.history.faults import ROUTER_FAULTS, FaultInterval, list_disconnections
+from geltrun.ops.history.faults import (
+    ROUTER_FAULTS,
+    FaultInterval,
+    find_isolated_periods,
+    list_disconnections,
+)
 from geltrun.ops.history.history import History
 from geltrun.ops.history.intent import LoggedIntent, find_intent
 from geltrun.ops.history.migrations import CapacityChange, apply_capacity_changes
@@ -43,8 +48,8 @@ class NetworkConditions:
     is_first_second: BoolArray  # [arc], a member of the bundle has just failed
     is_down: BoolArray  # [site]
     is_rogue: BoolArray  # [slice]
-    is_unknown: BoolArray  # [site], its log lacks the records of this time
-    is_share_unknown: BoolArray  # [arc], of such a site; only its capacity limits it
+    is_unknown: BoolArray  # [site], it loads no link: its log lacks this time, or it is isolated
+    is_share_unknown: BoolArray  # [arc], of a site without records; only its capacity limits it
     has_restarted: BoolArray  # [arc], its owner has just started, and is still revoking its loans
 
 
@@ -67,6 +72,8 @@ class RunContext:
     # By site, from each start until a running replayer first offered it traffic.
     idle_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
     driver_sites: Collection[int] = ()
+    # By site, when all of its neighbours refused its traffic.
+    isolated_periods: dict[int, list[LogGap]] = dataclasses.field(default_factory=dict)
 
     @classmethod
     def from_history(cls, history: History, share: FloatArray) -> "RunContext":
@@ -74,8 +81,10 @@ class RunContext:
             _extend_rogue(fault, history) if fault.kind is FaultKind.CONTROLLER_ROGUE else fault
             for fault in history.faults + history.absences
         ]
+        topology, isolated_periods = history.network.topology, {}
         if not history.manifest.is_simulated:
-            faults += list_disconnections(history.network.topology, history.logs, history.faults)
+            faults += list_disconnections(topology, history.logs, history.faults)
+            isolated_periods = find_isolated_periods(topology, history.logs, faults)
         settings, drains = history.manifest.settings, history.intent_changes
         return cls(
             history.network,
@@ -95,6 +104,7 @@ class RunContext:
             list(map(history.find_controller_outages, range(history.network.slice_count))),
             {site: _list_idle_periods(history, site) for site in history.states},
             list_driver_sites(history),
+            isolated_periods,
         )
 
     @property
@@ -128,8 +138,8 @@ class RunContext:
         return sorted(time_s for time_s in times_s if start_s <= time_s < end_s)
 
     def list_unknown_boundaries(self, start_s: float, end_s: float) -> list[float]:
-        """Return the starts and ends of ``unknown_periods`` between the two times."""
-        gaps = itertools.chain(*self.unknown_periods.values())
+        """Return the starts and ends of the unknown and isolated periods between the times."""
+        gaps = itertools.chain(*self.unknown_periods.values(), *self.isolated_periods.values())
         return [
             at_s for gap in gaps for at_s in (gap.since_s, gap.time_s) if start_s < at_s < end_s
         ]
@@ -180,16 +190,20 @@ class RunContext:
                 is_rogue[fault.target] = True
         capacity_gbps = topology.compute_arc_capacity(down_links)
         capacity_gbps[is_down[topology.arc_tail] | is_down[topology.arc_head]] = 0.0
-        is_unknown = np.zeros(topology.site_count, bool)
-        for site, gaps in self.unknown_periods.items():
-            is_unknown[site] = any(gap.since_s <= time_s < gap.time_s for gap in gaps)
+        is_unknown, is_isolated = np.zeros((2, topology.site_count), bool)
+        for is_set, periods in (
+            (is_unknown, self.unknown_periods),
+            (is_isolated, self.isolated_periods),
+        ):
+            for site, gaps in periods.items():
+                is_set[site] = any(gap.since_s <= time_s < gap.time_s for gap in gaps)
         return NetworkConditions(
             capacity_gbps,
             topology.compute_arc_latency(down_links),
             np.repeat(is_first_second, 2),
             is_down,
             is_rogue,
-            is_unknown,
+            is_unknown | is_isolated,
             is_unknown[topology.arc_tail],
             has_restarted[topology.arc_tail],
         )

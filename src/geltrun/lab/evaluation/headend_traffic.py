@@ -146,6 +146,8 @@ def _route_traffic(
             row.admitted += gbps
             row.limit += limit_gbps
             latency_ms += row.latency_ms
+            if latency_ms == np.inf:  # No traffic reaches the arcs beyond a dead one.
+                break
         total_gbps += gbps
         if latency_ms == np.inf:
             dropped_gbps += gbps

@@ -128,7 +128,7 @@ class NetworkState:
             self._pass_fraction[:] = self._live_fraction[:] = self._is_live
             self._forward_slices(range(len(self._pass_fraction)))
             vars(self).pop("_max_latency_ms", None)
-            is_changed |= self._has_classes
+            is_changed |= self._has_classes or (was_live != self._is_live).any()
         for site in np.flatnonzero(is_changed).tolist():
             self.set_table(site, self._tables[site])
 

@@ -184,7 +184,19 @@ def _open_evaluation(
             f"{directory.manifest_path} sets has_scavenger_class, whose traffic only version "
             "0.2 can evaluate; set it to false to evaluate the other traffic alone"
         )
-    scenario = read_scenario(directory.scenario_directory)
+    with tempfile.TemporaryDirectory(prefix="geltrun-history-") as name:
+        evaluation = _build_evaluation(directory, options, cycle_count, Path(name))
+        read_at_s = get_read_time(directory)
+        with pin_log_segments(directory, Path(name, "logs")) as pinned:
+            history = evaluation.read_history(pinned, read_at_s)
+            scenario = apply_driver_traffic(evaluation.scenario, history, pinned)
+            yield dataclasses.replace(evaluation, scenario=scenario), pinned, history
+
+
+def _build_evaluation(
+    directory: RunDirectory, options: EvaluationOptions, cycle_count: int, spill_directory: Path
+) -> "_Evaluation":
+    scenario = read_scenario(directory.scenario_directory, spill_directory)
     deployments = _Deployments.from_directory(directory)
     check_count(directory.manifest_path, "cycles", cycle_count, 1, scenario.cycle_count)
     if not scenario.topology.is_same_network(deployments.first_network.topology):
@@ -195,17 +207,7 @@ def _open_evaluation(
         worker_count = min(worker_count, pair_count * cycle_count // WORKER_START_PAIR_CYCLES or 1)
     if options.reference is None and directory.reference.manifest_path.exists():
         options = dataclasses.replace(options, reference=directory.reference)
-    read_at_s = get_read_time(directory)
-    with (
-        tempfile.TemporaryDirectory(prefix="geltrun-history-") as spill_directory,
-        pin_log_segments(directory, Path(spill_directory, "logs")) as pinned,
-    ):
-        evaluation = _Evaluation(
-            scenario, deployments, options, worker_count, Path(spill_directory)
-        )
-        history = evaluation.read_history(pinned, read_at_s)
-        scenario = apply_driver_traffic(scenario, history, pinned)
-        yield dataclasses.replace(evaluation, scenario=scenario), pinned, history
+    return _Evaluation(scenario, deployments, options, worker_count, spill_directory)
 
 
 class _Deployments(NamedTuple):

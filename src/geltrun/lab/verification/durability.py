@@ -18,6 +18,8 @@ from geltrun.model.events import (
     PlanAccepted,
     PlanAcknowledged,
     PlanSent,
+    PoliciesSelected,
+    ProcessExited,
     RecordSaved,
     RouterStarted,
     StoreOpened,
@@ -27,6 +29,7 @@ from geltrun.model.scenario import FaultKind
 from geltrun.ops.history.history import History
 from geltrun.ops.history.interruptions import NO_RESTART
 from geltrun.ops.history.node_logs import ForwardingState, NodeLog
+from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 
 class _StoreFault(StrEnum):
@@ -47,6 +50,7 @@ def check_durability(history: History) -> Verdict:
             *_check_plan_order(history, site),
             *_check_writes(log),
             *_check_installed_paths(log),
+            *_check_selected_policies(log),
             *_check_plan_content(log, controller_log, int(history.network.site_slice[site])),
             *_check_acknowledgments(log, acknowledgments),
             *_check_recoveries(history, site, acknowledgments),
@@ -130,6 +134,18 @@ def _check_installed_paths(log: NodeLog) -> Iterator[tuple[float, str]]:
                 yield event.time_s, f"forwarded on paths other than version {event.version}'s"
 
 
+def _check_selected_policies(log: NodeLog) -> Iterator[tuple[float, str]]:
+    """Each fit under a lease starts from the plan's own weights and rate limits."""
+    expected_digests: dict[int, str] = {}
+    for event in log.select_events(PlanAccepted, PoliciesSelected):
+        if isinstance(event, PlanAccepted):
+            expected_digests[event.version] = event.policies_digest
+        elif isinstance(event, PoliciesSelected):
+            expected_digest = expected_digests.get(event.version)
+            if expected_digest and event.digest != expected_digest:
+                yield event.time_s, f"used weights or limits other than version {event.version}'s"
+
+
 def _check_plan_content(
     log: NodeLog, controller_log: NodeLog, slice_index: int
 ) -> Iterator[tuple[float, str]]:
@@ -199,17 +215,15 @@ def _check_recoveries(
 
 
 def _find_store_faults(history: History, site: int) -> dict[Event, _StoreFault]:
-    """Return, by start or erasure, what the log proves about the store.
-
-    A write that was acknowledged before its fsync leaves an invalid marker too, but only after a
-    power loss.
-    """
+    """Return, by start or erasure, what the log proves about the store."""
     faults: dict[Event, _StoreFault] = {}
+    log = history.logs.get_router_log(site)
+    last_records = dict(zip(log.select_events(RouterStarted), log.last_records, strict=False))
     power_losses = [
         f for f in history.find_router_faults(site) if f.kind is FaultKind.ROUTER_POWER_LOSS
     ]
     start, store = NO_RESTART, None
-    for event in history.logs.get_router_log(site).select_events(RouterStarted, StoreOpened):
+    for event in log.select_events(RouterStarted, StoreOpened):
         if isinstance(event, StoreOpened):
             previous, store = store or StoreOpened(-math.inf, "", False, ""), event
             has_lost_power = store.boot_id != previous.boot_id or any(
@@ -217,10 +231,30 @@ def _find_store_faults(history: History, site: int) -> dict[Event, _StoreFault]:
             )
             if not start.has_store and store.corrupt_name not in ("", previous.corrupt_name):
                 faults[start] = _StoreFault.CORRUPT
-            elif start.has_store and not (store.has_valid_marker or has_lost_power):
+            elif start.has_store and _is_restored(
+                store, previous, last_records.get(start), has_lost_power
+            ):
                 faults[start] = _StoreFault.RESTORED
         elif isinstance(event, RouterStarted) and not event.is_erasure:
             start = event
         elif store and store.has_valid_marker and store.time_s >= start.time_s:
             faults[event] = _StoreFault.ERASED
     return faults
+
+
+def _is_restored(
+    store: StoreOpened, previous: StoreOpened, last_record: Event | None, has_lost_power: bool
+) -> bool:
+    """Return whether something other than the router replaced or overwrote the store's files.
+
+    An invalid marker does not prove that, since a write that the store lost leaves one too.
+    """
+    if store.has_valid_marker:
+        return False
+    if store.file_id and previous.file_id and store.file_id != previous.file_id:
+        return True
+    # The router logs each write, but a power loss drops the records since the last sync.
+    is_complete = isinstance(last_record, ProcessExited) or not has_lost_power
+    stopped_at_s = last_record.time_s if last_record else -math.inf
+    unlogged_s = 0.0 if is_complete else 2 * HEARTBEAT_INTERVAL_S
+    return store.time_s - store.write_age_s > stopped_at_s + unlogged_s

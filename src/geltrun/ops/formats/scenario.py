@@ -64,13 +64,16 @@ def get_default_slice_count(topology: Topology) -> int:
     return min(Scenario.slice_count, topology.site_count)
 
 
-def read_scenario(directory: Path | str) -> Scenario:
-    """Raise ``InputError``, naming the file, row and value, if the scenario is malformed."""
+def read_scenario(directory: Path | str, spill_directory: Path | None = None) -> Scenario:
+    """Raise ``InputError``, naming the file, row and value, if the scenario is malformed.
+
+    With ``spill_directory``, the traffic's rates are mapped from a file that is unpacked there.
+    """
     directory = Path(directory)
     if not directory.is_dir():
         raise InputError(f"scenario {directory} is not a directory")
     topology = read_topology(directory)
-    traffic = read_traffic(directory / "traffic.npz", topology)
+    traffic = read_traffic(directory / "traffic.npz", topology, spill_directory=spill_directory)
     settings = read_settings(directory / "scenario.toml", topology, traffic.interval_s)
     history = read_traffic(directory / "history.npz", topology, may_be_empty=True)
     if traffic.has_classes or history.has_classes:

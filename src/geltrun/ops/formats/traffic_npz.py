@@ -41,9 +41,11 @@ _Arrays = dict[str, np.ndarray[Any, Any]]
 logger = logging.getLogger(__name__)
 
 
-def read_traffic(path: Path, topology: Topology, may_be_empty: bool = False) -> TrafficSeries:
+def read_traffic(
+    path: Path, topology: Topology, may_be_empty: bool = False, spill_directory: Path | None = None
+) -> TrafficSeries:
     """With ``may_be_empty``, a file without rows is read as one row of zero rates."""
-    arrays = _load_arrays(path)
+    arrays = _load_arrays(path, spill_directory)
     site_index = index_names(topology.site_names)
     source = _parse_names(path, arrays, "source", site_index, "a site of the topology")
     target = _parse_names(path, arrays, "target", site_index, "a site of the topology")
@@ -109,7 +111,7 @@ def write_traffic(series: TrafficSeries, topology: Topology, path: Path) -> None
     )
 
 
-def _load_arrays(path: Path) -> _Arrays:
+def _load_arrays(path: Path, spill_directory: Path | None) -> _Arrays:
     try:
         with path.open("rb") as file, np.lib.npyio.NpzFile(file, allow_pickle=False) as archive:
             assert archive.zip is not None
@@ -123,7 +125,12 @@ def _load_arrays(path: Path) -> _Arrays:
                 logger.warning(
                     "%s: ignoring the arrays %s", path, format_names(sorted(unknown_keys))
                 )
-            return {key: np.asarray(archive[key]) for key in (*KEYS, CLASS_KEY) if key in archive}
+            arrays: _Arrays = {}
+            if spill_directory and "rate_gbps.npy" in archive.zip.namelist():
+                spill_path = archive.zip.extract("rate_gbps.npy", spill_directory)
+                arrays["rate_gbps"] = np.asarray(np.load(spill_path, mmap_mode="r"))
+            keys = (key for key in (*KEYS, CLASS_KEY) if key in archive and key not in arrays)
+            return arrays | {key: np.asarray(archive[key]) for key in keys}
     except _ARCHIVE_ERRORS as error:
         raise InputError(f"cannot read {path}: {error}") from error
 

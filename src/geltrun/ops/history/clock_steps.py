@@ -15,6 +15,7 @@ from geltrun.model.events import (
     PlanAccepted,
     PlanAcknowledged,
     RouterStarted,
+    TimerDelayed,
 )
 from geltrun.model.settings import ClusterSettings
 
@@ -109,4 +110,7 @@ def correct_times(events: Iterable[Event], corrections: ClockCorrections) -> Ite
             step_s = corrections.get(event, 0.0)
         elif isinstance(event, LinkLoadChanged) and isinstance(following, RouterStarted):
             step_s = corrections.get(following, 0.0)  # the data plane starts first
-        yield msgspec.structs.replace(event, time_s=event.time_s + step_s) if step_s else event
+        if step_s and isinstance(event, TimerDelayed):
+            yield TimerDelayed(event.time_s + step_s, event.due_at_s + step_s)
+        else:
+            yield msgspec.structs.replace(event, time_s=event.time_s + step_s) if step_s else event

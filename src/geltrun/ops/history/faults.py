@@ -27,15 +27,15 @@ from geltrun.model.events import (
     RouterStarted,
     TimerDelayed,
 )
-from geltrun.model.link_state import select_own_links
 from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKind
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.ops.history.applied_conditions import list_applied_periods
 from geltrun.ops.history.controller_activity import ControllerActivity
-from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps
+from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps, subtract_gaps
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
+from geltrun.ops.history.signal_losses import SignalLosses, list_all_signal_losses, list_neighbours
 from geltrun.ops.history.supervisor_clocks import correct_supervisor_times
 from geltrun.storage.run_directory import RunManifest
 
@@ -49,8 +49,8 @@ MAX_INFERRED_STEP_S = 1.0
 PAUSE_DETECTION_DELAY_S = 0.5  # a supervisor finds a stopped router by polling
 MIN_UNOBSERVED_PAUSE_S = 3.0  # the longest hold time of a neighbour that is not short of CPU time
 MAX_WITHDRAWAL_DELAY_S = 0.25  # from a resumed router's first record to its zero rate limits
-
-SignalLosses = dict[int, list[tuple[float, float]]]
+# A neighbour's reconnection backoff of up to 1.2 s, the router's wait of 1 s, and an exchange.
+MAX_RECONNECTION_S = 3.0
 
 
 @dataclass(frozen=True)
@@ -101,10 +101,11 @@ def find_faults(
     ]
     if not manifest.is_simulated:
         topology = network.topology
-        losses = _list_all_signal_losses(topology, logs)
+        losses = list_all_signal_losses(topology, logs)
         faults += list(_infer_link_failures(topology, settings, logs, losses, faults))
         faults += list(_infer_pauses(topology, logs, losses, faults))
         faults = [_extend_pause(fault, topology, logs, losses, faults) for fault in faults]
+        faults += list(_infer_one_way_cuts(topology, logs, losses, faults))
     for index in range(network.slice_count):
         known = [f for f in faults if f.kind in CONTROLLER_FAULTS and f.target == index]
         restarts = list(_infer_restarts(logs, network, index, known, settings.clock_error_s))
@@ -114,7 +115,11 @@ def find_faults(
             nodes = logs.list_controllers(index)
             stops = list(_infer_stops(activity, nodes, known + restarts, end_s))
             outages = find_slice_outages(known + restarts + stops, nodes)
-            faults += [*stops, *_infer_inactivity(activity, index, outages, settings, end_s)]
+            router_outages = [
+                list_outages(faults, site) for site in network.find_slice_sites(index)
+            ]
+            faults += stops
+            faults += _infer_inactivity(activity, index, outages, router_outages, settings, end_s)
     faults = [f for f in faults if f.start_s < end_s and f.end_s >= settings.epoch_s - skew_s]
     return sorted(faults, key=lambda fault: fault.start_s)
 
@@ -239,6 +244,30 @@ def _infer_link_failures(
                 yield dataclasses.replace(failure, start_s=start_s, end_s=end_s)
 
 
+def _infer_one_way_cuts(
+    topology: Topology,
+    logs: NodeLogs,
+    losses: Sequence[SignalLosses],
+    known_faults: list[FaultInterval],
+) -> Iterator[FaultInterval]:
+    """Yield the links whose hold time expired at one end, although the other end was running."""
+    down_periods = _list_down_periods(known_faults)
+    outages = [list_outages(known_faults, site) for site in range(topology.site_count)]
+    for site in range(topology.site_count):
+        timeouts = logs.get_router_log(site).select_events(NeighbourLost)
+        expired_at_s = {(each.neighbour, each.heard_at_s): each.time_s for each in timeouts}
+        for link, peer in list_neighbours(topology, site) if timeouts else ():
+            for start_s, end_s in losses[site][link]:
+                time_s = expired_at_s.get((peer, start_s))
+                if time_s is None or merge_gaps(outages[peer] + outages[site], start_s, time_s):
+                    continue
+                for period in subtract_gaps(LogGap(end_s, start_s), down_periods[link]):
+                    if period.time_s - period.since_s > MAX_RECONNECTION_S:
+                        down_periods[link].append(period)
+                        times_s = period.since_s, period.time_s
+                        yield FaultInterval(FaultKind.LINK_DOWN, link, *times_s, "inferred")
+
+
 def find_outage(
     interruption: Interruption, faults: Iterable[FaultInterval]
 ) -> FaultInterval | None:
@@ -295,7 +324,7 @@ def _infer_pauses(
         at_s = (delay.due_at_s + delay.time_s) / 2
         return delay.time_s - delay.due_at_s > MIN_UNOBSERVED_PAUSE_S and all(
             any(since_s < at_s < until_s for since_s, until_s in stops_s[peer] + losses[peer][link])
-            for link, peer in _list_neighbours(topology, site)
+            for link, peer in list_neighbours(topology, site)
         )
 
     for site in sites:
@@ -327,12 +356,6 @@ def _infer_pauses(
                     )
 
 
-def _list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
-    """Return each link of ``site``, with the site at its other end."""
-    links = select_own_links(topology, site, range(topology.link_count))
-    return [(k, int(topology.link_source[k] + topology.link_target[k]) - site) for k in links]
-
-
 def _extend_pause(
     fault: FaultInterval,
     topology: Topology,
@@ -358,18 +381,18 @@ def _find_reconnection(
     losses: Sequence[SignalLosses],
     faults: Sequence[FaultInterval],
 ) -> float:
-    """Return when, after a router's ``fault``, a running neighbour first has a link to it."""
+    """Return when, after a router's ``fault``, a running neighbour has or is due a link to it."""
     middle_s = (fault.start_s + fault.end_s) / 2
     stopped_sites = {
         f.target for f in faults if f.kind in ROUTER_FAULTS and f.covers_time(middle_s)
     }
     restored_at_s = []
-    for link, neighbour in _list_neighbours(topology, fault.target):
+    for link, neighbour in list_neighbours(topology, fault.target):
         ends_s = [end for start, end in losses[neighbour][link] if start < fault.end_s < end]
         # A neighbour that was stopped too could not take the link down.
         if ends_s or neighbour not in stopped_sites:
             restored_at_s.append(max(ends_s, default=fault.end_s))
-    return min(restored_at_s, default=fault.end_s)
+    return min(min(restored_at_s, default=fault.end_s), fault.end_s + MAX_RECONNECTION_S)
 
 
 def list_disconnections(
@@ -377,7 +400,7 @@ def list_disconnections(
 ) -> Iterator[FaultInterval]:
     """Yield the time after each restart in which the neighbours still had all its links down."""
     crashes = [f for f in faults if f.kind in ROUTER_CRASHES and f.end_s < math.inf]
-    losses = _list_all_signal_losses(topology, logs) if crashes else []
+    losses = list_all_signal_losses(topology, logs) if crashes else []
     for fault in crashes:
         if (end_s := _find_reconnection(fault, topology, losses, faults)) > fault.end_s:
             yield FaultInterval(
@@ -385,41 +408,31 @@ def list_disconnections(
             )
 
 
-def _list_all_signal_losses(topology: Topology, logs: NodeLogs) -> list[SignalLosses]:
-    logs_by_site = map(logs.get_router_log, range(topology.site_count))
-    return [_list_signal_losses(log, topology) for log in logs_by_site]
+def find_isolated_periods(
+    topology: Topology, logs: NodeLogs, faults: Sequence[FaultInterval]
+) -> dict[int, list[LogGap]]:
+    """Return, by site, when a running router had no neighbour that would accept its traffic."""
+    losses = list_all_signal_losses(topology, logs, is_backdated=False)
+    outages = [list_outages(faults, site) for site in range(topology.site_count)]
+    down_periods, all_time = _list_down_periods(faults), LogGap(math.inf, -math.inf)
+    periods = {}
+    for site, own_outages in enumerate(outages):
+        excluded = list(own_outages)
+        for link, peer in list_neighbours(topology, site):
+            if link not in topology.retired_links:
+                refused = (LogGap(end_s, start_s) for start_s, end_s in losses[peer][link])
+                excluded += subtract_gaps(all_time, [*refused, *outages[peer], *down_periods[link]])
+        periods[site] = subtract_gaps(all_time, excluded)
+    return periods
 
 
-def _list_signal_losses(log: NodeLog, topology: Topology) -> SignalLosses:
-    """Return the start and end of each time that a router had no signal, by link.
-
-    A link to a lost neighbour failed when the neighbour was last heard, not when it timed out.
-    """
-    losses = defaultdict(list)
-    lost_at_s: dict[int, float] = {}
-    timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
-    gap_starts_s = {gap.time_s: gap.since_s for gap in log.select_events(LogGap)}
-
-    def find_failure_time(event: LinkStatusChanged) -> float:
-        for site in topology.link_source[event.link], topology.link_target[event.link]:
-            timeout = timeouts.get((event.time_s, site))
-            if timeout and math.isfinite(timeout.heard_at_s):
-                return timeout.heard_at_s
-        return event.time_s
-
-    for event in [*log.select_events(RouterStarted, LinkStatusChanged), NO_RESTART]:
-        if isinstance(event, RouterStarted):
-            for link in list(lost_at_s):
-                losses[link].append((lost_at_s.pop(link), event.time_s))
-        elif not isinstance(event, LinkStatusChanged) or event.link >= topology.link_count:
-            continue
-        elif not event.is_up:
-            lost_at_s.setdefault(event.link, find_failure_time(event))
-        elif event.link in lost_at_s:
-            # A checkpoint shows only that the link returned during the gap before it.
-            end_s = gap_starts_s.get(event.time_s, event.time_s)
-            losses[event.link].append((lost_at_s.pop(event.link), end_s))
-    return losses
+def _list_down_periods(faults: Iterable[FaultInterval]) -> dict[int, list[LogGap]]:
+    """Return them by link, with a default of none."""
+    periods = defaultdict(list)
+    for fault in faults:
+        if fault.kind is FaultKind.LINK_DOWN:
+            periods[fault.target].append(LogGap(fault.end_s, fault.start_s))
+    return periods
 
 
 def _pair_fault_changes(logs: NodeLogs) -> Iterator[FaultInterval]:
@@ -565,10 +578,11 @@ def _infer_inactivity(
     activity: ControllerActivity,
     slice_index: int,
     known_outages: list[tuple[float, float]],
+    router_outages: list[list[LogGap]],
     settings: ClusterSettings,
     until_s: float,
 ) -> Iterator[FaultInterval]:
-    """Yield the complete cycles in which a controller logged nothing, or reached no router."""
+    """Yield the complete cycles in which a controller logged nothing, or was cut off."""
     log = activity.merged_log
     gaps = log.select_events(LogGap)
     isolated_cycles = {e.cycle for e in log.select_events(ControllerIdle) if not e.has_routers}
@@ -592,6 +606,8 @@ def _infer_inactivity(
         types = logged_types[cycle]
         # Routers refuse the old deployment's plans just before a controller follows a migration.
         if types & {PlanAcknowledged, ControllerStarted}:
+            return None
+        if all(merge_gaps(outages, *period_s) for outages in router_outages):
             return None
         is_isolated = PlanSent in types or cycle in isolated_cycles
         return FaultKind.CONTROLLER_PARTITION if is_isolated else None

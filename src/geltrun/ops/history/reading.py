@@ -3,6 +3,7 @@
 import itertools
 import math
 import time
+from collections import deque
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any
@@ -17,6 +18,7 @@ from geltrun.ops.history.node_logs import NodeLog, NodeLogs
 from geltrun.storage.deployment import read_manifest
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S, read_events
 from geltrun.storage.log_checkpoint import Checkpoint
+from geltrun.storage.log_segments import get_segment_path, list_segment_indexes
 from geltrun.storage.run_directory import RUN_SUPERVISOR_NAME, RunDirectory, read_json
 from geltrun.storage.selection import DeploymentCatalog
 
@@ -42,12 +44,31 @@ def has_stopped(directory: RunDirectory) -> bool:
     if path.exists() and read_json(path, list[object]):
         return False
     hosts = {entry.host for entry in read_inventory(directory.inventory_path).entries.values()}
-    are_stopped = [
-        isinstance(event, events.NodesStopped)
-        for log_path in directory.log_directory.glob(f"{RUN_SUPERVISOR_NAME}*.events")
-        for event in list(read_events(log_path))[-1:]
-    ]
-    return all(are_stopped) and len(are_stopped) >= len(hosts)
+    paths = list(directory.log_directory.glob(f"{RUN_SUPERVISOR_NAME}*.events"))
+    last_events = [event for log_path in paths for event in list(read_events(log_path))[-1:]]
+    if len(last_events) < len(hosts):
+        return False
+    if not all(isinstance(event, events.NodesStopped) for event in last_events):
+        return False
+    stopped_at_s = max((event.time_s for event in last_events), default=math.inf)
+    modified_at_s = max((each.stat().st_mtime for each in paths), default=math.inf)
+    return not any(
+        _has_run_since(log_path, stopped_at_s, modified_at_s)
+        for role in (Role.ROUTER, Role.CONTROLLER)
+        for log_path in directory.log_directory.glob(f"{role}-*.events")
+    )
+
+
+def _has_run_since(path: Path, stopped_at_s: float, modified_at_s: float) -> bool:
+    """Return whether a node ran without a supervisor after the last of them had stopped."""
+    if get_segment_path(path, list_segment_indexes(path)[-1]).stat().st_mtime <= modified_at_s:
+        return False
+    event_types = events.RouterStarted, events.ControllerStarted, events.Heartbeat
+    records = read_events(path, [*event_types, events.ProcessExited], stopped_at_s)
+    return any(
+        isinstance(record, event_types) and record.time_s > stopped_at_s
+        for record in deque(records, maxlen=1)
+    )
 
 
 def get_read_time(directory: RunDirectory) -> float:

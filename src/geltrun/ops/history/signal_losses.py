@@ -1,0 +1,57 @@
+"""When each router had its own links down, according to its log."""
+
+import math
+from collections import defaultdict
+
+from geltrun.model.events import LinkStatusChanged, LogGap, NeighbourLost, RouterStarted
+from geltrun.model.link_state import select_own_links
+from geltrun.model.topology import Topology
+from geltrun.ops.history.interruptions import NO_RESTART
+from geltrun.ops.history.node_logs import NodeLog, NodeLogs
+
+SignalLosses = dict[int, list[tuple[float, float]]]
+
+
+def list_neighbours(topology: Topology, site: int) -> list[tuple[int, int]]:
+    """Return each link of ``site``, with the site at its other end."""
+    links = select_own_links(topology, site, range(topology.link_count))
+    return [(k, int(topology.link_source[k] + topology.link_target[k]) - site) for k in links]
+
+
+def list_all_signal_losses(
+    topology: Topology, logs: NodeLogs, is_backdated: bool = True
+) -> list[SignalLosses]:
+    logs_by_site = map(logs.get_router_log, range(topology.site_count))
+    return [_list_signal_losses(log, topology, is_backdated) for log in logs_by_site]
+
+
+def _list_signal_losses(log: NodeLog, topology: Topology, is_backdated: bool) -> SignalLosses:
+    """Return the start and end of each time that a router had no signal, by link.
+
+    If ``is_backdated``, a lost neighbour's links fail when it was last heard, not at the timeout.
+    """
+    losses = defaultdict(list)
+    lost_at_s: dict[int, float] = {}
+    timeouts = {(each.time_s, each.neighbour): each for each in log.select_events(NeighbourLost)}
+    gap_starts_s = {gap.time_s: gap.since_s for gap in log.select_events(LogGap)}
+
+    def find_failure_time(event: LinkStatusChanged) -> float:
+        for site in topology.link_source[event.link], topology.link_target[event.link]:
+            timeout = timeouts.get((event.time_s, site))
+            if is_backdated and timeout and math.isfinite(timeout.heard_at_s):
+                return timeout.heard_at_s
+        return event.time_s
+
+    for event in [*log.select_events(RouterStarted, LinkStatusChanged), NO_RESTART]:
+        if isinstance(event, RouterStarted):
+            for link in list(lost_at_s):
+                losses[link].append((lost_at_s.pop(link), event.time_s))
+        elif not isinstance(event, LinkStatusChanged) or event.link >= topology.link_count:
+            continue
+        elif not event.is_up:
+            lost_at_s.setdefault(event.link, find_failure_time(event))
+        elif event.link in lost_at_s:
+            # A checkpoint shows only that the link returned during the gap before it.
+            end_s = gap_starts_s.get(event.time_s, event.time_s)
+            losses[event.link].append((lost_at_s.pop(event.link), end_s))
+    return losses
