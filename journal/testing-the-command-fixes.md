@@ -37,6 +37,6 @@ The load script of `tests/cases/audit/checker` was not run, and no node was paus
 
 - Just after `drain` returns, the routers' readings show 93 to 99% delivered, for under 1 s. This was not compared with 9ade125.
 - By reading: a deployment that was provisioned before a `circuit retire` or `resize` reversed it without a warning ([fixed](bug-migration-replaces-added-circuit.md)).
-- By reading: repeating a `prepare` that was killed after its step leaves its proposals set.
+- By reading: repeating a `prepare` that was killed after its step leaves its proposals set ([fixed](bug-killed-prepare-keeps-proposals.md)).
 - By reading: in an open migration, `Guard` counted an earlier drain of an added link as concurrent, depending on the order of the IDs
   (fixed; see `test_earlier_drain_of_an_added_circuit_is_not_concurrent`).

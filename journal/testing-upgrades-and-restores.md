@@ -55,7 +55,7 @@ The new commands read the simulations of 0.2.0, 0.3.0 and 0.4.0.
 - The lapsed grants above were not compared with a rolling restart on one release.
 - By reading: `shares dynamic` refuses only routers of 0.3.0, although the manual says that it rules out any earlier version. This commit
   also reports its version as 0.4.0, so `status` cannot show an upgrade's progress. `docs/guides/upgrade.md` covers only 0.3.0.
-- By reading: a `prepare` that is killed after its step leaves its proposals set, and repeating it does not withdraw them.
-- By reading: a deployment that was once prepared and cancelled counts as going back, so it removes a later circuit without `--force`.
-- By reading: an operator's directory that is restored from before a migration cannot drain or undrain, and fetches nothing from the mirrors.
+- By reading: a `prepare` that is killed after its step leaves its proposals set, and repeating it does not withdraw them ([fixed](bug-killed-prepare-keeps-proposals.md)).
+- By reading: a deployment that was once prepared and cancelled counts as going back, so it removes a later circuit without `--force` ([fixed](bug-cancelled-deployment-counts-as-return.md)).
+- By reading: an operator's directory that is restored from before a migration cannot drain or undrain, and fetches nothing from the mirrors ([fixed](bug-restored-directory-cannot-drain.md)).
 - Not tried: upgrades under `geltrun start` or systemd, restored disk images, and power losses on XFS.

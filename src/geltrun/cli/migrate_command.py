@@ -27,7 +27,13 @@ from geltrun.node.inventory import list_nodes
 from geltrun.ops.formats.inventory_csv import read_inventory_csv
 from geltrun.ops.operations.ballot import is_migration_forced
 from geltrun.ops.operations.client import OperatorClient
-from geltrun.ops.operations.commands import States, collect_intent, read_states
+from geltrun.ops.operations.commands import (
+    States,
+    collect_intent,
+    list_proposals,
+    read_states,
+    withdraw_proposals,
+)
 from geltrun.ops.operations.migrate import Migration, find_lagging_nodes, list_loaded_ids
 from geltrun.storage.deployment import read_deployment, read_manifest, read_network
 from geltrun.storage.selection import DeploymentCatalog
@@ -62,6 +68,7 @@ async def run_command(arguments: argparse.Namespace) -> None:
         migration = Migration(client, source_id, target, arguments.force)
         async with await _review_step(client, arguments, states, source_id, target):
             await migration.apply_step(Step(arguments.step), arguments.slice, inventory)
+        await _withdraw_stale_proposals(client, source_id, target)
         print_skipped_nodes(migration.skipped_nodes)
         await _print_slices(client)
 
@@ -105,6 +112,19 @@ async def _review_step(
     return preview.exclude_conflicts(arguments.force)
 
 
+async def _withdraw_stale_proposals(
+    client: OperatorClient, source_id: str, target: Deployment
+) -> None:
+    """A ``prepare`` that was killed after its step has left them, and its repeat writes none."""
+    if records := list_proposals(client.start_states):
+        from geltrun.ops.operations.guard import Change  # loads the solver
+
+        source = read_deployment(client.catalog.get_directory(source_id))
+        proposals = Change(migration=(source, target)).proposals
+        stale_records = [e for e in records if proposals.get(e.key) == e.version.step]
+        await client.run_command(withdraw_proposals(client.start_states, stale_records))
+
+
 def _review_circuits(
     catalog: DeploymentCatalog, arguments: argparse.Namespace, current: Topology, target: Deployment
 ) -> None:
@@ -118,7 +138,7 @@ def _review_circuits(
         subject = current.describe_link(link)
         if link < topology.link_count:
             subject = f"the last change of {subject}"
-        if not (arguments.force or catalog.get_directory(target_id).exists()):
+        if not (arguments.force or catalog.was_committed(target_id)):
             raise InputError(
                 f"deployment {target_id} lacks {subject}; provision again "
                 "with `--from CLUSTER_DIRECTORY`, or pass --force to remove it"

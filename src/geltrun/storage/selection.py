@@ -16,7 +16,7 @@ from functools import cached_property
 from pathlib import Path
 from typing import Literal, TypeVar
 
-from geltrun.model.deployment import Network, RouterConfig
+from geltrun.model.deployment import Deployment, Network, RouterConfig
 from geltrun.model.errors import InputError
 from geltrun.model.migration import LoadedDeployments, check_compatible
 from geltrun.model.node import NodeId, Role
@@ -28,6 +28,7 @@ from geltrun.storage.deployment import (
     read_manifest,
     read_network,
     read_router_config,
+    write_deployment,
 )
 from geltrun.storage.files import read_file, stage_files
 from geltrun.storage.run_directory import RunDirectory, read_json, write_json
@@ -65,6 +66,23 @@ class DeploymentCatalog:
         if not re.fullmatch("[0-9a-f]{16}", deployment_id):
             raise InputError(f"deployment ID {deployment_id[:40]!r} is not 16 hexadecimal digits")
         return self._directory / deployment_id
+
+    def add_target(self, deployment: Deployment) -> None:
+        """Store a migration's target. It counts as unused until ``record_commit``."""
+        if not (directory := self.get_directory(deployment.deployment_id)).exists():
+            with stage_files(self._directory) as staging_directory:
+                (staging_directory / self._get_unused_marker(deployment.deployment_id).name).touch()
+            write_deployment(deployment, directory)
+
+    def record_commit(self, deployment_id: str) -> None:
+        self._get_unused_marker(deployment_id).unlink(missing_ok=True)
+
+    def was_committed(self, deployment_id: str) -> bool:
+        is_unused = self._get_unused_marker(deployment_id).exists()
+        return self.get_directory(deployment_id).exists() and not is_unused
+
+    def _get_unused_marker(self, deployment_id: str) -> Path:
+        return self._directory / f"{deployment_id}.unused"
 
     def is_added_router(self, node: NodeId) -> bool:
         """Return whether the cluster's first deployment lacks ``node``."""

@@ -1,12 +1,16 @@
 """The loss limits of migrations, on the cluster of ``test_routine_changes``."""
 
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from dataclasses import replace
+from unittest.mock import Mock
 
 import pytest
 
+from geltrun.model.errors import RunError
 from geltrun.ops.formats.scenario import read_scenario, write_scenario
 from geltrun.ops.operations.circuits import set_capacity
+from geltrun.ops.operations.commands import Proposal
 from geltrun.ops.operations.migrate import Migration
 from geltrun.storage.deployment import read_deployment, write_deployment
 from geltrun.storage.selection import DeploymentCatalog
@@ -84,3 +88,34 @@ def test_retire_is_undone_if_an_undrain_has_hidden_it_from_a_drain(run_operation
     assert "another command is removing link 2" in output
     assert "prepared" not in run_operation("migrate status CLUSTER")
     run_operation("undrain CLUSTER --link 2")
+
+
+def test_cancelled_deployment_does_not_count_as_going_back(
+    catalog, provision_target, run_operation
+):
+    source, target = catalog.find_active_directory(), provision_target("1", 600)
+    run_operation(f"migrate prepare CLUSTER --to {target}")
+    run_operation(f"migrate finish CLUSTER --to {source}")
+    run_operation("circuit add CLUSTER X-1 s2 s3 --capacity-gbps 50 --latency-ms 1")
+    output = run_operation(f"migrate prepare CLUSTER --to {target}", expected_status=2)
+    assert "lacks circuit X-1" in output
+
+
+def test_repeat_of_a_killed_prepare_withdraws_its_proposals(
+    catalog, provision_target, run_operation, monkeypatch
+):
+    source, target = catalog.find_active_directory(), provision_target("0", 0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Proposal, "withdraw_records", Mock(side_effect=RunError("killed")))
+        run_operation(f"migrate prepare CLUSTER --to {target}")
+    run_operation(f"migrate prepare CLUSTER --to {target}")
+    run_operation(f"migrate finish CLUSTER --to {source}")
+    run_operation("drain CLUSTER --link 2 --dry-run")
+
+
+def test_directory_from_before_a_migration_can_drain(cluster, run_operation, tmp_path):
+    run_operation("circuit add CLUSTER X-2 s0 s3 --capacity-gbps 50 --latency-ms 1")
+    ignore = shutil.ignore_patterns("migration", "nodes", "logs")
+    directory = shutil.copytree(cluster.directory, tmp_path / "restored", ignore=ignore)
+    for command in "drain", "undrain":
+        run_operation(f"{command} {directory} --link X-2")

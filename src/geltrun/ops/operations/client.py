@@ -2,6 +2,7 @@
 
 import asyncio
 import secrets
+import statistics
 import time
 from collections import Counter
 from collections.abc import Awaitable, Collection
@@ -27,13 +28,13 @@ from geltrun.ops.operations.commands import (
     read_quorum,
 )
 from geltrun.protocols.rpc.clients import RouterClient, fetch_controller_state
-from geltrun.protocols.rpc.deployment_files import send_deployment
+from geltrun.protocols.rpc.deployment_files import download_deployment, send_deployment
 from geltrun.protocols.rpc.generated import operations_pb2
 from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperationsStub
 from geltrun.protocols.rpc.operations_messages import decode_operational_state, encode_intent_write
-from geltrun.storage.deployment import read_manifest
+from geltrun.storage.deployment import read_manifest, write_deployment
 from geltrun.storage.run_directory import RunDirectory, write_json
-from geltrun.storage.selection import DeploymentCatalog
+from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
 RETRY_DELAY_S = 0.1
 # A node whose response is not required is awaited for this long after the last first response.
@@ -101,13 +102,46 @@ class OperatorClient:
             return cast(Result, stop.value)
 
     async def fetch_quorum(self) -> States:
-        site_count = self.catalog.read_active_network().topology.site_count
-        states = await self.run_command(read_quorum(range(site_count)))
+        async def read_routers() -> States:
+            site_count = self.catalog.read_active_network().topology.site_count
+            return await self.run_command(read_quorum(range(site_count)))
+
+        states = await read_routers()
+        if await self._fetch_deployments(states):
+            states = await read_routers()
         self.start_states = self.start_states or {
             site: omit_later_records(state, self.version, self._first_response_at_ms[site])
             for site, state in states.items()
         }
         return states
+
+    async def _fetch_deployments(self, states: States) -> bool:
+        """Catch up if this directory is from before a migration. Return whether that succeeded."""
+
+        def find_missing_ids() -> set[str]:
+            loaded_ids = {e for state in states.values() for e in state.selection.deployment_ids}
+            return {each for each in loaded_ids if not self.catalog.get_directory(each).exists()}
+
+        if not find_missing_ids():
+            return False
+        mirrors = [e for e in list_mirrors(self.catalog.read_active_network()) if e.index in states]
+        for mirror in mirrors:
+            for deployment_id in find_missing_ids():
+                with suppress(grpc.aio.AioRpcError, InputError):
+                    await self._copy_deployment(mirror, deployment_id)
+        if find_missing_ids():
+            return False
+        selection = statistics.mode(state.selection for state in states.values())
+        self.catalog.write_selection(NodeId(Role.ROUTER, 0), selection)
+        return True
+
+    async def _copy_deployment(self, mirror: NodeId, deployment_id: str) -> None:
+        deployment, inventory = await download_deployment(self._get_channel(mirror), deployment_id)
+        routers = (NodeId(Role.ROUTER, e) for e in range(deployment.network.topology.site_count))
+        added_routers = (node for node in routers if str(node) not in self.inventory.entries)
+        if entries := {str(node): inventory.get_entry(node) for node in added_routers}:
+            self.extend_inventory(Inventory(entries))
+        write_deployment(deployment, self.catalog.get_directory(deployment_id))
 
     async def fetch_router_states(self, sites: Collection[int]) -> list[RouterState]:
         """Return the forwarding states of the routers that respond."""

@@ -15,6 +15,7 @@ from geltrun.model.intent import (
     SHARE_MODE_KEY,
     Intent,
     IntentKey,
+    IntentKind,
     IntentRecord,
     IntentWrite,
     OperationalState,
@@ -179,12 +180,21 @@ class Proposal:
                 return states
 
     def withdraw_records(self, states: States) -> Command[None]:
-        """The version is the next possible one, so a later command's proposal stays set."""
-        records = tuple(
-            IntentRecord(each.key, Version(each.version.sequence, each.version.nonce + 1))
-            for each in self._records
-        )
-        yield from _store_records(states, records)
+        return withdraw_proposals(states, self._records)
+
+
+def withdraw_proposals(states: States, proposals: Iterable[IntentRecord]) -> Command[None]:
+    """The version is the next possible one, so a later command's proposal stays set."""
+    records = tuple(
+        IntentRecord(each.key, Version(each.version.sequence, each.version.nonce + 1))
+        for each in proposals
+    )
+    yield from _store_records(states, records)
+
+
+def list_proposals(states: States) -> list[IntentRecord]:
+    kinds = IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL
+    return [e for e in collect_records(states).values() if e.is_set and e.key.kind in kinds]
 
 
 def find_missing_sites(sites: Collection[int], states: States) -> set[int]:

@@ -19,7 +19,7 @@ from geltrun.model.arrays import resize_with_zeros
 from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import MAX_STEP, IntentKey, IntentKind
-from geltrun.ops.operations.commands import States, collect_intent, collect_records, format_routers
+from geltrun.ops.operations.commands import States, collect_intent, format_routers, list_proposals
 from geltrun.ops.operations.drain import find_inherited_drains, find_returning_drains
 from geltrun.ops.operations.impact import (
     ClusterModel,
@@ -182,11 +182,7 @@ class Guard:
         link_states = [each.link_state for each in self.models.values()]
         links = frozenset(link for each in link_states for link in each.drained_links)
         sites = frozenset(site for each in link_states for site in each.drained_sites)
-        proposals = {
-            key: record.version.step
-            for key, record in collect_records(self.states).items()
-            if record.is_set and key.kind in (IntentKind.LINK_PROPOSAL, IntentKind.SITE_PROPOSAL)
-        }
+        proposals = {each.key: each.version.step for each in list_proposals(self.states)}
         proposals |= Change(intent.drained_links | links, intent.drained_sites | sites).proposals
         earlier_drains = Change(start.drained_links & links, start.drained_sites & sites)
         known_keys = {*self.change.proposals, *earlier_drains.proposals}

@@ -29,7 +29,7 @@ from geltrun.ops.operations.commands import (
     read_states,
 )
 from geltrun.ops.operations.drain import end_inherited_drains
-from geltrun.storage.deployment import read_network, write_deployment
+from geltrun.storage.deployment import read_network
 
 logger = logging.getLogger(__name__)
 
@@ -134,8 +134,7 @@ class Migration:
         if step is Step.FINISH and self._added_sites:  # Their routers have started by now.
             ballot = self._ballot = Ballot(self._all_slices)
             await client.run_command(ballot.read_states())
-        if not client.catalog.get_directory(target_id).exists():
-            write_deployment(self._target, client.catalog.get_directory(target_id))
+        client.catalog.add_target(self._target)
         controllers = await client.fetch_controller_states()
         supplied_nodes = await self._supply_nodes(controllers, added_routers)
         routers = (NodeId(Role.ROUTER, site) for site in range(len(self._common_slices)))
@@ -255,6 +254,8 @@ class Migration:
         states = await self._client.run_command(read_states(self._ballot.states.keys()))
         all_states = *states.values(), *self._ballot.states.values()
         intent = Intent.from_records(record for state in all_states for record in state.records)
+        for selection in intent.selections:
+            self._client.catalog.record_commit(selection.active_id)
         for site, slice_index in enumerate(self._all_slices):
             node = NodeId(Role.ROUTER, site)
             self._client.catalog.write_selection(node, intent.selections[slice_index])

@@ -4,20 +4,23 @@ import asyncio
 import logging
 from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
+from tempfile import TemporaryDirectory
 
 import grpc
 import msgspec
 
+from geltrun.model.deployment import Deployment
 from geltrun.model.errors import InputError
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, select_latest
 from geltrun.model.node import NodeId
 from geltrun.node.context import Call, NodeContext
-from geltrun.node.inventory import Inventory, get_node_slice
+from geltrun.node.inventory import Inventory, get_node_slice, read_inventory
 from geltrun.node.transport import OBSERVER, OPERATOR
 from geltrun.protocols.rpc.generated import operations_pb2, operations_pb2_grpc
 from geltrun.protocols.rpc.operations_messages import decode_operational_state
-from geltrun.storage.deployment import read_manifest, read_network
+from geltrun.storage.deployment import MANIFEST_NAME, read_deployment, read_manifest, read_network
 from geltrun.storage.files import read_file
 from geltrun.storage.selection import DeploymentCatalog, list_mirrors
 
@@ -61,7 +64,7 @@ class DeploymentFileService:
         self, message: operations_pb2.DeploymentFile, call: Call
     ) -> operations_pb2.DeploymentFile:
         inventory = self._context.reload_inventory().connector.inventory
-        await self._context.authorize(call, [OBSERVER, *inventory.entries])
+        await self._context.authorize(call, [OBSERVER, OPERATOR, *inventory.entries])
         if message.name == INVENTORY_NAME:
             return operations_pb2.DeploymentFile(content=msgspec.json.encode(inventory))
         if message.name == ACTIVE_ID_NAME:
@@ -123,6 +126,20 @@ async def fetch_file(
     request = operations_pb2.DeploymentFile(deployment_id=deployment_id, name=name)
     stub = operations_pb2_grpc.DeploymentFilesStub(channel)
     return bytes((await stub.ReadFile(request, timeout=timeout_s)).content)
+
+
+async def download_deployment(
+    channel: grpc.aio.Channel, deployment_id: str
+) -> tuple[Deployment, Inventory]:
+    """Read a whole deployment and the inventory from a mirror."""
+    read_remote_file = partial(fetch_file, channel, deployment_id, timeout_s=FILE_TIMEOUT_S)
+    with TemporaryDirectory() as directory_name:
+        directory = Path(directory_name)
+        for name in INVENTORY_NAME, MANIFEST_NAME:
+            (directory / name).write_bytes(await read_remote_file(name))
+        for name in read_manifest(directory).file_sha256:
+            (directory / Path(name).name).write_bytes(await read_remote_file(name))
+        return read_deployment(directory), read_inventory(directory / INVENTORY_NAME)
 
 
 async def _fetch_files(context: NodeContext, channel: grpc.aio.Channel, deployment_id: str) -> None:
