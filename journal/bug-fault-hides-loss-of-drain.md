@@ -11,7 +11,10 @@ frozen plans keep crossing a drained site.
 router counts with its forecast. A failed link between responding routers stays down if the command itself removes it, so that draining a
 failed link needs no `--force`.
 
-**Cost.** A second prediction while there is a fault or a freeze. Cutting off a site that is switched off now needs `--force`, and so does
+My first version also refused to retire the circuits of a drained site that is switched off, which is how a site is recabled. For a migration
+such a site now stays off.
+
+**Cost.** A second prediction while there is a fault or a freeze. Draining the last link of a site that is switched off now needs `--force`, and so does
 draining a dead site whose transit is needed. States in which only some faults have ended are not checked.
 
-**Test.** `test_last_link_of_a_restarting_router_is_not_drained` and the two tests after it in `tests/ops/operations/test_guard.py`.
+**Test.** `test_last_link_of_a_restarting_router_is_not_drained` and the three tests after it in `tests/ops/operations/test_guard.py`.

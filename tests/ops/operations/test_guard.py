@@ -181,6 +181,16 @@ def test_last_link_of_a_restarting_router_is_not_drained(cluster):
         cluster.check_drain(3)
 
 
+def test_circuits_of_a_site_are_retired_only_while_it_is_drained_and_switched_off(cluster):
+    change = cluster.build_migration(TOPOLOGY.fail_links([3, 4]))
+    cluster.link_advertisements = LinkAdvertisement(0, 1, (3,)), LinkAdvertisement(1, 1, (4,))
+    del cluster.states[3]
+    with pytest.raises(InputError, match="cut off site 's3'"):
+        cluster.check_change(change)
+    cluster.write_flag(IntentKind.SITE_DRAIN, 3)
+    cluster.check_change(change)
+
+
 def test_site_drain_is_checked_for_the_end_of_a_freeze(cluster):
     cluster.load_target(
         cluster.build_migration(circuits.set_capacity(TOPOLOGY, "3", 10)), LoadedDeployments("new")

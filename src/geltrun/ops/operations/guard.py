@@ -118,22 +118,25 @@ class Guard:
     def _build_recovered_models(self) -> dict[str, ClusterModel]:
         """A change outlasts the faults and freezes that hide its loss now.
 
-        A failed link between responding routers stays down if the change itself reduces it.
+        A failed link between responding routers stays down if the change itself reduces it. For a
+        migration, a drained site stays switched off, so that its circuits can be replaced.
         """
         deployment, topology = self.model.deployment, self.model.deployment.network.topology
         site_count = min(e.deployment.network.topology.site_count for e in self.models.values())
-        headends = estimate_headends(
-            deployment, [s for s in self.silent_sites if s < site_count], ()
-        )
+        off_sites = self.silent_sites & self.model.link_state.drained_sites
+        off_sites = off_sites if self.change.migration else frozenset()
+        sites = [site for site in self.silent_sites - off_sites if site < site_count]
+        link_ends = zip(topology.link_source.tolist(), topology.link_target.tolist(), strict=True)
         failed_links = frozenset(
             link
-            for kind, link in self.change.proposals
-            if kind is IntentKind.LINK_PROPOSAL
-            and link < topology.link_count
-            and self.silent_sites.isdisjoint(
-                [topology.link_source[link], topology.link_target[link]]
+            for link, ends in enumerate(link_ends)
+            if off_sites.intersection(ends)
+            or (
+                IntentKey(IntentKind.LINK_PROPOSAL, link) in self.change.proposals
+                and self.silent_sites.isdisjoint(ends)
             )
         )
+        headends = estimate_headends(deployment, sites, ())
         return {name: each.end_faults(headends, failed_links) for name, each in self.models.items()}
 
     def _check_outcomes(self) -> None:
