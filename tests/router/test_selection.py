@@ -8,6 +8,7 @@ import pytest
 
 from checking.contended_network import build_contended_network
 from geltrun.model.codec import encode_value
+from geltrun.model.events import MigrationStepApplied
 from geltrun.model.intent import DEPLOYMENT_KEY, IntentRecord, Version
 from geltrun.model.link_state import LinkStateDatabase
 from geltrun.model.migration import LoadedDeployments
@@ -60,6 +61,15 @@ def test_starting_router_keeps_its_cached_topology_to_reach_its_neighbours(load_
     assert replica.follow_selection(config, 0.0, is_starting=True) is config
     assert not replica.is_current(0.0)
     assert replica.follow_selection(config, 1.0, is_starting=False).deployment_id == OLD_ID
+
+
+def test_start_on_a_cached_selection_without_the_plans_deployment_is_logged(load_config):
+    config, database = load_config(NEW), LinkStateDatabase(DEPLOYMENT.network.topology)
+    record, logged = RouterRecord(NODE.index, plan=SimpleNamespace(deployment_id=OLD_ID)), []
+    replica = IntentReplica(config, database, record, load_config, logged.append)
+    for now_s in 1.0, 2.0:
+        replica.follow_selection(config, now_s, is_starting=True)
+    assert [(each.time_s, type(each)) for each in logged] == [(1.0, MigrationStepApplied)]
 
 
 def test_stored_plan_of_an_unrecorded_migration_becomes_a_record(load_config):

@@ -68,6 +68,8 @@ class IntentReplica:
         saved_selections = Intent.from_records(record.intent).selections
         self._selections = saved_selections or self._first_selections  # by slice
         plan_id = record.plan.deployment_id if record.plan else first_id
+        # A command can write the cached selection while the router is down.
+        self._has_unlogged_step = bool(record.plan) and plan_id not in self.loaded.deployment_ids
         if not saved_selections and first_id != plan_id == config.deployment_id:
             # An earlier release ran this deployment without a record. Any command supersedes this.
             selections = (LoadedDeployments(plan_id),) * slice_count
@@ -106,6 +108,11 @@ class IntentReplica:
         self, config: RouterConfig, now_s: float, is_starting: bool
     ) -> RouterConfig:
         """Return the configuration that the records select, or ``config`` if that fails to load."""
+        if self._has_unlogged_step:
+            self._has_unlogged_step = False
+            self._log(
+                events.MigrationStepApplied(now_s, self.loaded.active_id, self.loaded.other_id)
+            )
         if is_starting and not self._database.intent.selections:
             # The record may arrive over links that the first deployment lacks.
             if self.loaded != self._first_selections[0]:
