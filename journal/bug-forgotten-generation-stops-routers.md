@@ -5,7 +5,8 @@
 | Seeds | Cause | Fix |
 | --- | --- | --- |
 | 9007172, 41000340 | A delayed status from a router's earlier start made the controller adopt a generation that it had just forgotten, and announce it. | Only a status of the start that last replied reports a generation. |
-| 9007537, 9017650 | A paused router returned with a generation that had ended cycles ago. Its ID was above the current one, because campaigns had outpaced the one round per cycle. | Rounds grow by 16 per cycle. A generation does not revoke a plan whose cycle began after both it and the router's own generation had ended. |
+| 9007537, 9017650 | A paused router returned with a generation that had ended cycles ago. Its ID was above the current one, because campaigns had outpaced the one round per cycle. | Rounds follow the clock, at 16 per cycle. A generation does not revoke a plan whose cycle began after both it and the router's own generation had ended. |
+| 7700069 | The same within one cycle: a later revocation had a lower ID than a forgotten one. | The same rounds, if the two are a few sixteenths of a cycle apart. |
 
 Ordering generations by their end would need no rate, but one from a clock that was ahead would then outrank all later ones.
 
@@ -13,4 +14,4 @@ Ordering generations by their end would need no rate, but one from a clock that 
 
 **Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 accepts the new IDs for 2²⁰ cycles.
 
-**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and `test_router_that_returns_with_an_expired_generation_stops_no_other` in `tests/controller/test_generations.py`.
+**Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. One is an expected failure.

@@ -12,4 +12,4 @@
 
 **Still open.** Any campaign for another reason, such as a takeover, and one that starts before the first refusals, still loses that vote.
 
-**Test.** `test_router_with_a_full_disk_keeps_its_vote_when_another_stops` in `tests/controller/test_generations.py`.
+**Test.** `test_router_with_a_full_disk_keeps_its_vote_when_another_stops` in `tests/controller/test_generations.py`, which also has an expected failure for a takeover.

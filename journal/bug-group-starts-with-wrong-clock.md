@@ -10,4 +10,4 @@
 
 [Another fix](bug-wrong-time-revokes-routers.md) keeps such a group from stopping routers that have other neighbours.
 
-**Test.** The two expected failures in `tests/router/test_clocks.py`.
+**Test.** The expected failures on a region and on a group, in `tests/router/test_clocks.py`.

@@ -12,4 +12,4 @@
 
 **Still open.** If no responding neighbour has saved the last write, as after a common power loss within 1.25 s of it, two silent neighbours still mean quarantine.
 
-**Test.** `test_a_router_that_reboots_beside_two_silent_neighbours_resumes_its_plan` and the two after it, in `tests/router/test_recovery.py`.
+**Test.** `test_a_router_that_reboots_beside_two_silent_neighbours_resumes_its_plan` and the three after it, of which the last is an expected failure, in `tests/router/test_recovery.py`.

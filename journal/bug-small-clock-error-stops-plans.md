@@ -12,4 +12,4 @@
 
 **Still open.** A single router that is too far from a majority of its slice gets no plans until it has slewed back.
 
-**Test.** `test_a_router_without_a_confirmed_time_takes_a_neighbours_within_the_tolerance` and `test_a_controller_serves_two_routers_whose_confirmed_times_differ` in `tests/router/test_clocks.py`.
+**Test.** `test_a_router_without_a_confirmed_time_takes_a_neighbours_within_the_tolerance` and `test_a_controller_serves_two_routers_whose_confirmed_times_differ` in `tests/router/test_clocks.py`, which also has an expected failure for the single router.

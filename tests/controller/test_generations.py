@@ -9,11 +9,13 @@ from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import RoutersRevoked
 from geltrun.model.messages import Fence, Generation
 from geltrun.model.node import NodeId, Role
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from tests.controller.scripted_cluster import (
     CONTROLLER,
     LAST_ROUTER,
     list_events,
+    restart_controller,
     restart_router_without_store,
     run_cycles,
     run_seconds,
@@ -186,3 +188,66 @@ def test_router_with_a_full_disk_keeps_its_vote_when_another_stops():
     cluster.stop_router(4)
     run_cycles(cluster, LEASE_CYCLES + 1)
     assert list_kinds(cluster, [2, 3]) == ["plan", "safe"]
+
+
+def start_router_with_forgotten_generation(cluster, is_revoked):
+    """Router 4 is down while the others forget its generation, all in one cycle."""
+    for _ in range(2):
+        cluster.stop_router(2)
+        run_seconds(cluster, 2)
+        cluster.start_router(2)
+        run_seconds(cluster, 2)
+    cluster.stop_controller(cluster.find_controller(CONTROLLER))
+    cluster.stop_router(4)
+    forget_generation(cluster, [2, 3])
+    run_seconds(cluster, 100)
+    if is_revoked:
+        cluster.start_controller(cluster.machines[CONTROLLER])
+    else:  # It takes part with an empty disk, and is then restored from a backup.
+        machine = cluster.machines[LAST_ROUTER]
+        record = machine.record
+        cluster.start_router(4)
+        restart_router_without_store(cluster, 4)
+        forget_generation(cluster, [2, 3, 4])
+        controller = cluster.start_controller(cluster.machines[CONTROLLER])
+        run_seconds(cluster, 5)
+        cluster.stop_controller(controller)
+        cluster.stop_router(4)
+        cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, 4, is_active=True)
+        machine.record = record
+    run_seconds(cluster, 5)
+    if list_kinds(cluster, [2, 3]) != ["plan"] * 2:
+        pytest.fail("routers 2 and 3 have no plans before router 4 returns")
+    cluster.start_router(4)
+    run_seconds(cluster, 0.1)
+
+
+def test_generation_outranks_a_forgotten_one_of_the_same_cycle():
+    cluster = start_cluster()
+    start_router_with_forgotten_generation(cluster, is_revoked=True)
+    assert list_kinds(cluster, [2, 3, 4]) == ["plan", "plan", "empty"]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a forgotten generation that returns before its end stops the routers that lack it",
+)
+def test_router_that_returns_with_a_recent_forgotten_generation_stops_no_other():
+    cluster = start_cluster()
+    start_router_with_forgotten_generation(cluster, is_revoked=False)
+    assert list_kinds(cluster, [2, 3]) == ["plan"] * 2
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router with a full disk cannot vote for a new leader, which then lacks a majority",
+)
+def test_router_with_a_full_disk_votes_for_a_restarted_controller():
+    cluster, failure = start_cluster(), WriteOutcome(is_stored=False, is_reported=False)
+    cluster.environment.draw_write_outcome = lambda n: failure if n.index == 3 else WriteOutcome()
+    cluster.stop_router(4)
+    restart_controller(cluster)
+    run_cycles(cluster, LEASE_CYCLES + 1)
+    assert list_kinds(cluster, [2]) == ["plan"]

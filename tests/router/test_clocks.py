@@ -334,3 +334,17 @@ def test_a_router_with_the_right_time_admits_traffic_beside_a_group_with_a_wrong
     ring.start_routers(range(2))
     ring.start_routers([2])
     assert ring.routers[2].core.admits_traffic
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a router whose confirmed time is over 2 s from most of its slice's gets no plans",
+)
+def test_a_controller_serves_a_router_whose_time_only_its_neighbours_tolerate():
+    cluster = build_cluster(3)
+    errors_s = dict.fromkeys([NodeId(Role.ROUTER, 2), NodeId(Role.ROUTER, 3), CONTROLLER], -1.0)
+    cluster.environment.clock_offsets_s = errors_s | {NodeId(Role.ROUTER, 4): 1.96}
+    cluster.start_nodes()
+    run_cycles(cluster, 1.5)
+    assert cluster.routers[4].status.kind == "plan"

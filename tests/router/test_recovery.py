@@ -10,6 +10,7 @@ from checking.invariants import CheckedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.clock import PeerClocks
 from geltrun.model.messages import LinkStateUpdate
+from geltrun.model.node import NodeId, Role
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import LEASE_CYCLES
 from geltrun.model.write_marker import WriteMarker
@@ -330,3 +331,21 @@ def test_a_neighbour_that_was_no_witness_exposes_a_restored_disk_image(cluster):
     run_for(cluster, SETTINGS.cycle_s)
     core = reboot_hub_beside_silent_neighbours(cluster, image)
     assert (core.get_status().version, core.admits_traffic) == (0, False)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a rebooted router admits nothing if only silent neighbours remember its last write",
+)
+def test_a_router_that_reboots_beside_a_neighbour_with_an_empty_disk_resumes_its_plan(cluster):
+    cluster.stop_controller(cluster.controllers[1][0])
+    for site in range(5):
+        cluster.stop_router(site)
+        cluster.erase_memory(NodeId(Role.ROUTER, site))
+    cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, 4, is_active=True)
+    cluster.machines[NodeId(Role.ROUTER, 4)].record = None
+    for site in 0, 4:
+        cluster.start_router(site)
+    run_for(cluster, 10)
+    assert cluster.routers[0].core.admits_traffic

@@ -174,11 +174,10 @@ class Election:
                 session.open_request(self._build_fence(site, stamp.sequence), stamp)
 
     def _start_campaign(self, now_s: float) -> None:
-        # With the cycle in it, a new instance's first ID usually exceeds its predecessors'.
+        # With the time in it, a new instance's first ID usually exceeds its predecessors'.
         self._campaign_cycle = self._settings.get_cycle(now_s)
-        next_round = (
-            max(self._highest_id >> NONCE_BITS, ROUNDS_PER_CYCLE * self._campaign_cycle) + 1
-        )
+        clock_round = math.floor(ROUNDS_PER_CYCLE * self._settings.to_cycles(now_s))
+        next_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         self.state = ElectionState.CAMPAIGNING
         self.election_id = self._highest_id = next_round << NONCE_BITS | self._nonce
         self.campaign_timeout_at_s = now_s + min(CAMPAIGN_TIMEOUT_S, self._settings.cycle_s / 2)
