@@ -83,7 +83,7 @@ def plan_with_background(
 
     with (
         patch("geltrun.te.allocation.solve_flows", solve_with_penalty),
-        patch("geltrun.te.allocation._Stage._arc_cost", arc_cost),
+        patch("geltrun.te.allocation._Stage.arc_cost", arc_cost),
     ):
         return compute_routings(planner, estimate, capacity_gbps, share, sites)
 

@@ -6,8 +6,8 @@
 
 **Cause.** Only the planner of mode `budgeted` kept the limit of 16 paths per policy. No router checked it.
 
-**Fix.** A router refuses a policy with more paths. Interim routings and the modes `lp` and `regularized` could exceed the limit with a large `paths_per_demand`, and now keep it.
+**Fix.** A router refuses a policy with more than [64 paths](bug-path-limit-loses-throughput.md). Interim routings and the modes `lp` and `regularized` could exceed the limit with a large `paths_per_demand`, and now keep it.
 
-**Cost.** With `paths_per_demand` above 15, an upgraded router can refuse those plans from a controller of 0.4.0.
+**Cost.** With `paths_per_demand` above 63, an upgraded router can refuse those plans from a controller of 0.4.0.
 
 **Test.** `test_invalid_plan_is_refused_whole` in `tests/router/test_core.py`.

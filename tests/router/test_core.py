@@ -99,7 +99,7 @@ def compute_hub_limit(router):
         (change_policies(rate_limit_gbps=np.array([1.0, np.nan])), Refusal.MALFORMED),
         (change_policies(rate_limit_gbps=np.array([1.0, np.inf])), Refusal.OVER_LIMIT),
         ({"drained_links": (0,) * 99}, Refusal.OVER_LIMIT),
-        (repeat_first_path(17), Refusal.OVER_LIMIT),
+        (repeat_first_path(65), Refusal.OVER_LIMIT),
         (repeat_first_path(1000), Refusal.OVER_LIMIT),
         (change_first_path([]), Refusal.MALFORMED),
         (change_first_path([99]), Refusal.MALFORMED),

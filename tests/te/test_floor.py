@@ -1,13 +1,18 @@
 """The floor against starvation serves every pair, and lets no large demand evict small ones."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 
 from geltrun import api
+from geltrun.model.scenario import Fault, FaultKind
 from geltrun.model.settings import Mode
 from geltrun.router.headend import fit_policies
 from geltrun.te.planner import Planner
 from tests.router.test_headend import build_policies, fit_and_admit
 from tests.te.test_planner import build_config, build_estimate
+from tests.test_classes import BULK, DEFAULT, build_scenario, build_series, run_scenario
 from tests.topologies import build_topology
 
 TRIANGLE = build_topology([(0, 1, 100, 1), (0, 2, 100, 1), (2, 1, 100, 1)])
@@ -64,3 +69,37 @@ def test_a_pair_with_narrow_short_paths_gets_its_floor_on_a_wide_one():
         estimate, topology.compute_arc_capacity(), config.share, range(4)
     )
     assert result.routings[0].policies.rate_limit_gbps[2] >= 0.02 * 50
+
+
+def test_headend_gives_bulk_its_floor_on_half_of_a_narrow_arc():
+    policies = build_policies([[[0]], [[1], [0]]], [1, 1, 0], [4, 1])
+    policies = replace(policies, traffic_class=np.array([DEFAULT, BULK], np.int8))
+    offered_gbps = policies.scatter_rates(np.array([100.0, 100.0]), (3, 4))
+    fitted = fit_policies(policies, np.array([4.0, 0.0]), offered_gbps)
+    assert fitted.rate_limit_gbps == pytest.approx([2, 2], rel=0.01)
+
+
+@pytest.mark.parametrize(
+    "new_gbps",
+    [
+        50,
+        pytest.param(
+            400,
+            marks=pytest.mark.xfail(
+                reason="A safe plan reserves a fixed part of a full link for unknown traffic.",
+                raises=AssertionError,
+                strict=True,
+            ),
+        ),
+    ],
+)
+def test_a_site_without_history_does_not_starve_on_a_safe_plan(tmp_path, new_gbps):
+    scenario = build_scenario(
+        {(0, DEFAULT): 200, (1, DEFAULT): new_gbps},
+        cycle_count=1,
+        history=build_series({(0, DEFAULT): 200}, 3).merge_classes(),
+        slice_count=1,
+        faults=(Fault(FaultKind.CONTROLLER_KILL, 0, 0),),
+    )
+    report = run_scenario(tmp_path, replace(scenario, traffic=scenario.traffic.merge_classes()))
+    assert report["cycles"][0]["starved_pair_count"] == 0

@@ -1,11 +1,20 @@
 """Plans keep the order of classes, the latency bound, and 95% of the maximum throughput."""
 
+from dataclasses import replace
+
+import numpy as np
 import pytest
 from pytest import approx
 
-from geltrun.model.classes import TrafficClass
+from geltrun.model.classes import NO_CLASSES, LatencyBound, TrafficClass
 from geltrun.model.scenario import Fault, FaultKind
-from tests.test_classes import build_scenario, get_last_rates, run_scenario
+from geltrun.model.settings import Mode
+from geltrun.model.traffic import DemandEstimate, Demands
+from geltrun.router.headend import fit_policies
+from geltrun.te.planner import Planner
+from tests.te.test_planner import build_config
+from tests.test_classes import DETOUR, LINKS, build_scenario, get_last_rates, run_scenario
+from tests.topologies import build_topology
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -24,3 +33,109 @@ def test_interactive_traffic_leaves_a_bundle_whose_live_member_exceeds_the_bound
     report = run_scenario(tmp_path, scenario)
     assert get_last_rates(report) == [approx(10)]
     assert get_last_rates(report, "above_bound_gbps") == [approx(0, abs=0.01)]
+
+
+def admit_traffic(links, rates, log_deviation=0.05, plan_count=3, max_segment_depth=12):
+    """Return, for each of a controller's plans, the Gbps that headends admit by key of ``rates``.
+
+    A key is (source, target) or (source, target, class).
+    """
+    topology, keys = build_topology(links), sorted(rates)
+    source, target, *classes = np.array(keys, np.int32).T.copy()
+    traffic_class = classes[0].astype(np.int8) if classes else NO_CLASSES
+    demands = Demands(source, target, np.array([float(rates[key]) for key in keys]), traffic_class)
+    estimate = DemandEstimate(0, demands, np.full(len(keys), log_deviation))
+    merged = demands.merge_classes()
+    forecast = DemandEstimate(0, merged, np.full(len(merged.source), log_deviation))
+    config = build_config(topology, forecast, max_segment_depth=max_segment_depth)
+    if classes:
+        config = replace(config, network=replace(config.network, latency_bound=LatencyBound()))
+    planner, capacity_gbps = Planner(config, Mode.BUDGETED), topology.compute_arc_capacity()
+    shape = (3, topology.site_count) if classes else (topology.site_count,)
+    results = []
+    for _ in range(plan_count):
+        sites, admitted = range(topology.site_count), {}
+        routings = planner.compute_routings(estimate, capacity_gbps, config.share, sites).routings
+        for site, routing in routings.items():
+            offered_gbps, own_keys = np.zeros(shape), [key for key in keys if key[0] == site]
+            for key in own_keys:
+                offered_gbps[key[:0:-1]] = rates[key]
+            budget_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
+            policies = fit_policies(routing.policies, budget_gbps, offered_gbps, config.network)
+            flow_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
+            admitted_gbps = policies.scatter_rates(flow_gbps, shape)
+            admitted |= {key: admitted_gbps[key[:0:-1]] for key in own_keys}
+        results.append(admitted)
+    return results
+
+
+def build_line(arc_count):
+    return [(site, site + 1, 100, 5) for site in range(arc_count)]
+
+
+HUB = [(0, 3, 400, 5), (1, 3, 400, 5), (2, 3, 400, 5), (3, 4, 100, 10)]
+
+
+@pytest.mark.parametrize("traffic_class", [DEFAULT, BULK])
+def test_interactive_headroom_does_not_idle_a_link(traffic_class):
+    for admitted in admit_traffic(HUB, {(0, 4, INTERACTIVE): 60, (1, 4, traffic_class): 39}, 0.25):
+        assert admitted[0, 4, INTERACTIVE] == approx(60, rel=1e-3)
+        assert sum(admitted.values()) >= 0.96 * 99
+
+
+def test_bulk_gets_no_interactive_headroom_before_default_is_served():
+    rates = {(0, 4, INTERACTIVE): 55, (0, 4, BULK): 50, (1, 4, DEFAULT): 40}
+    for admitted in admit_traffic(HUB, rates, 0.25):
+        assert list(admitted.values()) == [
+            approx(55, rel=1e-3),
+            approx(5, abs=1),
+            approx(40, abs=1),
+        ]
+
+
+@pytest.mark.parametrize("traffic_class", [DEFAULT, BULK])
+def test_interactive_traffic_yields_a_link_that_another_class_needs(traffic_class):
+    # Both routes from s0 to s3 are within the bound. s4 has only the first within the depth.
+    links = [(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 3), (2, 3, 100, 3), (4, 1, 100, 1)]
+    rates = {(0, 3, INTERACTIVE): 90, (4, 3, traffic_class): 90}
+    for admitted in admit_traffic(links, rates, plan_count=6, max_segment_depth=3):
+        assert list(admitted.values()) == [approx(90, rel=1e-3), approx(90, rel=0.03)]
+
+
+@pytest.mark.parametrize("arc_count", [18, 30])
+def test_default_traffic_displaces_bulk_on_every_arc_of_a_long_path(arc_count):
+    rates = {(site, site + 1, BULK): 100 for site in range(arc_count)}
+    rates[0, arc_count, DEFAULT] = 50
+    for admitted in admit_traffic(build_line(arc_count), rates, max_segment_depth=2 * arc_count):
+        assert admitted[0, arc_count, DEFAULT] == approx(50, rel=0.02)
+
+
+@pytest.mark.parametrize(("long_gbps", "min_long_gbps"), [(100, 2), (2000, 5)])
+@pytest.mark.parametrize("classes", [(), (DEFAULT,), (BULK,)])
+def test_protecting_a_long_pair_costs_under_five_percent(classes, long_gbps, min_long_gbps):
+    rates = {(0, 1, *classes): 110, (1, 2, *classes): 110, (0, 2, *classes): long_gbps}
+    for admitted in admit_traffic(build_line(2), rates):
+        assert sum(admitted.values()) >= 0.96 * 200
+        assert admitted[0, 2, *classes] >= 0.99 * min_long_gbps
+
+
+@pytest.mark.parametrize("classes", [(), (INTERACTIVE,), (DEFAULT,), (BULK,)])
+@pytest.mark.parametrize("latency_ms", [600, 1e5])
+def test_a_link_of_very_high_latency_carries_traffic_that_needs_it(classes, latency_ms):
+    links = [(0, 1, 100, 1), (1, 2, 100, 1), (0, 2, 100, latency_ms)]
+    for admitted in admit_traffic(links, {(0, 2, *classes): 120, (1, 2, *classes): 70}):
+        assert sum(admitted.values()) == approx(190, rel=0.01)
+
+
+@pytest.mark.parametrize("route_count", [24, 48])
+def test_a_pair_uses_more_than_16_paths_if_its_traffic_needs_them(route_count):
+    links = [(end, 2 + route, 100, 5) for route in range(route_count) for end in (0, 1)]
+    admitted = admit_traffic(links, {(0, 1): 95 * route_count}, plan_count=5)[-1]
+    assert admitted[0, 1] >= 0.99 * 95 * route_count
+
+
+def test_provisioned_shares_keep_interactive_traffic_within_its_bound_beside_bulk(tmp_path):
+    scenario = build_scenario({(0, BULK): 100, (1, INTERACTIVE): 70}, LINKS + DETOUR, 1)
+    report = run_scenario(tmp_path, scenario, "--shares", "static")
+    assert get_last_rates(report) == approx([70, 100], rel=0.01)
+    assert get_last_rates(report, "above_bound_gbps") == [approx(0, abs=0.1), None]

@@ -13,7 +13,7 @@ from msgspec import UNSET
 from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES, ClassArray, TrafficClass
 from geltrun.model.deployment import ControllerConfig, Network
-from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.paths import PathSet
 from geltrun.model.plan import PolicyTable, Routing
@@ -60,7 +60,7 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
         for index in np.flatnonzero(is_interactive).tolist():
             if fastest := fastest_paths.get(int(endpoint[index])):
                 policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
-    paths = PathSet.from_lists([each[:MAX_PATHS_PER_POLICY] for each in policy_paths])
+    paths = PathSet.from_lists([each[:PREFERRED_PATHS_PER_POLICY] for each in policy_paths])
     is_bounded = _find_bounded_paths(config.network, paths, is_usable)
     weight = (is_bounded | ~is_interactive[paths.path_demand]).astype(np.uint32)
     return Routing(PolicyTable(endpoint, limit_gbps, paths, weight, traffic_class), allowance)

@@ -8,7 +8,9 @@ MAX_PAIR_COUNT = 2_000_000
 MAX_RATE_COUNT = 250_000_000  # rows times pairs of one traffic series
 MAX_SITE_NAME_LENGTH = 128
 MAX_PATHS_PER_DEMAND = 64
-MAX_PATHS_PER_POLICY = 16
+MAX_PATHS_PER_POLICY = 64
+# A plan exceeds this only if it would lose traffic otherwise.
+PREFERRED_PATHS_PER_POLICY = 16
 MAX_RATE_GBPS = 1e9  # of a link or a demand
 MIN_CAPACITY_GBPS = 1e-9  # of a link that has any; the square of a far smaller one underflows
 MAX_LATENCY_MS = 1e6

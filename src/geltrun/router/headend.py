@@ -23,6 +23,7 @@ from geltrun.model.packing import (
     compute_width,
     fill_flows,
     grow_flows,
+    limit_flows,
     serve_floors,
     shrink_flows,
 )
@@ -58,6 +59,9 @@ LATENCY_EXPONENT = 4.0  # a backup's preference falls with this power of its lat
 MIN_LATENCY_MS = 1.0
 IDLE_FRACTION = (1 - USABLE_FRACTION) / 10  # of a full budget; it gives idle policies their weights
 LOSS_TOLERANCE = 1e-6  # a smaller part of a class's traffic does not justify a change
+# A refit that returns interactive traffic to its bound must move this part of what is outside it,
+# and may lose this part of what it moves.
+MIN_MOVED_FRACTION = 0.01
 
 
 def fit_policies(
@@ -87,21 +91,21 @@ def fit_policies(
     # An infinite limit becomes a finite one that still exceeds every budget.
     limit_gbps = np.minimum(policies.rate_limit_gbps, budget_gbps.sum() + 1.0)
     limit_load_gbps = paths.compute_arc_load(limit_gbps[paths.path_demand] * split, len(used_arcs))
-    can_keep_plan = bool(np.all(limit_load_gbps <= budget_gbps))
-    arc_latency_ms = network.topology.arc_latency_ms[used_arcs] if network else 0 * budget_gbps
-    if network and unusable_links and policies.has_classes:
-        # During a migration, the link state can name links of a later topology.
-        known_links = [link for link in unusable_links if link < network.topology.link_count]
-        live_ms = network.topology.compute_arc_latency(known_links)[used_arcs]
-        can_keep_plan &= np.allclose(live_ms, arc_latency_ms)
-        arc_latency_ms = live_ms
-    if can_keep_plan and np.all(demand_gbps <= limit_gbps):
+    is_within_budget = bool(np.all(limit_load_gbps <= budget_gbps))
+    latency_ms = paths.sum_along_paths(
+        _compute_arc_latency(network, unusable_links)[used_arcs] if network else 0 * budget_gbps
+    )
+    # Rounding the weights down costs a policy less than one unit per path.
+    routed_gbps = demand_gbps * (1 + np.diff(paths.demand_offset) / WEIGHT_TOTAL)
+    traffic = _Traffic(paths, split, latency_ms, routed_gbps)
+    is_unbounded = (policies.policy_class == TrafficClass.INTERACTIVE)[paths.path_demand]
+    if policies.has_classes:
+        is_unbounded &= ~traffic.find_bounded_paths(budget_gbps, network)
+    unbounded_gbps = (demand_gbps[paths.path_demand] * split) @ is_unbounded
+    if is_within_budget and np.all(demand_gbps <= limit_gbps) and not unbounded_gbps:
         return policies
 
     budget_gbps = budget_gbps * USABLE_FRACTION
-    # Rounding the weights down costs a policy less than one unit per path.
-    routed_gbps = demand_gbps * (1 + np.diff(paths.demand_offset) / WEIGHT_TOTAL)
-    traffic = _Traffic(paths, split, paths.sum_along_paths(arc_latency_ms), routed_gbps)
     admitted_gbps = np.minimum(demand_gbps, limit_gbps)
     width_gbps = compute_width(paths, budget_gbps)
     floor_gbps = compute_floor(demand_gbps, width_gbps)
@@ -116,11 +120,15 @@ def fit_policies(
         flow_gbps = serve_floors(
             paths, traffic.add_flows(0 * split, budget_gbps), min_gbps, budget_gbps
         )
-    if can_keep_plan:
+    if is_within_budget:
         served_gbps = np.minimum(paths.sum_by_demand(flow_gbps), demand_gbps) * (1 - LOSS_TOLERANCE)
         floor_gbps = np.minimum(served_gbps, floor_gbps)
         gain_gbps = np.bincount(policies.policy_class, served_gbps - admitted_gbps).cumsum()
-        if np.all(gain_gbps <= 0) and np.all(admitted_gbps >= floor_gbps):
+        moved_gbps = unbounded_gbps - limit_flows(paths, flow_gbps, demand_gbps) @ is_unbounded
+        has_lower_latency = unbounded_gbps > 0 and moved_gbps > max(
+            MIN_MOVED_FRACTION * unbounded_gbps, -gain_gbps[0] / MIN_MOVED_FRACTION
+        )
+        if np.all(gain_gbps <= 0) and np.all(admitted_gbps >= floor_gbps) and not has_lower_latency:
             return policies
     # Idle policies keep a limit too, because their traffic can return before the next fit.
     if not demand_gbps.all():
@@ -131,6 +139,15 @@ def fit_policies(
         policies.endpoint, policies.paths, flow_gbps, policies.traffic_class
     )
     return replace(fitted, rate_limit_gbps=_round_headroom(fitted.rate_limit_gbps, demand_gbps))
+
+
+def _compute_arc_latency(network: Network, unusable_links: frozenset[int]) -> FloatArray:
+    topology = network.topology
+    # During a migration, the link state can name links of a later topology.
+    known_links = [link for link in unusable_links if link < topology.link_count]
+    if known_links and network.has_classes:
+        return topology.compute_arc_latency(known_links)
+    return topology.arc_latency_ms
 
 
 def _round_headroom(limit_gbps: FloatArray, demand_gbps: FloatArray) -> FloatArray:
@@ -168,6 +185,15 @@ class _Traffic:
         return _Traffic(
             paths, self.split[index], self.latency_ms[index], self.demand_gbps[is_selected]
         )
+
+    def find_bounded_paths(self, budget_gbps: FloatArray, network: Network | None) -> BoolArray:
+        """Return the live paths that are within the latency bound of interactive traffic."""
+        # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
+        paths, is_live = self.paths, self.paths.compute_path_minimum(budget_gbps) > 0
+        lowest_ms = np.full(paths.demand_count, np.inf)
+        np.minimum.at(lowest_ms, paths.path_demand[is_live], self.latency_ms[is_live])
+        bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
+        return is_live & (self.latency_ms <= bound_ms[paths.path_demand])
 
     def reserve_flows(self, rate_gbps: FloatArray, budget_gbps: FloatArray) -> FloatArray:
         """Return the part of ``rate_gbps[policy]`` that fits the budget on the planned paths."""
@@ -232,7 +258,7 @@ def _route_classes(
     floor_gbps = compute_floor(bulk.demand_gbps, compute_width(bulk.paths, budget_gbps))
     floor_budget_gbps = MAX_FLOOR_WIDTH * budget_gbps
     bulk_gbps = bulk.reserve_flows(floor_gbps, floor_budget_gbps)
-    bulk_gbps = bulk.serve_floors(bulk_gbps, floor_budget_gbps)
+    bulk_gbps = serve_floors(bulk.paths, bulk_gbps, floor_gbps, floor_budget_gbps)
     spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
     default_gbps = default.add_flows(0 * default.split, spare_gbps)
     default_gbps = default.serve_floors(default_gbps, spare_gbps)
@@ -256,14 +282,8 @@ def _route_interactive(
 ) -> FloatArray:
     """Use a path above the latency bound only for traffic that would otherwise be dropped."""
     paths, no_flow_gbps = traffic.paths, 0 * traffic.split
-    # A policy has its pair's lowest-latency path. After a failure its best live path stands in.
-    lowest_ms = np.full(paths.demand_count, np.inf)
-    live = np.flatnonzero(paths.compute_path_minimum(budget_gbps))
-    np.minimum.at(lowest_ms, paths.path_demand[live], traffic.latency_ms[live])
-    bound_ms = network.compute_latency_bound(lowest_ms) if network else lowest_ms
-    is_bounded = traffic.latency_ms <= bound_ms[paths.path_demand]
-
-    total_gbps = traffic.demand_gbps[np.isfinite(lowest_ms)].sum()
+    is_bounded = traffic.find_bounded_paths(budget_gbps, network)
+    total_gbps = traffic.demand_gbps[paths.sum_by_demand(1.0 * is_bounded) > 0].sum()
     tolerance_gbps = LOSS_TOLERANCE * total_gbps
     flow_gbps = traffic.add_flows(no_flow_gbps, budget_gbps, is_bounded)
     if flow_gbps.sum() < total_gbps - tolerance_gbps:

@@ -7,7 +7,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows
+from geltrun.model.arrays import BoolArray, FloatArray, IntArray, select_rows, sum_by_index
 from geltrun.model.paths import PathSet
 from geltrun.solver.compilation import compile_in_place, compile_kernel
 
@@ -109,6 +109,15 @@ def merge_paths(
     bounds = pairwise(accumulate((paths.path_count for paths in sets), initial=0))
     merged = CompiledPathSet(demand_offset[:-1], *rows)
     return MergedPaths(merged, [first[start:end] for start, end in bounds])
+
+
+def merge_flows(*flows: tuple[PathSet, FloatArray]) -> tuple[PathSet, list[FloatArray]]:
+    """Return the union of the paths, and each of the flows on it."""
+    paths, indexes = merge_paths(*(each for each, _ in flows))
+    return paths, [
+        sum_by_index(index, flow_gbps, paths.path_count)
+        for index, (_, flow_gbps) in zip(indexes, flows, strict=True)
+    ]
 
 
 def match_paths(paths: PathSet, reference: PathSet) -> IntArray:

@@ -2,15 +2,18 @@
 
 Without classes it is one solve. With classes, interactive traffic is solved first and alone. The
 other two then form one demand per pair, whose first tier is its default traffic.
+
+Further solves run only if traffic is lost. They bound what the priorities and the costs lose.
 """
 
 from abc import ABC, abstractmethod
-from dataclasses import dataclass, replace
+from dataclasses import dataclass, field, replace
 from functools import cached_property
 
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray, IntArray, sum_by_index
+from geltrun.model.classes import TrafficClass
 from geltrun.model.packing import (
     EPSILON_GBPS,
     compute_floor,
@@ -22,12 +25,13 @@ from geltrun.model.packing import (
     shrink_flows,
 )
 from geltrun.model.paths import PathSet
-from geltrun.solver.compiled_paths import compute_demand_minimum, merge_paths
+from geltrun.solver.compiled_paths import compute_demand_minimum, merge_flows, merge_paths
 from geltrun.solver.flows import NewPaths, finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution, SolverSettings
 from geltrun.te.anchor import Anchor
-from geltrun.te.latency import compute_relative_latency
-from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility
+from geltrun.te.joint_routing import JointProblem, route_interactive_jointly
+from geltrun.te.latency import compute_latency_cost
+from geltrun.te.objective import MAX_LOG_HEADROOM, Utility, build_utility, compute_default_value
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
@@ -43,6 +47,7 @@ _MIN_WIDTH = 0.5  # of its rate; a pair whose paths are all narrower gets a wide
 _MAX_PENALTY_FACTOR = 1000.0
 _MAX_STEADY_CHANGE = 0.06  # of the budget, summed over the arcs
 _MIN_OVERLOAD = 1e-3  # the unserved fraction of the traffic
+_TIE_COST_FACTOR = 0.1  # scales the costs in the solve for maximum throughput
 _ANCHORED_HEADROOM = 0.5  # of the headroom that fits; more of it would displace unserved traffic
 
 
@@ -101,38 +106,59 @@ def allocate_flows(
     penalty = idle_factor * _compute_churn_penalty(finder, budget_gbps, previous, anchor, settings)
     common = finder, settings, curvature, deviation
     if not traffic.has_classes:
-        solution, flow_gbps = _Classless(
-            *common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0]
-        ).solve()
-        return Allocation(
-            solution.problem.paths, flow_gbps[None], (solution,), finder, traffic, is_steady, anchor
-        )
+        stage = _Classless(*common, penalty, anchor, old[0], budget_gbps, traffic.class_gbps[0])
+        solution, flow_gbps = stage.solve()
+        paths, flow_gbps = stage.limit_throughput_cost(solution, flow_gbps)
+        return Allocation(paths, flow_gbps[None], (solution,), finder, traffic, is_steady, anchor)
 
-    interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
     price = np.minimum(previous.price, 1.0) if previous else np.zeros(len(budget_gbps))
     first_anchor = anchor and anchor.select_paths(anchor.is_interactive)
     # A higher penalty would keep interactive traffic on paths above its latency bound.
     first_penalty = np.minimum(penalty, idle_factor * _BOUND_COST / 4)
-    first, first_gbps = _Interactive(
+    interactive_gbps, default_gbps, bulk_gbps = traffic.class_gbps
+    interactive = _Interactive(
         *common, first_penalty, first_anchor, old[0], budget_gbps, interactive_gbps, price
-    ).solve()
-    first_paths = first.problem.paths
-    # The pair's lower classes use the headroom, and the headend takes it back for a burst.
-    headroom_gbps = np.maximum(first_paths.sum_by_demand(first_gbps) - interactive_gbps, 0.0)
-    second, second_gbps = _LowerClasses(
-        *common,
-        penalty,
-        anchor and anchor.select_paths(~anchor.is_interactive),
-        old[1],
-        compute_spare(first_paths, first_gbps, budget_gbps),
-        np.maximum(default_gbps + bulk_gbps - headroom_gbps, 0.0),
-        np.maximum(default_gbps - headroom_gbps, 0.0),
-    ).solve()
-    paths, (first_index, second_index) = merge_paths(first_paths, second.problem.paths)
-    first_gbps = sum_by_index(first_index, first_gbps, paths.path_count)
-    second_gbps = sum_by_index(second_index, second_gbps, paths.path_count)
-    class_flow_gbps = _divide_classes(paths, first_gbps, second_gbps, traffic.class_gbps)
-    return Allocation(paths, class_flow_gbps, (first, second), finder, traffic, is_steady, anchor)
+    )
+    lower_anchor = anchor and anchor.select_paths(~anchor.is_interactive)
+    lower = _LowerClasses(
+        *common, penalty, lower_anchor, old[1], budget_gbps, default_gbps + bulk_gbps, default_gbps
+    )
+    first, first_gbps = interactive.solve()
+    result = lower.solve_beside(first.problem.paths, first_gbps, traffic.class_gbps)
+    result = _reroute_interactive(interactive, lower, result)
+    paths, class_flow_gbps = result.divide_classes(
+        *result.stage.limit_throughput_cost(result.solution, result.flow_gbps)
+    )
+    solutions = first, result.solution
+    return Allocation(paths, class_flow_gbps, solutions, finder, traffic, is_steady, anchor)
+
+
+def _reroute_interactive(
+    interactive: "_Interactive", lower: "_LowerClasses", result: "_ClassFlows"
+) -> "_ClassFlows":
+    """Return ``result``, unless the paths and the headroom of interactive traffic cost too much."""
+    settings, class_gbps = lower.settings, result.class_gbps
+    # Of default traffic, and of all traffic.
+    offered_gbps = np.array([class_gbps[TrafficClass.DEFAULT].sum(), class_gbps.sum()])
+    tolerance_gbps = offered_gbps * [settings.max_default_loss, settings.max_throughput_cost / 2]
+    carried_gbps = result.compute_carried()
+    if np.all(offered_gbps - carried_gbps <= tolerance_gbps):
+        return result
+    problem = JointProblem(
+        lower.finder,
+        class_gbps,
+        lower.budget_gbps,
+        lower.arc_cost,
+        interactive.find_unbounded_paths,
+        settings,
+    )
+    flows = result.divide_classes(result.solution.problem.paths, result.flow_gbps)
+    reserved_gbps = result.interactive_paths.sum_by_demand(result.interactive_gbps)
+    paths, flow_gbps = route_interactive_jointly(problem, *flows, reserved_gbps)
+    lower = replace(lower, split_penalty=settings.churn_penalty, previous=result.solution)
+    alternative = lower.solve_beside(paths, flow_gbps, class_gbps)
+    gain = (alternative.compute_carried() - carried_gbps) / tolerance_gbps
+    return alternative if gain[0] > 1 or (gain[0] > -1 and gain[1] > 1) else result
 
 
 def _compute_churn_penalty(
@@ -160,21 +186,41 @@ def _compute_churn_penalty(
     return np.minimum(max(penalty, settings.churn_penalty), max_penalty)
 
 
-def _divide_classes(
-    paths: PathSet, first_gbps: FloatArray, second_gbps: FloatArray, class_gbps: FloatArray
-) -> FloatArray:
-    """Return ``flow_gbps[class, path]``, given the flows of the two solves."""
-    interactive_gbps, default_gbps, bulk_gbps = class_gbps
-    interactive_flow = limit_flows(paths, first_gbps, interactive_gbps)
-    lower_flow = first_gbps - interactive_flow + second_gbps
-    lower_gbps = paths.sum_by_demand(lower_flow) + EPSILON_GBPS
-    even_fraction = bulk_gbps / (default_gbps + bulk_gbps + EPSILON_GBPS)
-    floor_gbps = compute_floor(bulk_gbps, lower_gbps)
-    fraction = np.minimum(
-        np.maximum(lower_gbps - default_gbps, floor_gbps) / lower_gbps, even_fraction
-    )
-    bulk_flow = lower_flow * fraction.take(paths.path_demand)
-    return np.stack([interactive_flow, lower_flow - bulk_flow, bulk_flow])
+@dataclass(frozen=True, eq=False)
+class _ClassFlows:
+    """The interactive flows with their headroom, and the solve of the lower classes beside them."""
+
+    class_gbps: FloatArray  # [class, pair]
+    interactive_paths: PathSet
+    interactive_gbps: FloatArray  # [path]
+    stage: "_LowerClasses"
+    solution: FlowSolution
+    flow_gbps: FloatArray  # [path of solution], with the floors
+
+    def compute_carried(self) -> FloatArray:
+        """Return the Gbps of default traffic, and of all traffic."""
+        paths, flow_gbps = self.divide_classes(self.solution.problem.paths, self.flow_gbps)
+        carried_gbps = np.minimum([paths.sum_by_demand(row) for row in flow_gbps], self.class_gbps)
+        return np.array([carried_gbps[TrafficClass.DEFAULT].sum(), carried_gbps.sum()])
+
+    def divide_classes(
+        self, lower_paths: PathSet, second_gbps: FloatArray
+    ) -> tuple[PathSet, FloatArray]:
+        """Return ``flow_gbps[class, path]``, given the lower classes' ``second_gbps[path]``."""
+        paths, (first_gbps, second_gbps) = merge_flows(
+            (self.interactive_paths, self.interactive_gbps), (lower_paths, second_gbps)
+        )
+        interactive_gbps, default_gbps, bulk_gbps = self.class_gbps
+        interactive_flow = limit_flows(paths, first_gbps, interactive_gbps)
+        lower_flow = first_gbps - interactive_flow + second_gbps
+        lower_gbps = paths.sum_by_demand(lower_flow) + EPSILON_GBPS
+        even_fraction = bulk_gbps / (default_gbps + bulk_gbps + EPSILON_GBPS)
+        floor_gbps = compute_floor(bulk_gbps, lower_gbps)
+        fraction = np.minimum(
+            np.maximum(lower_gbps - default_gbps, floor_gbps) / lower_gbps, even_fraction
+        )
+        bulk_flow = lower_flow * fraction.take(paths.path_demand)
+        return paths, np.stack([interactive_flow, lower_flow - bulk_flow, bulk_flow])
 
 
 @dataclass(frozen=True, eq=False)
@@ -185,11 +231,12 @@ class _Stage(ABC):
     settings: PlannerSettings
     curvature: FloatArray  # [arc]
     log_deviation: FloatArray  # [pair]
-    split_penalty: FloatArray  # [pair]
+    split_penalty: FloatArray | float  # [pair]
     anchor: Anchor | None
     previous: FlowSolution | None
     budget_gbps: FloatArray  # [arc]
     rate_gbps: FloatArray  # [pair]
+    protects_pairs: bool = field(default=True, kw_only=True)  # by a first tier of higher value
 
     def solve(self) -> tuple[FlowSolution, FloatArray]:
         """Return the solution, and its flows after every pair has received its floor."""
@@ -198,9 +245,49 @@ class _Stage(ABC):
         solution = solve_flows(*self._prepare_solve(), solver, self._find_new_paths, round_count)
         solution = finish_solve(solution, solver)
         # A steep first tier makes starvation rare, but no finite slope excludes it.
-        paths = solution.problem.paths
+        return solution, self._serve_floors(solution.problem.paths, solution.flow_gbps)
+
+    def limit_throughput_cost(
+        self, solution: FlowSolution, flow_gbps: FloatArray
+    ) -> tuple[PathSet, FloatArray]:
+        """Move ``flow_gbps`` toward a maximum flow, until its loss is within the settings' limits.
+
+        Carried traffic is concave in the flows, so a convex combination loses at most its part.
+        """
+        settings, paths = self.settings, solution.problem.paths
+        min_gbps = (1 - settings.max_throughput_cost) * self.rate_gbps.sum()
+        if self._compute_carried(paths, flow_gbps) >= min_gbps:
+            return paths, flow_gbps
+        maximum, _ = replace(
+            self,
+            settings=replace(settings, latency_cost=_TIE_COST_FACTOR * settings.latency_cost),
+            curvature=_TIE_COST_FACTOR * self.curvature,
+            log_deviation=0 * self.log_deviation,
+            split_penalty=settings.churn_penalty,
+            anchor=None,
+            previous=solution,
+            protects_pairs=False,
+        ).solve()
+        paths, (flow_gbps, max_flow_gbps) = merge_flows(
+            (paths, flow_gbps), (maximum.problem.paths, maximum.flow_gbps)
+        )
+        max_gbps = self._compute_carried(paths, max_flow_gbps)
+
+        def limit_cost(flow_gbps: FloatArray, max_cost: float) -> FloatArray:
+            cost_gbps = max_gbps - self._compute_carried(paths, flow_gbps)
+            if cost_gbps <= max_cost * max_gbps:
+                return flow_gbps
+            return max_flow_gbps + max_cost * max_gbps / cost_gbps * (flow_gbps - max_flow_gbps)
+
+        flow_gbps = self._serve_floors(paths, limit_cost(flow_gbps, settings.max_throughput_cost))
+        return paths, limit_cost(flow_gbps, settings.max_floor_cost)
+
+    def _compute_carried(self, paths: PathSet, flow_gbps: FloatArray) -> float:
+        return float(np.minimum(paths.sum_by_demand(flow_gbps), self.rate_gbps).sum())
+
+    def _serve_floors(self, paths: PathSet, flow_gbps: FloatArray) -> FloatArray:
         floor_gbps = compute_floor(self.rate_gbps, compute_width(paths, self.budget_gbps))
-        return solution, serve_floors(paths, solution.flow_gbps, floor_gbps, self.budget_gbps)
+        return serve_floors(paths, flow_gbps, floor_gbps, self.budget_gbps)
 
     @abstractmethod
     def _build_utility(self, paths: PathSet) -> Utility: ...
@@ -209,14 +296,14 @@ class _Stage(ABC):
         return self.settings.slice_solver
 
     @cached_property
-    def _arc_cost(self) -> FloatArray:
-        return self.settings.latency_cost * compute_relative_latency(self.finder.network.topology)
+    def arc_cost(self) -> FloatArray:
+        return compute_latency_cost(self.finder.network.topology, self.settings.latency_cost)
 
     def _compute_path_cost(self, paths: PathSet) -> FloatArray:
-        return paths.sum_along_paths(self._arc_cost)
+        return paths.sum_along_paths(self.arc_cost)
 
     def _search_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
-        return self.finder.find_cheapest_paths(price + self._arc_cost, max_cost)
+        return self.finder.find_cheapest_paths(price + self.arc_cost, max_cost)
 
     def _select_retained_paths(self, previous: FlowSolution) -> tuple[PathSet, IntArray]:
         paths = previous.problem.paths
@@ -293,6 +380,7 @@ class _Classless(_Stage):
         protected_gbps = compute_protected_rate(
             self.rate_gbps, compute_width(paths, self.budget_gbps)
         )
+        protected_gbps *= self.protects_pairs
         value = self.settings.protected_value
         return build_utility(self.rate_gbps, self.log_deviation, protected_gbps, value)
 
@@ -301,17 +389,34 @@ class _Classless(_Stage):
 class _LowerClasses(_Stage):
     default_gbps: FloatArray  # [pair], the part of rate_gbps that has priority
 
+    def solve_beside(
+        self, paths: PathSet, interactive_gbps: FloatArray, class_gbps: FloatArray
+    ) -> _ClassFlows:
+        """Solve in the budget that ``interactive_gbps[path]`` leaves."""
+        # The pair's lower classes use the headroom, and the headend takes it back for a burst.
+        reserved_gbps = paths.sum_by_demand(interactive_gbps)
+        headroom_gbps = np.maximum(reserved_gbps - class_gbps[TrafficClass.INTERACTIVE], 0.0)
+        stage = replace(
+            self,
+            budget_gbps=compute_spare(paths, interactive_gbps, self.budget_gbps),
+            rate_gbps=np.maximum(self.rate_gbps - headroom_gbps, 0.0),
+            default_gbps=np.maximum(self.default_gbps - headroom_gbps, 0.0),
+        )
+        return _ClassFlows(class_gbps, paths, interactive_gbps, stage, *stage.solve())
+
     def _build_utility(self, paths: PathSet) -> Utility:
-        bulk_gbps, value = self.rate_gbps - self.default_gbps, self.settings.default_value
+        bulk_gbps = self.rate_gbps - self.default_gbps
+        value = compute_default_value(self.finder.network, self.settings)
         floor_gbps = compute_floor(bulk_gbps, compute_width(paths, self.budget_gbps))
-        priority_gbps = self.default_gbps + floor_gbps
+        priority_gbps = self.default_gbps + floor_gbps * self.protects_pairs
         return build_utility(self.rate_gbps, self.log_deviation, priority_gbps, value)
 
     def _get_solver_settings(self) -> SolverSettings:
         """The gap is relative to an objective that ``default_value`` inflates."""
         solver = self.settings.slice_solver
         fraction = self.default_gbps.sum() / (self.rate_gbps.sum() + EPSILON_GBPS)
-        inflation = max(fraction * self.settings.default_value / self.settings.protected_value, 1)
+        value = compute_default_value(self.finder.network, self.settings)
+        inflation = max(fraction * value / self.settings.protected_value, 1)
         return replace(solver, gap_tolerance=solver.gap_tolerance / inflation)
 
 
@@ -326,18 +431,18 @@ class _Interactive(_Stage):
         return Utility(tier_gbps, np.array([_INTERACTIVE_VALUE, _HEADROOM_VALUE]))
 
     def _compute_path_cost(self, paths: PathSet) -> FloatArray:
-        cost = paths.sum_along_paths(self._arc_cost)
+        cost = paths.sum_along_paths(self.arc_cost)
         cost += np.minimum(paths.sum_along_paths(self._congestion_cost), _MAX_CONGESTION_COST)
-        return cost + _BOUND_COST * self._find_unbounded_paths(paths)
+        return cost + _BOUND_COST * self.find_unbounded_paths(paths)
 
     def _search_paths(self, price: FloatArray, max_cost: FloatArray) -> PathSet:
         price = price + self._congestion_cost
-        found = self.finder.find_cheapest_paths(price + self._arc_cost, max_cost)
-        is_unbounded = found.sum_by_demand(self._find_unbounded_paths(found) * 1.0) > 0
+        found = self.finder.find_cheapest_paths(price + self.arc_cost, max_cost)
+        is_unbounded = found.sum_by_demand(self.find_unbounded_paths(found) * 1.0) > 0
         is_repeated = is_unbounded & (max_cost > _HEADROOM_VALUE / 2)
         if not is_repeated.any():
             return found
-        arc_weight = price + _BOUNDED_SEARCH_FACTOR * self._arc_cost
+        arc_weight = price + _BOUNDED_SEARCH_FACTOR * self.arc_cost
         shorter = self.finder.find_cheapest_paths(arc_weight, np.where(is_repeated, np.inf, 0.0))
         return merge_paths(found, shorter).paths
 
@@ -351,6 +456,6 @@ class _Interactive(_Stage):
         lowest_ms = paths.sum_by_demand(paths.sum_along_paths(network.topology.arc_latency_ms))
         return network.compute_latency_bound(lowest_ms)
 
-    def _find_unbounded_paths(self, paths: PathSet) -> BoolArray:
+    def find_unbounded_paths(self, paths: PathSet) -> BoolArray:
         latency_ms = paths.sum_along_paths(self.finder.network.topology.arc_latency_ms)
         return latency_ms > self._max_latency_ms.take(paths.path_demand)

@@ -124,6 +124,13 @@ def _divide_budget(
     resumed_gbps = entry_paths.compute_arc_load(resumed_gbps, len(entry_arc))
     floor_gbps = _RESUME_FLOOR * np.minimum(resumed_gbps, 2 * budget_gbps[entry_arc])
     entry_gbps = np.maximum(entry_gbps, floor_gbps)
+    if settings.floor_fraction:
+        # Without a replan, the floor of a new pair or of a failed primary needs allowance too.
+        min_gbps = settings.floor_fraction * budget_gbps
+        even_gbps = divide_by_claim(min_gbps, np.ones(len(entry_arc)))
+        backup_floor_gbps = settings.floor_fraction * repair_gbps
+        backup_floor_gbps = entry_paths.compute_arc_load(backup_floor_gbps, len(entry_arc))
+        entry_gbps = np.maximum(entry_gbps, np.maximum(even_gbps, backup_floor_gbps))
     if traffic.has_classes and settings.interactive_backup_fraction:
         fraction = traffic.class_gbps[0] / traffic.demands.rate_gbps
         repair_gbps = repair_gbps * fraction[entry_paths.path_demand]

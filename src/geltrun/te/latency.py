@@ -10,6 +10,7 @@ from geltrun.model.topology import Topology
 # Of the mean latency between sites. It breaks ties, also where every latency is 0.
 _HOP_LATENCY_FRACTION = 0.01
 _SAMPLE_SITE_COUNT = 16
+_MAX_LINEAR_LATENCY = 3.0  # relative; above it, an arc's cost approaches twice the cost at it
 
 
 @lru_cache(maxsize=2)
@@ -20,6 +21,12 @@ def compute_relative_latency(topology: Topology) -> FloatArray:
     latency = topology.arc_latency_ms / mean_latency_ms + _HOP_LATENCY_FRACTION
     latency.flags.writeable = False  # every caller receives this array
     return latency
+
+
+def compute_latency_cost(topology: Topology, mean_path_cost: float) -> FloatArray:
+    """Return each arc's cost. It is bounded, so that no arc costs more than traffic is worth."""
+    latency, limit = compute_relative_latency(topology), _MAX_LINEAR_LATENCY
+    return mean_path_cost * np.where(latency > limit, limit * (2 - limit / latency), latency)
 
 
 def compute_sample_latency(topology: Topology) -> FloatArray:

@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import BoolArray, FloatArray
+from geltrun.model.deployment import Network
 from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSettings
 
 # Expected delivered traffic is concave in a rate limit, with slope P(demand > limit). The tiers
@@ -12,6 +13,7 @@ from geltrun.te.planner_settings import DEFAULT_PLANNER_SETTINGS, PlannerSetting
 _TIER_END_DEVIATIONS = np.array([-0.9, 0.0, 0.6, 2.0])
 _TIER_VALUE = np.array([1.0, 0.8, 0.35, 0.13])
 MAX_LOG_HEADROOM = 1.5
+_DEFAULT_VALUE_PER_HOP = 1.25  # above the price of an arc that bulk traffic fills
 
 
 class Utility(NamedTuple):
@@ -31,6 +33,12 @@ def build_utility(
     np.maximum(end_gbps, priority_gbps, out=end_gbps)
     widths = priority_gbps, end_gbps[0] - priority_gbps, *(end_gbps[1:] - end_gbps[:-1])
     return Utility(np.stack(widths, axis=1), np.append(priority_value, _TIER_VALUE))
+
+
+def compute_default_value(network: Network, settings: PlannerSettings) -> float:
+    """Return a value at which default traffic displaces bulk on every arc of the longest path."""
+    max_hop_count = min(network.max_segment_depth, network.topology.site_count - 1)
+    return max(settings.default_value, _DEFAULT_VALUE_PER_HOP * max_hop_count)
 
 
 def compute_curvature(

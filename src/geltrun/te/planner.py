@@ -8,14 +8,14 @@ from numpy.typing import ArrayLike
 
 from geltrun.model.arrays import FloatArray, take_matches
 from geltrun.model.deployment import ControllerConfig
-from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.plan import Allowance, Routing
 from geltrun.model.settings import Mode
 from geltrun.model.traffic import DemandEstimate, Demands
 from geltrun.solver.compiled_paths import match_paths
 from geltrun.solver.flows import finish_solve, solve_flows
 from geltrun.solver.problem import FlowProblem, FlowSolution
-from geltrun.te.latency import compute_relative_latency
+from geltrun.te.latency import compute_latency_cost
 from geltrun.te.objective import compute_curvature
 from geltrun.te.pairs import complete_estimate
 from geltrun.te.path_finder import PathFinder
@@ -116,7 +116,7 @@ class Planner:
         # equal views solve equal problems.
         is_shortest = np.arange(paths.path_count) == paths.demand_offset[paths.path_demand]
         settings = self._settings
-        arc_cost = settings.latency_cost * compute_relative_latency(self._network.topology)
+        arc_cost = compute_latency_cost(self._network.topology, settings.latency_cost)
         problem = FlowProblem(
             paths,
             paths.sum_along_paths(arc_cost),
@@ -156,7 +156,7 @@ class Planner:
         )
         is_unrouted = (paths.sum_by_demand(flow_gbps) == 0) & (np.diff(paths.demand_offset) > 0)
         flow_gbps[paths.demand_offset[:-1][is_unrouted]] = 1.0
-        is_kept = paths.rank_paths(-flow_gbps) < MAX_PATHS_PER_POLICY
+        is_kept = paths.rank_paths(-flow_gbps) < PREFERRED_PATHS_PER_POLICY
         paths, flow_gbps = paths.select_paths(is_kept), flow_gbps[is_kept]
         class_flow_gbps = np.tile(flow_gbps, (len(traffic.class_gbps), 1))
         routings = {}

@@ -23,8 +23,13 @@ class PlannerSettings:
     max_stretch: float = 1.5  # a longer path gets flow only if the shortest has no spare budget
     deviation_factor: float = 1.0  # scales the estimate's error; 0 plans no headroom
 
-    # Classes. Default traffic displaces bulk traffic on up to this many full arcs of one path.
-    default_value: float = 16.0
+    # The fractions of the maximum throughput that a plan may give up, and with floors at most.
+    max_throughput_cost: float = 0.02
+    max_floor_cost: float = 0.035
+
+    # Classes.
+    default_value: float = 16.0  # the minimum; it always exceeds the segment depth
+    max_default_loss: float = 0.005  # the fraction that interactive's routing and headroom may cost
     interactive_headroom: float = 2.0  # in log deviations; lower classes of the pair use it
     congestion_cost: float = 0.45  # the part of the lower classes' prices that interactive pays
 
@@ -52,6 +57,7 @@ class PlannerSettings:
     backup_fraction: float = 0.15  # of the spare budget; divided by the backups' traffic
     min_backup_fraction: float = 0.003  # of the budget, so that a full arc's backups have a part
     backup_exponent: float = 0.35  # below 1, so that small pairs survive a failure too
+    floor_fraction: float = 0.0  # at least so much of its backups' traffic, and of an even division
     interactive_backup_fraction: float = 0.0  # of its backups' traffic, reserved before bulk
     # Steps that refine the allowances on sampled demands. 40 gain up to 0.2 points under overload
     # and nothing at peak load, but double the planning time, so only safe plans use them. Enable

@@ -5,13 +5,14 @@ from typing import NamedTuple
 import numpy as np
 
 from geltrun.model.arrays import (
+    BoolArray,
     FloatArray,
     IntArray,
     build_offsets,
     compute_row_lengths,
     sum_by_index,
 )
-from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.limits import MAX_PATHS_PER_POLICY, PREFERRED_PATHS_PER_POLICY
 from geltrun.model.packing import (
     EPSILON_GBPS,
     USABLE_FRACTION,
@@ -27,11 +28,13 @@ from geltrun.solver.compiled_paths import (
     merge_paths,
 )
 from geltrun.te.allocation import Allocation
-from geltrun.te.latency import compute_relative_latency
+from geltrun.te.latency import compute_latency_cost
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
 
 _BACKUP_LIFETIME = 8  # in plans; each plan searches for this part of the pairs again
+_MAX_DISCARDED_FRACTION = 0.01  # of the slice's flow, on paths beyond the preferred count
+_MAX_SEGMENT_COUNT = 384  # of a policy with more paths than that, so that it fits a BGP UPDATE
 
 
 class BackupPaths(NamedTuple):
@@ -57,7 +60,7 @@ def select_policy_paths(
     finder, budget_gbps = allocation.finder, allocation.budget_gbps
     with np.errstate(divide="ignore"):
         narrowness = np.sqrt((budget_gbps.sum() / max(len(budget_gbps), 1) or 1.0) / budget_gbps)
-    arc_cost = settings.latency_cost * compute_relative_latency(finder.network.topology)
+    arc_cost = compute_latency_cost(finder.network.topology, settings.latency_cost)
     arc_weight = allocation.price + arc_cost + settings.narrowness_cost * narrowness
     # Large pairs lose the most to failures and bursts, and get the most paths.
     rate_gbps = allocation.traffic.active_gbps
@@ -79,7 +82,7 @@ def select_policy_paths(
     is_kept = (flow_gbps > 0) | (np.diff(allocation.paths.path_demand, prepend=-1) > 0)
     kept = allocation.paths.select_paths(is_kept)
     paths, (kept_index, backup_index, _) = merge_paths(
-        kept, backups, bursts, max_count=MAX_PATHS_PER_POLICY
+        kept, backups, bursts, max_count=PREFERRED_PATHS_PER_POLICY
     )
     class_flow_gbps = np.zeros((len(allocation.class_flow_gbps), paths.path_count))
     class_flow_gbps[:, kept_index] = expected_gbps.compress(is_kept, axis=1)
@@ -160,19 +163,35 @@ def _select_primaries(paths: PathSet, flow_gbps: FloatArray) -> tuple[PathSet, F
 
 
 def _limit_path_count(selection: PolicyPaths) -> PolicyPaths:
-    """Keep each demand's first path, and then those with the most planned or repaired flow."""
+    """Keep each demand's first path, and then those with the most planned or repaired flow.
+
+    A demand keeps more than the preferred count only if the slice's throughput depends on them.
+    """
     paths, class_flow_gbps, repair_gbps, *_ = selection
-    is_excessive = compute_row_lengths(paths.demand_offset) > MAX_PATHS_PER_POLICY
+    is_excessive = compute_row_lengths(paths.demand_offset) > PREFERRED_PATHS_PER_POLICY
     if not is_excessive.any():
         return selection
     is_excessive = is_excessive.take(paths.path_demand)
     ranked = paths.select_paths(is_excessive)
     importance = (class_flow_gbps.sum(axis=0) + repair_gbps)[is_excessive]
     importance[np.diff(ranked.path_demand, prepend=-1) > 0] = np.inf
-    is_kept = ~is_excessive
-    is_kept[is_excessive] = ranked.rank_paths(-importance) < MAX_PATHS_PER_POLICY
+    is_kept, flow_gbps = ~is_excessive, class_flow_gbps.sum(axis=0)
+    is_kept[is_excessive] = ranked.rank_paths(-importance) < PREFERRED_PATHS_PER_POLICY
+    if flow_gbps[~is_kept].sum() > _MAX_DISCARDED_FRACTION * flow_gbps.sum():
+        is_kept |= _select_loaded_paths(paths, flow_gbps, is_kept)
     return selection._replace(
         paths=paths.select_paths(is_kept),
         class_flow_gbps=class_flow_gbps.compress(is_kept, axis=1),
         repair_gbps=repair_gbps[is_kept],
     )
+
+
+def _select_loaded_paths(paths: PathSet, flow_gbps: FloatArray, is_kept: BoolArray) -> BoolArray:
+    """Return the paths with the most flow that a policy can hold beside those of ``is_kept``."""
+    max_hop_count = -compute_demand_minimum(paths, -1.0 * np.diff(paths.path_offset))
+    max_count = np.minimum(
+        _MAX_SEGMENT_COUNT / max_hop_count[paths.path_demand], MAX_PATHS_PER_POLICY
+    )
+    rank = paths.rank_paths(np.where(is_kept, -2 * flow_gbps.max(), -flow_gbps))
+    is_selected: BoolArray = (rank + 1 <= max_count) & (flow_gbps > 0)
+    return is_selected

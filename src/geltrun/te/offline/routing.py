@@ -30,7 +30,7 @@ from geltrun.solver.refinement import (
 )
 from geltrun.te.allocation import Allocation, allocate_flows
 from geltrun.te.latency import compute_relative_latency
-from geltrun.te.objective import compute_curvature, compute_slice_curvature
+from geltrun.te.objective import compute_curvature, compute_default_value, compute_slice_curvature
 from geltrun.te.pairs import SliceTraffic
 from geltrun.te.path_finder import PathFinder
 from geltrun.te.planner_settings import PlannerSettings
@@ -43,6 +43,8 @@ EXACT_SETTINGS = PlannerSettings(
     budget_penalty=0.0,
     churn_penalty=0.002,
     congestion_cost=0.0,
+    max_throughput_cost=1.0,  # refine_routing takes the place of these two corrections
+    max_default_loss=1.0,
     path_rounds=30,
     cold_path_rounds=30,
     min_path_gain=0.002,
@@ -136,7 +138,7 @@ def _build_refinement_problem(finder: PathFinder, paths: PathSet) -> RefinementP
     max_latency_ms = np.full(len(rate_gbps), np.inf)
     if demands.has_classes:
         priority_gbps = np.where(demands.pair_class == TrafficClass.BULK, floor_gbps, rate_gbps)
-        priority_value = EXACT_SETTINGS.default_value
+        priority_value = compute_default_value(network, EXACT_SETTINGS)
         latency_ms = paths.sum_along_paths(network.topology.arc_latency_ms)
         lowest_ms = compute_demand_minimum(paths, latency_ms)[is_interactive]
         max_latency_ms[is_interactive] = network.compute_latency_bound(lowest_ms)

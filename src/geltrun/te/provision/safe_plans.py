@@ -26,6 +26,7 @@ SAFE_SETTINGS = PlannerSettings(
     burst_path_count=6.0,
     backup_fraction=0.3,
     min_backup_fraction=0.02,
+    floor_fraction=0.04,
     interactive_backup_fraction=0.6,
     refinement_steps=40,
 )

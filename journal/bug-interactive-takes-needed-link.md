@@ -1,0 +1,9 @@
+# Interactive traffic took a link that another class needed
+
+Found by a model that looked in controllers for [a fault of `plan`](bug-plan-with-classes-drops-traffic-that-fits.md).
+
+- **Symptom:** Default or bulk traffic lost its only route to interactive traffic that had a second one within its bound.
+- **Cause:** Interactive traffic was routed first and alone. It avoided only the arcs that had a price in the plan before.
+- **Fix and cost:** The [alternative](bug-interactive-headroom-idles-link.md) of a plan that loses traffic routes all classes in one solve.
+- **Still open:** Interactive traffic never leaves its bound for a lower class, which a central solver without bounds would do.
+- **Test:** `test_interactive_traffic_yields_a_link_that_another_class_needs` in `tests/te/test_priorities.py`.
