@@ -35,10 +35,13 @@ def test_interactive_traffic_leaves_a_bundle_whose_live_member_exceeds_the_bound
     assert get_last_rates(report, "above_bound_gbps") == [approx(0, abs=0.01)]
 
 
-def admit_traffic(links, rates, log_deviation=0.05, plan_count=3, max_segment_depth=12):
+def admit_traffic(
+    links, rates, log_deviation=0.05, plan_count=3, max_segment_depth=12, true_rates=None
+):
     """Return, for each of a controller's plans, the Gbps that headends admit by key of ``rates``.
 
-    A key is (source, target) or (source, target, class).
+    A key is (source, target) or (source, target, class). The headends are offered ``true_rates``
+    where these differ from the estimate.
     """
     topology, keys = build_topology(links), sorted(rates)
     source, target, *classes = np.array(keys, np.int32).T.copy()
@@ -59,7 +62,7 @@ def admit_traffic(links, rates, log_deviation=0.05, plan_count=3, max_segment_de
         for site, routing in routings.items():
             offered_gbps, own_keys = np.zeros(shape), [key for key in keys if key[0] == site]
             for key in own_keys:
-                offered_gbps[key[:0:-1]] = rates[key]
+                offered_gbps[key[:0:-1]] = (true_rates or {}).get(key, rates[key])
             budget_gbps = routing.allowance.to_dense(topology.arc_count) * capacity_gbps
             policies = fit_policies(routing.policies, budget_gbps, offered_gbps, config.network)
             flow_gbps = policies.paths.sum_by_demand(policies.compute_path_flow(offered_gbps))
@@ -67,6 +70,10 @@ def admit_traffic(links, rates, log_deviation=0.05, plan_count=3, max_segment_de
             admitted |= {key: admitted_gbps[key[:0:-1]] for key in own_keys}
         results.append(admitted)
     return results
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(reason=reason, raises=AssertionError, strict=True)
 
 
 def build_line(arc_count):
@@ -94,9 +101,19 @@ def test_bulk_gets_no_interactive_headroom_before_default_is_served():
 
 
 @pytest.mark.parametrize("traffic_class", [DEFAULT, BULK])
-def test_interactive_traffic_yields_a_link_that_another_class_needs(traffic_class):
-    # Both routes from s0 to s3 are within the bound. s4 has only the first within the depth.
-    links = [(0, 1, 100, 1), (1, 3, 100, 1), (0, 2, 100, 3), (2, 3, 100, 3), (4, 1, 100, 1)]
+@pytest.mark.parametrize(
+    "latency_ms",
+    [3, pytest.param(30, marks=expect_failure("It never leaves its bound for a lower class."))],
+)
+def test_interactive_traffic_yields_a_link_that_another_class_needs(traffic_class, latency_ms):
+    # s0 has two routes to s3. s4 has only the first within the depth.
+    links = [
+        (0, 1, 100, 1),
+        (1, 3, 100, 1),
+        (0, 2, 100, 3),
+        (2, 3, 100, latency_ms),
+        (4, 1, 100, 1),
+    ]
     rates = {(0, 3, INTERACTIVE): 90, (4, 3, traffic_class): 90}
     for admitted in admit_traffic(links, rates, plan_count=6, max_segment_depth=3):
         assert list(admitted.values()) == [approx(90, rel=1e-3), approx(90, rel=0.03)]
@@ -108,6 +125,14 @@ def test_default_traffic_displaces_bulk_on_every_arc_of_a_long_path(arc_count):
     rates[0, arc_count, DEFAULT] = 50
     for admitted in admit_traffic(build_line(arc_count), rates, max_segment_depth=2 * arc_count):
         assert admitted[0, arc_count, DEFAULT] == approx(50, rel=0.02)
+
+
+@expect_failure("The excess rate limit is idle on each of the 18 links.")
+def test_an_overestimate_on_a_long_path_costs_under_five_percent():
+    rates = {(site, site + 1, BULK): 100 for site in range(18)} | {(0, 18, DEFAULT): 53}
+    true_rates = {(0, 18, DEFAULT): 50}
+    [admitted] = admit_traffic(build_line(18), rates, 0.05, 1, 36, true_rates)
+    assert sum(admitted.values()) >= 0.95 * 19 * 50
 
 
 @pytest.mark.parametrize(("long_gbps", "min_long_gbps"), [(100, 2), (2000, 5)])
@@ -127,10 +152,13 @@ def test_a_link_of_very_high_latency_carries_traffic_that_needs_it(classes, late
         assert sum(admitted.values()) == approx(190, rel=0.01)
 
 
-@pytest.mark.parametrize("route_count", [24, 48])
+@pytest.mark.parametrize(
+    "route_count",
+    [24, 48, pytest.param(80, marks=expect_failure("A policy has at most 64 paths."))],
+)
 def test_a_pair_uses_more_than_16_paths_if_its_traffic_needs_them(route_count):
     links = [(end, 2 + route, 100, 5) for route in range(route_count) for end in (0, 1)]
-    admitted = admit_traffic(links, {(0, 1): 95 * route_count}, plan_count=5)[-1]
+    admitted = admit_traffic(links, {(0, 1): 95 * route_count}, plan_count=route_count // 8)[-1]
     assert admitted[0, 1] >= 0.99 * 95 * route_count
 
 
