@@ -252,7 +252,8 @@ def _route_classes(
     interactive, default, bulk = (
         traffic.select_policies(policy_class == each) for each in TrafficClass
     )
-    interactive_gbps = _route_interactive(interactive, budget_gbps, network)
+    is_bounded = interactive.find_bounded_paths(budget_gbps, network)
+    interactive_gbps = _route_interactive(interactive, budget_gbps, is_bounded)
     budget_gbps = compute_spare(interactive.paths, interactive_gbps, budget_gbps)
 
     floor_gbps = compute_floor(bulk.demand_gbps, compute_width(bulk.paths, budget_gbps))
@@ -267,9 +268,10 @@ def _route_classes(
     budget_gbps = compute_spare(default.paths, default_gbps, budget_gbps)
     budget_gbps = compute_spare(interactive.paths, margin_gbps, budget_gbps)
     bulk_gbps = bulk.add_flows(bulk_gbps, budget_gbps)
-    # Unused budget raises the interactive limits first.
+    # Unused budget raises the interactive limits first. A margin also raises its path's weight.
     spare_gbps = compute_spare(bulk.paths, bulk_gbps, budget_gbps)
-    margin_gbps += shrink_flows(interactive.paths, SPARE_MARGIN * interactive_gbps, spare_gbps)
+    extra_gbps = SPARE_MARGIN * interactive_gbps * is_bounded
+    margin_gbps += shrink_flows(interactive.paths, extra_gbps, spare_gbps)
 
     flow_gbps = np.empty(traffic.paths.path_count)
     order = np.argsort(policy_class[traffic.paths.path_demand], kind="stable")
@@ -278,11 +280,10 @@ def _route_classes(
 
 
 def _route_interactive(
-    traffic: _Traffic, budget_gbps: FloatArray, network: Network | None
+    traffic: _Traffic, budget_gbps: FloatArray, is_bounded: BoolArray
 ) -> FloatArray:
     """Use a path above the latency bound only for traffic that would otherwise be dropped."""
     paths, no_flow_gbps = traffic.paths, 0 * traffic.split
-    is_bounded = traffic.find_bounded_paths(budget_gbps, network)
     total_gbps = traffic.demand_gbps[paths.sum_by_demand(1.0 * is_bounded) > 0].sum()
     tolerance_gbps = LOSS_TOLERANCE * total_gbps
     flow_gbps = traffic.add_flows(no_flow_gbps, budget_gbps, is_bounded)
