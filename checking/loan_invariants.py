@@ -39,13 +39,14 @@ from geltrun.router.liveness import MAX_HOLD_TIME_S
 from geltrun.router.migration import compute_usable_share
 from geltrun.router.shares.isolation import REGION_DELAY_S
 from geltrun.router.shares.timing import FLOODING_BOUND_S
-from geltrun.te.shares.settings import MIN_SHARE_FRACTION
 
 SETTINGS = ClusterSettings(cycle_s=20.0, interval_s=40.0, share_mode=ShareMode.DYNAMIC)
 # A lender renews its lease for 0.4 leases after the last grant, whose clock may have been ahead.
 MAX_EXPIRY_S = 1.4 * SETTINGS.share_lease_s + 2 * SETTINGS.clock_error_s + 0.1
 # After a start, a pause, a change of link state or a `shares` command, a router may use the floor.
 MAX_FLOOR_S = 6.0
+# Of the provisioned share. It is not imported, so an owner that reserves less is a violation.
+FLOOR_FRACTION = 0.03
 MAX_RELEASE_DELAY_S = REGION_DELAY_S + FLOODING_BOUND_S
 
 
@@ -160,7 +161,7 @@ class LoanCluster(SimulatedCluster):
             used[site] = provisioned[site] = compute_usable_share(router.core.config) * is_used
             if units := router.core.shares.granted_units:
                 granted = decode_granted_share(units, topology.arc_count) * is_used
-                used[site] = np.maximum(granted, MIN_SHARE_FRACTION * provisioned[site])
+                used[site] = np.maximum(granted, FLOOR_FRACTION * provisioned[site])
         total = sum(used[sites].max(axis=0) for sites in self.slice_sites.values())
         self._check_limit("division", used, total[None], 1.0)
 

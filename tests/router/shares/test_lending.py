@@ -9,7 +9,7 @@ from geltrun.lab.simulation.cluster import SimulatedCluster
 from geltrun.lab.simulation.environment import Environment
 from geltrun.model.classes import TrafficClass
 from geltrun.model.intent import IntentKind
-from geltrun.model.scenario import Scenario
+from geltrun.model.scenario import FaultKind, Scenario
 from geltrun.model.settings import ClusterSettings
 from geltrun.model.shares import ShareMode
 from geltrun.model.traffic import TrafficSeries
@@ -64,7 +64,7 @@ def start_cluster(
 
 def measure_admitted_gbps(cluster, pairs, start_s, end_s):
     """Return the mean of what the (source, target) ``pairs`` admit together."""
-    times_s, total_gbps = range(start_s, end_s, 2), 0.0
+    times_s, total_gbps = np.arange(start_s, end_s, 2).tolist(), 0.0
     for time_s in times_s:
         cluster.scheduler.run_until(time_s)
         for source, target in pairs:
@@ -220,3 +220,75 @@ def test_a_reserve_ends_although_the_readings_no_longer_change():
     cluster = start_cluster({FIRST_PAIR: [90], SECOND_PAIR: [2, 2, 45] * 3 + [2]})
     assert measure_admitted_gbps(cluster, [SECOND_PAIR], 82, 90) > 40
     assert measure_bottleneck_gbps(cluster, 200, 250) > 0.95 * 92
+
+
+def test_a_lender_that_has_stopped_flooding_lends_within_two_readings():
+    rates, history = {FIRST_PAIR: [200] * 10 + [50], SECOND_PAIR: [200]}, {SECOND_PAIR: 0.5}
+    assert measure_bottleneck_gbps(start_cluster(rates, history=history), 124, 150) > 90
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_the_margin_of_a_large_lender_takes_under_5_percent_of_a_full_link():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: [80]}, history={FIRST_PAIR: 2})
+    assert measure_admitted_gbps(cluster, [SECOND_PAIR], 40, 60) == pytest.approx(80)
+    assert measure_bottleneck_gbps(cluster, 60, 80) > 95
+
+
+@pytest.mark.parametrize(("period", "burst_gbps"), [(6, 15), (12, 15), (15, 35)])
+def test_small_or_rare_bursts_of_a_lender_idle_under_5_percent_of_a_full_link(period, burst_gbps):
+    second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 10
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: second_gbps})
+    assert measure_bottleneck_gbps(cluster, 300, 600) > 95
+
+
+def mark_conflict(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    ("first_gbps", "period", "burst_gbps"),
+    [
+        *((100, period, 45) for period in (4, 6, 9)),
+        *((70, period, 15) for period in (6, 12)),
+        pytest.param(100, 15, 45, marks=mark_conflict("a rare burst loses its first 13 s")),
+        pytest.param(100, 6, 15, marks=mark_conflict("a small burst loses its first 13 s")),
+    ],
+)
+@pytest.mark.usefixtures("exact_readings")
+def test_repeated_bursts_carry_what_static_shares_would(first_gbps, period, burst_gbps):
+    second_gbps = ([2] * (period - 2) + [burst_gbps] * 2) * 5
+    cluster = start_cluster({FIRST_PAIR: [first_gbps], SECOND_PAIR: second_gbps})
+    admitted_gbps = measure_admitted_gbps(cluster, [SECOND_PAIR], 30 * period + 1.5, 50 * period)
+    assert admitted_gbps > 0.99 * np.mean(second_gbps)
+
+
+@pytest.mark.parametrize(
+    ("row_count", "start_s"),
+    [
+        *((row_count, 240) for row_count in (1, 2, 3)),
+        pytest.param(2, 0, marks=mark_conflict("the first swap is lent like a lasting shift")),
+    ],
+)
+def test_fast_swaps_carry_what_static_shares_would(row_count, start_s):
+    high_gbps, low_gbps = [76] * row_count, [4] * row_count
+    rates = {FIRST_PAIR: (high_gbps + low_gbps) * 20, SECOND_PAIR: (low_gbps + high_gbps) * 20}
+    cluster = start_cluster(rates)
+    assert measure_bottleneck_gbps(cluster, start_s + 1.5, start_s + 120) > 0.99 * (50 + 4)
+
+
+@mark_conflict("the lender retains the capacity between its bursts")
+def test_large_frequent_bursts_of_a_lender_idle_under_5_percent_of_a_full_link():
+    cluster = start_cluster({FIRST_PAIR: [100], SECOND_PAIR: ([2] * 4 + [45] * 2) * 5})
+    assert measure_bottleneck_gbps(cluster, 180, 300) > 95
+
+
+@pytest.mark.usefixtures("exact_readings")
+def test_a_slice_whose_loans_are_denied_carries_what_static_shares_would():
+    """Site 0 lends its direct route for a detour, whose owner then sends no grants."""
+    links = [(0, 2, 400, 5), (1, 2, 400, 5), (2, 3, 100, 5), (0, 4, 400, 8), (4, 3, 100, 8)]
+    rates = {FIRST_PAIR: [45], SECOND_PAIR: [95], (4, 3): [2]}
+    history = {FIRST_PAIR: 20, SECOND_PAIR: 20, (4, 3): 60}
+    cluster = start_cluster(rates, links, (0, 1, 1, 1, 2), history, max_segment_depth=3)
+    assert measure_admitted_gbps(cluster, rates, 60, 80) > 0.99 * 142
+    cluster.share_network.slice_faults[2].add(FaultKind.SHARE_OUTAGE)
+    assert measure_admitted_gbps(cluster, [FIRST_PAIR], 150, 450) > 0.99 * 45

@@ -160,6 +160,49 @@ def test_a_shortfall_at_one_bottleneck_recalls_the_static_route(unmet_gbps, is_r
     assert retained_gbps.max() < 11.0
 
 
+def build_lending():
+    """Return slice 0's state, and rates of 10 Gbps from site 2 to site 5."""
+    config = ShareConfig.from_config(provision_ring().build_router_config(2), ())
+    view, rate_gbps = build_view(config, LinkState()), np.zeros((1, 3, 6))
+    rate_gbps[0, 1, 5] = 10.0
+    return SliceLending(config, view, ShareTiming.from_settings(ClusterSettings())), rate_gbps
+
+
+def follows_prices(lending, price):
+    return lending.compute_bid(lending.view, price, False)[0, 4] < 1
+
+
+def test_a_slice_that_was_short_follows_the_prices_again_after_five_minutes():
+    (lending, rate_gbps), price = build_lending(), 20.0 * np.eye(12)[4]
+    share = np.full(12, 0.01)
+    for time_s in range(0, 400, 10):
+        lending.set_rates(rate_gbps, price, share, time_s)
+        if 30 <= time_s < 340:
+            assert not follows_prices(lending, price), time_s
+            share = lending.bidder.compute_static_reserve() / 100
+        elif time_s == 360:
+            assert follows_prices(lending, price)
+            return
+
+
+def test_a_slice_is_not_short_if_another_routing_fits_its_shares():
+    (lending, rate_gbps), price = build_lending(), np.zeros(12)
+    share = lending.bidder.compute_offered_load(rate_gbps, price) / 100 + 0.01
+    share[4] -= 0.015
+    for time_s in range(0, 60, 10):
+        lending.set_rates(rate_gbps, price, share, time_s)
+    assert follows_prices(lending, 20.0 * np.eye(12)[4])
+
+
+def test_a_volatile_slice_claims_the_part_of_its_sustained_load_that_is_not_dropped():
+    (lending, rate_gbps), price = build_lending(), np.full(12, 20.0)
+    for index, factor in enumerate([10, 10, 10, 40] * 4):
+        lending.set_rates(factor * rate_gbps, price, provision_ring().share[0], 10 * index)
+    claim_gbps = lending.compute_bid(lending.view, price, False)[0]
+    static_gbps = lending.bidder.compute_static_reserve() / 1.1
+    assert claim_gbps.sum() == pytest.approx(static_gbps.sum(), rel=0.1)
+
+
 def test_without_claims_the_shares_stay_and_their_leases_are_renewed():
     ring = Ring(lambda _, message: isinstance(message, SliceClaims))
     ring.run_until(200)

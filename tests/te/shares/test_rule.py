@@ -65,6 +65,18 @@ def test_prices_move_bulk_traffic_before_interactive_traffic():
     assert claim_gbps[:, 0] == pytest.approx([60, 0, 39], abs=0.5)
 
 
+def test_interactive_traffic_claims_a_slow_detour_for_its_excess():
+    topology = build_topology([(0, 1, 100, 10), (0, 2, 100, 40), (2, 1, 100, 40)])
+    claim_gbps = settle_claims(topology, [[0, 75, 0], [0, 0, 0], [0, 0, 0]], 400)
+    assert claim_gbps[0, ::2] == pytest.approx([99, 51, 51], abs=0.5)
+
+
+def test_prices_have_not_converged_while_an_expensive_arc_is_idle():
+    prices, bid_gbps = Prices(2), np.array([[[0.0, 50.0]]] * 2)
+    prices.price = np.array([20.0, 0.0])
+    assert prices.update(bid_gbps, np.full(2, 100.0)) > 1
+
+
 def test_prices_converge_on_long_paths_of_penalized_arcs():
     ring = build_topology([(site, (site + 1) % 8, 100, 10 + site / 4) for site in range(8)])
     rate_gbps = 70 * np.eye(8)[[4]]
@@ -86,6 +98,12 @@ def test_an_arc_is_divided_by_floor_class_headroom_and_provisioned_share(claim, 
     share = divide_arcs(np.array(claim)[..., None], EVEN_SHARE / 10, EVEN_SHARE)
     assert share.ravel() == pytest.approx(expected)
     assert share.sum() <= 1
+
+
+@pytest.mark.parametrize(("claim", "expected"), [(0.8, 0.05), (0.97, 0.03), (2.0, 0.015)])
+def test_an_idle_slice_keeps_a_tenth_of_its_share_unless_claims_need_it(claim, expected):
+    share = divide_arcs(np.array([[[claim], [0.0]]]), 0 * EVEN_SHARE, EVEN_SHARE)
+    assert share[1, 0] == pytest.approx(expected)
 
 
 def test_no_claim_takes_a_retained_share_and_none_retains_more_than_its_own():
@@ -146,6 +164,8 @@ def test_only_lower_classes_on_a_narrow_arc_are_ignored_and_lending_continues(
         ([40, 5], 0),
         ([5, 5, 40, 5], 35),
         ([5, 5, 40, 5, 5], 0),
+        ([5, 5, 40, 40, 5], 0),  # one more reading would not reach the next such burst
+        ([5, 40, *[5] * 20, 40, 5], 0),  # the bursts are known to be far apart
         ([40, 5, 5, 5], 0),
         ([40, 5, 5, 5, 40, 5, 5, 5], 35),  # it has returned quickly before
         ([40, 5, 5, 5, 40, *[5] * 8], 0),  # but now it is overdue

@@ -7,10 +7,12 @@ its static routing.
 """
 
 import math
+from itertools import chain
 
 import numpy as np
 
 from geltrun.model.arrays import FloatArray, sum_by_index
+from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.topology import compute_utilization
 from geltrun.router.shares.timing import ShareTiming
 from geltrun.router.shares.view import NetworkView, ShareConfig
@@ -47,6 +49,7 @@ class SliceLending:
         self._bid_price: FloatArray | None = None
         self._bid_rate_gbps: FloatArray | None = None
         self._bid_reserve_gbps = self._reserve.reserve_gbps
+        self._reserve_fraction: FloatArray | float = 1.0  # [arc], that the last bid retained
         self._short_since_s, self._suspended_until_s = math.inf, -math.inf
         self._load_gbps: FloatArray = np.zeros(len(view.capacity_gbps))  # of the last reading
         self._is_suspended = self._expects_shortfall = False
@@ -60,8 +63,12 @@ class SliceLending:
         self, rate_gbps: FloatArray, price: FloatArray, share: FloatArray, now_s: float
     ) -> None:
         timing, capacity_gbps = self._timing, self.view.capacity_gbps
-        load_gbps = self.bidder.compute_guaranteed_load(
-            rate_gbps, price if self._published_price is None else self._published_price
+        self.bidder.update_static_routing(rate_gbps)
+        routing_price = price if self._published_price is None else self._published_price
+        load_gbps = (
+            self.bidder.static_load_gbps
+            if self._is_suspended
+            else self.bidder.compute_guaranteed_load(rate_gbps, routing_price)
         )
         if self._rate_gbps.shape == rate_gbps.shape:
             offered_gbps = self.bidder.compute_offered_load(rate_gbps, price)
@@ -72,10 +79,8 @@ class SliceLending:
         self._rate_gbps, total_gbps = rate_gbps, load_gbps.sum()
         unmet_gbps = np.maximum(load_gbps - share * capacity_gbps, 0.0)
         lent_share = np.maximum(self._config.own_share - share, 0.0) * (share > 0)
-        is_short = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps and (
-            unmet_gbps.sum() > MAX_SHORTFALL * total_gbps
-            or unmet_gbps.max() > MAX_SHORTFALL * rate_gbps.sum()
-        )
+        has_lent = lent_share @ capacity_gbps > MAX_SHORTFALL * total_gbps
+        is_short = has_lent and self._is_short(load_gbps, routing_price, share * capacity_gbps)
         self._short_since_s = min(self._short_since_s, now_s) if is_short else math.inf
         if now_s > self._short_since_s + SHORTFALL_DURATION * timing.lease_s:
             self._suspended_until_s = now_s + SUSPENSION_DURATION * timing.lease_s
@@ -92,6 +97,21 @@ class SliceLending:
             (recalled_share > self._recalled_share).any()
         )
         self._recalled_share = np.maximum(self._recalled_share, recalled_share)
+
+    def _is_short(self, load_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray) -> bool:
+        """Whether no routing of the guaranteed traffic fits, since the controller can reroute.
+
+        While ``awaits_prices`` retains the static load, a fit does not show that loans arrive.
+        """
+        other_loads = self.bidder.iterate_guaranteed_loads(self._rate_gbps, price, share_gbps)
+        for each_gbps in chain([load_gbps], () if self.awaits_prices else other_loads):
+            unmet_gbps = np.maximum(each_gbps - share_gbps, 0.0)
+            if (
+                unmet_gbps.sum() <= MAX_SHORTFALL * load_gbps.sum()
+                and unmet_gbps.max() <= MAX_SHORTFALL * self._rate_gbps.sum()
+            ):
+                return False
+        return True
 
     @property
     def is_flooding(self) -> bool:
@@ -114,13 +134,25 @@ class SliceLending:
             self.bidder.set_capacity(view.capacity_gbps, view.link_state.drained_sites)
         self._bid_rate_gbps, self._bid_reserve_gbps = self._rate_gbps, self._reserve.reserve_gbps
         self._bid_price = price
-        reserves_gbps = self._reserve.reserve_gbps, self._reserve.soft_reserve_gbps
+        self._reserve_fraction = 1.0 if has_faulty_peer else self._compute_reserve_fraction(price)
+        reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
+        reserves_gbps = reserve_gbps, self._reserve.soft_reserve_gbps
         bid_gbps = self.bidder.compute_bid(
             self._rate_gbps, price, *reserves_gbps, has_faulty_peer, self._is_suspended
         )
         if self._reserve.is_volatile:  # Others would reroute for a load that has already ended.
-            bid_gbps[:-1] *= self._reserve.sustained_fraction
+            # The price has already dropped a part of the load, which may be all of its rise.
+            offered_gbps = self.bidder.compute_offered_load(self._rate_gbps, price)
+            overload = np.maximum(offered_gbps / (bid_gbps[:-1].sum(axis=0) + EPSILON_GBPS), 1.0)
+            bid_gbps[:-1] *= np.minimum(overload * self._reserve.sustained_fraction, 1.0)
         return bid_gbps
+
+    def _compute_reserve_fraction(self, price: FloatArray) -> FloatArray:
+        """Where others drop traffic, lend a reserve if the throughput promise can then hold."""
+        rule, drop_price = DEFAULT_SHARE_RULE, self.bidder.drop_price
+        is_lent = self._reserve.find_lendable_arcs(rule.max_idle_margin * self.view.capacity_gbps)
+        prices = drop_price - rule.detour_margin * np.array([1.0, 0.5])
+        return np.where(is_lent, np.interp(price, prices, [1.0, 0.0]), 1.0)
 
     def publish_bids(
         self, bid_gbps: FloatArray, capacity_gbps: FloatArray, is_repair: bool
@@ -148,6 +180,7 @@ class SliceLending:
             self.published_bid[-1, self._config.slice_index], self._recalled_share
         )
         if self._is_suspended or self._expects_shortfall or self.awaits_prices:
-            static_gbps = self.bidder.compute_static_reserve() + self._reserve.reserve_gbps
+            reserve_gbps = self._reserve_fraction * self._reserve.reserve_gbps
+            static_gbps = self.bidder.compute_static_reserve() + reserve_gbps
             share = np.maximum(share, compute_utilization(static_gbps, self.view.capacity_gbps))
         return share

@@ -204,10 +204,18 @@ class PricingRounds:
         is_converged &= self.lending.view.link_state == participants.view.link_state
         if index in self._publication_rounds or is_converged:
             self.lending.publish_bids(bid_gbps, capacity_gbps, is_repair)
-        self._publication_rounds -= self._publication_rounds if is_converged else {index}
+        self._publication_rounds.discard(index)
+        # A relay that has not converged may already await this one's bid for the next round.
+        if is_converged and all(
+            each[-1].round_index != index + 1 for each in self._claims.values()
+        ):
+            self._publication_rounds.clear()
         # A late relay may have decided otherwise, and so published other bids.
         self._is_settled = is_converged and len(current) == len(round_claims)
-        self.lending.awaits_prices &= not self._is_settled
+        # A relay that has skipped rounds may have bid at other prices.
+        resynchronized_at_s = max(self._resynchronized_at_s.values(), default=-math.inf)
+        if self._is_settled and now_s > resynchronized_at_s + self._timing.renewal_interval_s:
+            self.lending.awaits_prices = False
         self._round, self._finished_at_s = _Round(index + 1, follows_round=self.is_running), now_s
 
     def _collect_bids(

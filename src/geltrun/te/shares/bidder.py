@@ -7,6 +7,7 @@ claims at least that. All slices' static routings fit together, so the common pr
 A slice that cannot rely on loans retains the load of its static routing, and lends the rest.
 """
 
+from collections.abc import Iterator
 from dataclasses import replace
 
 import numpy as np
@@ -57,20 +58,44 @@ class SliceBidder:
 
     def set_capacity(self, capacity_gbps: FloatArray, drained_sites: frozenset[int]) -> None:
         self._provisioned_gbps = (self._slice_share[self._slice_index] + _MIN_SHARE) * capacity_gbps
+        self._max_margin_gbps = self._settings.max_reading_margin * capacity_gbps
         self._settled_gbps = self._bid_rate_gbps = None
         self._model.set_capacity(capacity_gbps, drained_sites)
+
+    def update_static_routing(self, rate_gbps: FloatArray) -> None:
+        step_count = self._first_step_count * (rate_gbps is not self._bid_rate_gbps)
+        self._bid_rate_gbps = rate_gbps
+        for _ in range(max(step_count, _STATIC_STEPS_PER_ROUND)):
+            if rate_gbps is not self._settled_gbps:
+                self._update_static_fraction(rate_gbps)
+
+    @property
+    def static_load_gbps(self) -> FloatArray:
+        """[arc], of the static routing."""
+        load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
+        return load_gbps
 
     def compute_guaranteed_load(self, rate_gbps: FloatArray, price: FloatArray) -> FloatArray:
         """Return the load by arc of the traffic that the provisioned shares would carry."""
         fraction = self._static_fraction if self._static_fraction.shape == rate_gbps.shape else 1.0
         return self.compute_offered_load(fraction * rate_gbps, price)
 
+    def iterate_guaranteed_loads(
+        self, rate_gbps: FloatArray, price: FloatArray, share_gbps: FloatArray
+    ) -> Iterator[FloatArray]:
+        """Yield the loads of routings of that traffic which approach a fit to ``share_gbps``."""
+        prices = Prices(len(price), self._settings)
+        prices.price, share_gbps = price, share_gbps + _MIN_SHARE * self._provisioned_gbps
+        for _ in range(max(self._first_step_count, _STATIC_STEPS_PER_ROUND)):
+            yield (load_gbps := self.compute_guaranteed_load(rate_gbps, prices.price))
+            prices.update(np.array([load_gbps, 0 * load_gbps])[:, None], share_gbps)
+
     def compute_static_reserve(self) -> FloatArray:
         """Return the load by arc of the static routing, with a margin for the readings' error.
 
         Until that routing has converged, its largest excess may need any other arc.
         """
-        load_gbps: FloatArray = self._static_load_gbps.sum(axis=0)
+        load_gbps = self.static_load_gbps
         excess_gbps = float((load_gbps - self._provisioned_gbps).max(initial=0.0))
         return (1 + self._settings.reading_error) * load_gbps + excess_gbps
 
@@ -95,11 +120,7 @@ class SliceBidder:
         ``keeps_static_routes``, the prices route only what the provisioned shares cannot carry.
         """
         settings = self._settings
-        step_count = self._first_step_count * (rate_gbps is not self._bid_rate_gbps)
-        self._bid_rate_gbps = rate_gbps
-        for _ in range(max(step_count, _STATIC_STEPS_PER_ROUND)):
-            if rate_gbps is not self._settled_gbps:
-                self._update_static_fraction(rate_gbps)
+        self.update_static_routing(rate_gbps)
         static_gbps = self._static_fraction * rate_gbps
         claim_gbps, carried_gbps = self._model.compute_claims(rate_gbps, price, static_gbps)
         lost_gbps = np.maximum(static_gbps - carried_gbps, 0.0).sum()
@@ -111,14 +132,20 @@ class SliceBidder:
             carried_gbps += static_gbps
         error = settings.reading_error * np.linalg.norm(carried_gbps.ravel())
         margin = max(error / (carried_gbps.sum() + EPSILON_GBPS) - settings.tolerated_loss, 0.0)
-        max_price = settings.max_price
+        load_gbps, max_price = claim_gbps.sum(axis=0), settings.max_price
         if has_faulty_peer:
-            margin, max_price = settings.reading_error, settings.contended_price
-        load_gbps = (1 + margin) * claim_gbps.sum(axis=0)
+            margin_gbps, max_price = settings.reading_error * load_gbps, settings.contended_price
+        else:  # On a contended arc, the margin is traffic that another slice loses.
+            margin_gbps = margin * load_gbps
+            idle_gbps = np.maximum(margin_gbps - self._max_margin_gbps, 0.0)
+            margin_gbps -= idle_gbps * np.minimum(price / settings.contended_price, 1.0)
+        load_gbps += margin_gbps
         np.maximum(
             load_gbps, self.compute_static_reserve(), out=load_gbps, where=price >= max_price
         )
         unclaimed_gbps = self._provisioned_gbps - self._requested_gbps - load_gbps
+        # A high price suppresses the others' claims, and a reserve would keep that price high.
+        unclaimed_gbps *= price < settings.contended_price
         retained_gbps = load_gbps + np.maximum(
             reserve_gbps, np.minimum(soft_reserve_gbps, unclaimed_gbps)
         )

@@ -25,6 +25,7 @@ from geltrun.te.shares.settings import DEFAULT_SHARE_RULE, ShareRuleSettings
 
 _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
+_MIN_OVERFLOW = 1e-9  # of the interactive traffic; less is a rounding error
 _DETOUR_SAMPLE_COUNT = 16
 _MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
 
@@ -81,25 +82,51 @@ class ClaimModel:
         The rates are ``[class, source, site]``. No price drops ``min_rate_gbps``.
         """
         sensitivity = np.array(self._settings.price_sensitivity[-len(rate_gbps) :])
-        idle_weight, drop_weight = [self._idle_weight], [self._drop_weight]
-        if len(rate_gbps) > 1:
-            self._interactive_weights = self._interactive_weights or self._weigh_interactive_walks()
-            idle_weight = [self._interactive_weights[0], *idle_weight * 2]
-            drop_weight = [self._interactive_weights[1], *drop_weight * 2]
-        weight = idle_weight * np.exp(-np.outer(sensitivity, price))
-        results = map(self._assign_traffic, rate_gbps, min_rate_gbps, weight, drop_weight)
+        factor = np.exp(-np.outer(sensitivity, price))
+        results = [
+            self._assign_interactive_traffic(rate_gbps[0], min_rate_gbps[0], factor)
+            if index == 0 and len(rate_gbps) > 1
+            else self._assign_traffic(
+                rate_gbps[index], min_rate_gbps[index], self._idle_weight * each, self._drop_weight
+            )
+            for index, each in enumerate(factor)
+        ]
         claim_gbps, carried_gbps = map(np.array, zip(*results, strict=True))
         return claim_gbps, carried_gbps
 
+    def _assign_interactive_traffic(
+        self, rate_gbps: FloatArray, min_rate_gbps: FloatArray, factor: FloatArray
+    ) -> tuple[FloatArray, FloatArray]:
+        """What the fast routes cannot carry is routed like default traffic, as the planner does.
+
+        ``factor[class, arc]`` is the effect of the price on the weights.
+        """
+        self._interactive_weights = self._interactive_weights or self._weigh_interactive_walks()
+        idle_weight, overflow_weight = self._interactive_weights
+        claim_gbps, carried_gbps = self._assign_traffic(
+            rate_gbps, 0 * rate_gbps, idle_weight * factor[0], overflow_weight
+        )
+        excess_gbps = (rate_gbps - carried_gbps) * self._is_routed[self._site_row].T
+        if excess_gbps.sum() <= _MIN_OVERFLOW * rate_gbps.sum():
+            return claim_gbps, carried_gbps
+        slow_claim_gbps, slow_gbps = self._assign_traffic(
+            excess_gbps.clip(min=0.0),
+            min_rate_gbps - carried_gbps,
+            self._idle_weight * factor[1],
+            self._drop_weight,
+        )
+        return claim_gbps + slow_claim_gbps, carried_gbps + slow_gbps
+
     def _weigh_interactive_walks(self) -> tuple[FloatArray, FloatArray]:
-        """Return the idle and drop weights, at a latency cost at which no pair underflows."""
+        """Return the idle and overflow weights, at a latency cost at which no pair underflows."""
         settings = self._settings
         pair_cost = -np.log(self._drop_weight.min(where=self._is_routed, initial=0.5))
         max_cost = settings.latency_cost * max(_MAX_COST / pair_cost, 1.0)
         added_cost = min(settings.interactive_latency_cost, max_cost) - settings.latency_cost
         weight = self._idle_weight * np.exp(-added_cost * self._latency)
         total, _ = self._sum_walks(weight)
-        return weight, total * np.exp(-self.drop_price) + _MIN_WEIGHT
+        overflow_cost = settings.interactive_overflow * self.drop_price
+        return weight, total * np.exp(-overflow_cost) + _MIN_WEIGHT
 
     def _assign_traffic(
         self,

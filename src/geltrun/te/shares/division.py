@@ -41,6 +41,7 @@ def divide_arcs(
         idle = np.maximum(margin * cumulative_claim - total_claim, 0.0)
         kept_fraction = np.minimum(settings.max_idle_margin / (idle.sum(axis=0) + _EPSILON), 1.0)
         share = raise_shares(share, margin * cumulative_claim - (1 - kept_fraction) * idle)
+    share = raise_shares(share, settings.unclaimed_floor * provisioned_share)
     # The error of a sum of independent pairs grows with its square root.
     deviation = np.sqrt(total_claim)
     scale = settings.headroom * total_claim.sum(axis=0) / (deviation.sum(axis=0) + _EPSILON)

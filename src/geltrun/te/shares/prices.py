@@ -44,6 +44,9 @@ class Prices:
         )
         self._penalty = penalty = self._penalty + settings.penalty_gain * (penalty - self._penalty)
         residual = np.abs(np.maximum(log_excess, penalty - self.price)) @ total_gbps
+        # An arc whose price has driven all claims away has no weight in that sum.
+        idle_gbps = np.maximum(target**2 * capacity_gbps - needed_gbps, 0.0)
+        residual += idle_gbps @ (self.price > settings.contended_price)
         has_overshot = log_excess * self._log_excess < -(settings.min_overshoot**2)
         self._gain *= np.where(has_overshot, settings.gain_decrease, settings.gain_increase)
         self._gain, self._log_excess = self._gain.clip(settings.min_gain, 1.0), log_excess

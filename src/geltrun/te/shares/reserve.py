@@ -20,6 +20,7 @@ MAX_BURST_DURATION = 2.5
 MAX_FALL_PERIOD = 13.5  # between two falls that count as repeated
 DIP_HALF_LIFE = 90.0
 HOLD_PERIOD_COUNT = 1.5  # how many of those periods a repeated fall is retained
+RECALL_DELAY = 1.3  # from a change of the load to the transfer that it causes
 LARGE_CHANGE = 0.5  # of the load; smaller changes average out over a slice's arcs
 
 
@@ -31,6 +32,7 @@ class LoadReserve:
         # Any large fall. It is lent for other slices' claims, but not for their headroom.
         self._past_fall_gbps = self.soft_reserve_gbps = self._level_gbps
         self._fall_time = self._hold_end_time = np.full(arc_count, -math.inf)
+        self._fall_period: FloatArray = np.zeros(arc_count)  # of the last repeated fall
         self._peak_gbps = 0.0  # of the total load
         self.is_volatile = False  # most of that comes and goes too quickly for loans
         self.sustained_fraction: FloatArray = np.ones(arc_count)  # present in most recent readings
@@ -55,10 +57,13 @@ class LoadReserve:
         past_gbps = past_gbps[[end > time - MAX_BURST_DURATION for end, _ in levels]]
         burst_gbps = past_gbps - np.maximum(np.minimum.accumulate(past_gbps), level_gbps)
         self._dip_gbps = np.vstack([self._dip_gbps, rebound_gbps, burst_gbps]).max(axis=0)
-        self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, self._dip_gbps)
+        max_fall_gbps = self._dip_gbps * 2 ** (MAX_FALL_PERIOD / DIP_HALF_LIFE)  # before its decay
+        self._fall_gbps = (self._fall_gbps - change_gbps).clip(0.0, max_fall_gbps)
+        # A first burst of one reading may start an alternation, so it is retained for one more.
+        is_first = time - self._fall_time > DIP_HALF_LIFE
         is_held = self._update_holds(-change_gbps > LARGE_CHANGE * load_gbps, time)
-        # The end of a burst is retained for one reading.
-        is_held |= np.minimum(-change_gbps, burst_gbps.max(axis=0)) > LARGE_CHANGE * load_gbps
+        spike_gbps = np.minimum(-change_gbps, past_gbps[-1] - past_gbps[-2:][0])
+        is_held |= is_first & (spike_gbps > LARGE_CHANGE * load_gbps)
         fall_gbps = self._fall_gbps * is_held
         self._peak_gbps = max(self._peak_gbps, float(load_gbps.sum()))
         self.is_volatile = bool(self._dip_gbps @ is_held > LARGE_CHANGE * self._peak_gbps)
@@ -67,12 +72,17 @@ class LoadReserve:
             each * (each > LARGE_CHANGE * load_gbps) for each in (fall_gbps, self._past_fall_gbps)
         )
 
+    def find_lendable_arcs(self, max_idle_gbps: FloatArray) -> BoolArray:
+        """Return where lending the reserve would idle a mean of at most ``max_idle_gbps``."""
+        return RECALL_DELAY * self.reserve_gbps < self._fall_period * max_idle_gbps
+
     def _update_holds(self, has_fallen: BoolArray, time: float) -> BoolArray:
         """Return the arcs on which the load is expected to return."""
         period = time - self._fall_time
         is_repeated = has_fallen & (period < MAX_FALL_PERIOD)
         end_time = np.where(is_repeated, time + HOLD_PERIOD_COUNT * period, -math.inf)
         self._hold_end_time = np.maximum(self._hold_end_time, end_time)
+        self._fall_period = np.where(is_repeated, period, self._fall_period)
         self._fall_time = np.where(has_fallen, time, self._fall_time)
         is_held: BoolArray = self._hold_end_time > time
         return is_held

@@ -14,6 +14,9 @@ class ShareRuleSettings:
     max_linear_latency: float = 3.0  # in those means; above it, an arc's cost grows with the log
     # Interactive traffic must claim the arcs within its latency bound.
     interactive_latency_cost: float = 48.0
+    # It also claims slower routes once its own cost this fraction of the drop price more than when
+    # idle. By the price sensitivities, default traffic is dropped from them at 0.2.
+    interactive_overflow: float = 0.24
     # A pair's claim falls once its routes cost this much more than when idle. On a sparse network
     # it is raised to a margin above the costliest detour or arc, which would else stay unclaimed.
     drop_price: float = 30.0
@@ -35,6 +38,7 @@ class ShareRuleSettings:
     min_penalized_utilization: float = 0.3
     max_dominant_share: float = 0.95
     reading_error: float = 0.1  # of one pair's smoothed readings: two standard deviations
+    max_reading_margin: float = 0.03  # of a contended arc, retained for that error
     # On an arc above this price, other slices take all that a slice does not retain.
     contended_price: float = 5.0
     # By class. Traffic without classes has the last value of each.
@@ -43,6 +47,7 @@ class ShareRuleSettings:
     max_idle_margin: float = 0.04  # of an arc; below the 5% of promise 5
     # Of a slice's traffic: what it may lose to reading errors, or to others' interactive traffic.
     tolerated_loss: float = 0.015
+    unclaimed_floor: float = 0.1  # of the provisioned share; lent for claims, but not as headroom
     headroom: float = 0.4  # of an arc's claims; further spare capacity follows provisioned shares
 
 
