@@ -120,7 +120,10 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
     empty_until_s: float | None = None  # set from a lost store until the next plan
     log = history.logs.get_router_log(site)
     stepped_at_s = max((each.time_s for each in log.select_events(ClockStepped)), default=-math.inf)
+    is_restored = False  # The backup can date from a quarantine after a lost store.
     for event in log.events:
+        if isinstance(event, RouterStarted):
+            is_restored |= history.has_lost_disk(site, event)
         if isinstance(event, PlanAccepted):
             safe_at_s[event.version] = settings.get_cycle_start(event.cycle + LEASE_CYCLES)
         elif isinstance(event, RouterStarted) and not event.has_store:
@@ -129,9 +132,9 @@ def _check_states(history: History, site: int) -> Iterator[tuple[float, str]]:
         if not isinstance(event, ForwardingState):
             continue
         if event.version > 0:
-            empty_until_s = None
+            empty_until_s, is_restored = None, False
         if empty_until_s is None:
-            if event.kind is ForwardingKind.EMPTY:
+            if event.kind is ForwardingKind.EMPTY and not is_restored:
                 yield event.time_s, "dropped all policies although it had its store"
         elif event.time_s < empty_until_s - ROUNDING_TOLERANCE_S and event.admits_traffic:
             yield event.time_s, "admitted traffic without a plan within a lease of losing its store"
