@@ -64,3 +64,19 @@ def test_a_frozen_slice_keeps_its_paths(run, digest, expected_status):
     run.log_router(0, events.IntentChanged(210, (), (), ()))
     roll_out(run, 220, 20, paths_digest="d")
     assert check_freezes(build_history(run)).status == expected_status
+
+
+@pytest.mark.parametrize(
+    ("store", "expected_status"),
+    [(("boot", True), "violated"), (("boot", False), "held"), (("next boot", True), "held")],
+)
+def test_a_frozen_router_keeps_its_paths_across_a_restart(run, store, expected_status):
+    run.log_router(0, events.StoreOpened(0, "boot", True, ""))
+    run.log_router(0, events.IntentChanged(10, (), (), (0,)))
+    roll_out(run, 21, 20, paths_digest="a")
+    roll_out(run, 101, 20, paths_digest="a")
+    run.log_router(0, events.RouterStarted(150, True, 2, "d2"))
+    run.log_router(0, events.StoreOpened(150, *store, ""))
+    run.log_router(0, events.IntentChanged(150, (), (), (0,)))
+    roll_out(run, 151, 20, paths_digest="b")
+    assert check_freezes(build_history(run)).status == expected_status

@@ -102,21 +102,32 @@ def check_freezes(history: History) -> Verdict:
 def _list_frozen_renewals(
     history: History, rollouts: "_Rollouts", site: int
 ) -> Iterator[tuple[events.PlanAccepted, str]]:
-    """Yield each plan that a freeze applies to, with the paths digest of the plan before it."""
+    """Yield each plan that a freeze applies to, with the paths digest of the plan before it.
+
+    A router that restarts with a store that it cannot verify by itself may get other paths.
+    """
     slice_index = history.network.site_slice[site]
-    frozen_at_s, digest = math.inf, ""
+    frozen_at_s, digest, accepted_at_s = math.inf, "", -math.inf
+    boot_id, before_restart = None, (frozen_at_s, digest)
     for event in history.logs.get_router_log(site).events:
         if isinstance(event, events.IntentChanged):
             is_frozen = slice_index in event.frozen_slices
             frozen_at_s = min(frozen_at_s, event.time_s) if is_frozen else math.inf
         elif isinstance(event, events.RouterStarted | events.LogGap):
-            frozen_at_s, digest = math.inf, ""
+            before_restart, frozen_at_s, digest = (frozen_at_s, digest), math.inf, ""
+        elif isinstance(event, events.StoreOpened):
+            if event.has_valid_marker and event.boot_id == boot_id:
+                frozen_at_s, digest = before_restart
+            boot_id = event.boot_id
         elif isinstance(event, events.PlanAccepted):
-            intent = find_intent(history.intent_changes, event.time_s + history.skew_s)
-            is_frozen = slice_index in intent.frozen_slices
+            until_s = event.time_s + history.skew_s
+            # A router that was down can have missed an unfreeze.
+            intents = [i for i in history.intent_changes if accepted_at_s < i.since_s < until_s]
+            intents.append(find_intent(history.intent_changes, until_s))
+            is_frozen = all(slice_index in intent.frozen_slices for intent in intents)
             if digest and is_frozen and rollouts.has_applied(site, frozen_at_s, event.time_s):
                 yield event, digest
-            digest = event.paths_digest
+            digest, accepted_at_s = event.paths_digest, event.time_s
         elif isinstance(event, events.MigrationStepApplied) or (
             isinstance(event, ForwardingState) and not event.is_leased
         ):
