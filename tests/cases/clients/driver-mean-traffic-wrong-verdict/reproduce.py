@@ -4,6 +4,7 @@ Two headends take turns on one link. With --bursts, one pair's bursts exceed tha
 the driver reports deliveries. With --control each pair has its mean rate all the time.
 """
 
+import itertools
 import re
 import sys
 import time
@@ -44,10 +45,11 @@ def check_promise(workspace):
     if time.time() > cluster.epoch_s + 3:
         raise harness.HarnessError("the first plans came over 3 s into cycle 0")
     counts = []
-    for cycle in range(1, CYCLE_COUNT + 1):
+    for cycle in range(CYCLE_COUNT + 1):
         cluster.sleep_until(cycle * CYCLE_S)
         counts.append(cluster.fetch_byte_counts())
-    offered, admitted = counts[-1] - counts[0]
+    increments = (last - first for first, last in itertools.pairwise(counts))
+    offered, admitted = min(increments, key=lambda each: each[1] / each[0])
     cluster.sleep_until(CYCLE_COUNT * CYCLE_S + 8)
     output = workspace.run_geltrun("verify", "cluster", check=False).stdout
     harness.log(output)
@@ -55,7 +57,7 @@ def check_promise(workspace):
     ratio = admitted / (CARRIED_FRACTION * offered)
     expected = "held" if ratio >= 0.95 else "violated"
     return verdict[1] not in (expected, "not_exercised"), (
-        f"the routers admitted {ratio:.1%} of the optimum, so expected {expected};"
+        f"the routers admitted {ratio:.1%} of the optimum in the worst cycle, so expected {expected};"
         f" observed {verdict[1]}: {verdict[2]}"
     )
 
