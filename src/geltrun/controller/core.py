@@ -91,7 +91,7 @@ class Controller:
         self._deployment_ids: dict[int, str] = {}  # by site
         self._batch_at_s, self._timer_at_s = now_s, math.inf
 
-        log(events.ControllerStarted(now_s))
+        log(events.ControllerStarted(now_s, instance.is_new_process))
         if instance.count == 1 or instance.was_leader:
             self._election.start_term(now_s)
         else:

@@ -111,6 +111,7 @@ async def _serve_deployment(
         index=context.node.instance,
         count=len(context.connector.inventory.list_controllers(config.slice_index)),
         was_leader=operations.core is not None and not operations.core.is_standby,
+        is_new_process=operations.core is None,
     )
     log, now_s = context.event_log.append, node_clock.read_time()
     core = build_controller(config, context.settings, log, now_s, instance)

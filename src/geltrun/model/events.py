@@ -176,6 +176,8 @@ class GrantsChanged(Event, frozen=True):
 class ControllerStarted(Event, frozen=True):
     """A controller process started, or restarted its core."""
 
+    is_new_process: bool | None = None  # None in a simulation, and in logs of earlier releases
+
 
 class LeadershipChanged(Event, frozen=True):
     """A controller became its slice's leader, or a standby. One without peers starts as leader."""

@@ -43,6 +43,7 @@ class Instance:
     index: int = 0  # of several that could take over, the lowest one does
     count: int = 1  # the slice's controllers in the inventory
     was_leader: bool = False  # before this process restarted its core, as for a migration
+    is_new_process: bool | None = None  # only for the log; False if a core ran in this process
 
 
 def strip_instance(name: str) -> str:

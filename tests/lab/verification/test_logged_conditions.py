@@ -11,6 +11,7 @@ from pytest import approx
 
 from geltrun.lab.evaluation.report import EvaluationOptions, check_run
 from geltrun.model import events
+from geltrun.model.plan import ForwardingKind
 from geltrun.model.scenario import Fault, FaultKind
 from geltrun.ops.history.node_logs import NodeLog
 from geltrun.ops.history.reading import has_stopped
@@ -23,6 +24,7 @@ from tests.lab.verification.test_history import (
     restart_router,
     write_inventory,
 )
+from tests.lab.verification.test_incomplete_logs import log_reading
 from tests.recorded_runs import SAFE_TABLES, RecordedRun, build_table
 
 
@@ -236,3 +238,48 @@ def test_a_controller_without_running_routers_is_not_cut_off(
     if is_router_down:
         run.log_fault(FaultKind.ROUTER_PAUSE, 0, 0, 100, is_external=True)
     assert list_periods(run, FaultKind.CONTROLLER_PARTITION) == expected_periods
+
+
+def test_a_pause_during_a_drain_lasts_until_the_router_resumes(tmp_path):
+    run = build_run(tmp_path, 6)
+    run.log_router(0, events.IntentChanged(1, (4,), (), ()))
+    run.install_plan(0, 10, 20)
+    run.change_table(0, 400, build_table(0, (0, 2, 3)))
+    run.change_table(0, 450, build_table(0, (0, 2, 3)), ForwardingKind.SAFE)
+    run.log_router(0, events.TimerDelayed(450, 11))
+    run.log_router(2, events.NeighbourLost(12, 0, 11))
+    assert check_promises(run)["fallback"].status != "violated"
+
+
+@pytest.mark.parametrize(("is_new_process", "expected_periods"), [(True, [(20, 30)]), (False, [])])
+def test_only_a_new_controller_process_is_a_restart(tmp_path, is_new_process, expected_periods):
+    run = build_run(tmp_path, 1)
+    run.install_plan(1, 1, 20)
+    run.log_controller(0, events.ControllerStarted(20, is_new_process=True))
+    run.log_controller(0, events.ControllerStarted(30, is_new_process))
+    assert list_periods(run, FaultKind.CONTROLLER_KILL) == expected_periods
+
+
+@pytest.mark.parametrize("has_stepped_down", [False, True])
+def test_a_cut_off_leader_can_lead_again(tmp_path, has_stepped_down):
+    run = build_run(tmp_path, 1)
+    run.log_controller(0, events.LeadershipChanged(1, is_standby=False))
+    run.events["controller-0-1"].append(events.LeadershipChanged(20, is_standby=False))
+    run.install_plan(0, 40, 20)
+    if has_stepped_down:
+        run.events["controller-0-1"].append(events.LeadershipChanged(41, is_standby=True))
+    recording = read_recording(run)
+    for time_s, expected_name in (30, "controller-0-1"), (50, "controller-0"):
+        controllers = recording.read_snapshot(time_s).controllers.items()
+        assert [str(node) for node, state in controllers if not state.is_standby] == [expected_name]
+
+
+def test_readings_are_not_compared_while_a_router_is_unknown(tmp_path):
+    run = build_run(tmp_path, 1)
+    log_reading(run, 0, 0, [400, 40], [20, 0], 0)
+    log_reading(run, 1, 0, [400], [20], 0)
+    log_reading(run, 2, 0, [400, 400, 100], [0, 0, 40], 0)
+    log_reading(run, 3, 0, [100, 40], [0, 0], 40)
+    run.log_router(0, events.LogGap(90, 10))
+    run.change_table(0, 90, SAFE_TABLES[0])
+    assert run.compute_report(has_baselines=False).measured.max_load_difference == 0

@@ -121,7 +121,8 @@ class CycleReplay:
         self.boundary_s.append(end_s)
         if start_s in self._change_times_s:
             self.site_drop_gbps[start_s] = state.site_drop_gbps.copy()
-        if duration_s >= self._min_sample_s:
+        # Routers measure the traffic of a headend that the replay omits.
+        if duration_s >= self._min_sample_s and not state.conditions.is_unknown.any():
             self._min_sample_s = math.nextafter(duration_s, math.inf)
             self.sample_time_s = start_s + 0.95 * duration_s
             self.sample_load_gbps = state.compute_arriving_load()

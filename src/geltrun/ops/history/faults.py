@@ -341,7 +341,11 @@ def _infer_pauses(
         ]
         events = logs.get_router_log(site).events if evidence else ()
         # A resumed router dates the expiry of its policies back into the pause.
-        live_events = [e for e in events if not isinstance(e, ForwardingState) or e.admits_traffic]
+        live_events = [
+            e
+            for e in events
+            if (e.admits_traffic if isinstance(e, ForwardingState) else not isinstance(e, DrainUse))
+        ]
         for previous, event in itertools.pairwise(live_events):
             heard_at_s = [
                 max(ran_at_s, previous.time_s)
@@ -548,11 +552,15 @@ def _infer_restarts(
     ]
     for node in logs.list_controllers(slice_index):
         log, known = logs.get_log(node), [f for f in known_faults if f.instance == node.instance]
-        starts_s = [start.time_s for start in log.select_events(ControllerStarted)]
+        starts = log.select_events(ControllerStarted)
+        starts_s = [start.time_s for start in starts]
         # A controller starts its core again to follow its routers to a deployment.
         followed_s = {min((s for s in starts_s if s >= at_s), default=None) for at_s in commits_s}
-        for last, start_s in zip(log.last_records, starts_s, strict=False):
-            if last is None or isinstance(last, ClockStepped) or start_s in followed_s:
+        for last, start in zip(log.last_records, starts, strict=False):
+            start_s, is_new_process = start.time_s, start.is_new_process
+            if is_new_process is None:
+                is_new_process = not (isinstance(last, ClockStepped) or start_s in followed_s)
+            if last is None or not is_new_process:
                 continue
             if all(fault.compute_overlap(last.time_s, start_s) < 0 for fault in known):
                 kind, period_s = FaultKind.CONTROLLER_KILL, (last.time_s, start_s)

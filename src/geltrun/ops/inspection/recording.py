@@ -213,18 +213,21 @@ class Recording:
 
     def _is_standby(self, node: NodeId, time_s: float) -> bool:
         """A leader that is cut off from its routers does not log that it was replaced."""
-        changes = [
-            (change.time_s, instance, change.is_standby)
-            for instance in self.history.logs.list_controllers(node.index)
-            for change in self.history.logs.get_log(instance).select_events(
-                events.LeadershipChanged
-            )
-            if change.time_s <= time_s and (instance == node or not change.is_standby)
-        ]
-        if not changes:
-            return False
-        _, instance, is_standby = sorted(changes, key=lambda change: change[0])[-1]
-        return is_standby or instance != node
+        logs, led_at_s = self.history.logs, {}  # by instance that considers itself the leader
+        for instance in logs.list_controllers(node.index):
+            log = logs.get_log(instance)
+            changes = [e for e in log.select_events(events.LeadershipChanged) if e.time_s <= time_s]
+            if changes and changes[-1].is_standby and instance == node:
+                return True
+            if changes and not changes[-1].is_standby:
+                led_at_s[instance] = changes[-1].time_s
+        if len(led_at_s) > 1:  # The replaced one can win the routers back.
+            for instance, since_s in led_at_s.items():
+                plans = logs.get_log(instance).select_events(events.PlanAcknowledged)
+                led_at_s[instance] = max(
+                    [since_s, *(p.time_s for p in plans if p.time_s <= time_s)]
+                )
+        return max(led_at_s, key=led_at_s.__getitem__, default=node) != node
 
     def _list_gaps(self, site: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""

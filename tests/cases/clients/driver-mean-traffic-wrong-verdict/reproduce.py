@@ -57,7 +57,7 @@ def check_promise(workspace):
     ratio = admitted / (CARRIED_FRACTION * offered)
     expected = "held" if ratio >= 0.95 else "violated"
     return verdict[1] not in (expected, "not_exercised"), (
-        f"the routers admitted {ratio:.1%} of the optimum in the worst cycle, so expected {expected};"
+        f"the routers admitted {ratio:.1%} of the optimum at worst, so expected {expected};"
         f" observed {verdict[1]}: {verdict[2]}"
     )
 
