@@ -8,7 +8,7 @@
 `reads`.
 
 **Fix.** A lock on such a disk is taken on the file opened for reading. The log goes to standard error, and
-the reads stay in memory. A node that never ran there has no lock file, and does not start.
+a replayer no longer records its reads. A node that never ran there has no lock file, and does not start.
 
 **Remaining.** In two runs on a starved core the router started but admitted nothing. Its log shows that the controller had begun
 a new generation meanwhile, which a router cannot join without a write. Three later runs resumed the plan.

@@ -100,3 +100,25 @@ def test_a_failure_does_not_wait_for_the_second_read():
     scheduler.set_link_state(LinkState(down_links=frozenset([0])), 302)
     assert scheduler.get_start_time(302) == pytest.approx(302.1)
     assert run_job(scheduler, 302.2) == "link_state"
+
+
+@pytest.mark.parametrize("change", [0.02, 0.11])
+def test_a_small_change_of_exact_rates_that_loses_traffic_causes_a_plan(change):
+    scheduler = start_scheduler()
+    set_rates(scheduler, 15, 15, 10)
+    assert run_job(scheduler, 10) == "demand"
+    for now_s in 20, 30, 40:
+        set_rates(scheduler, 15, 15, now_s)
+        assert run_job(scheduler, now_s) is None
+    set_rates(scheduler, 15 * (1 + change), 15 * (1 - change), 50)
+    assert run_job(scheduler, 50) == "demand"
+
+
+def test_noise_on_a_full_link_causes_no_plan():
+    scheduler = start_scheduler()
+    set_rates(scheduler, 15, 15, 10)
+    assert run_job(scheduler, 10) == "demand"
+    for now_s in range(20, 300, 10):
+        noise_gbps = 0.5 * (-1) ** (now_s // 10)
+        set_rates(scheduler, 15 + noise_gbps, 15 - noise_gbps, now_s)
+        assert run_job(scheduler, now_s) is None

@@ -352,6 +352,7 @@ class Controller:
             return
         if rollout.avoids_drains(link_state) and (plans := rollout.build_plans(now_s)):
             self._last_routings.record_sent(routings, {plan.headend for plan in plans})
+            self._scheduler.record_sent([plan.headend for plan in plans], now_s)
             for plan in plans:
                 self._reservation_table.record_sent(plan)
                 self._sessions[plan.headend].open_request(plan, self._election.take_stamp(now_s))

@@ -16,7 +16,7 @@ from geltrun.model.arrays import FloatArray
 from geltrun.model.plan import Routing
 from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import DemandEstimate
-from geltrun.te.replan_gain import GainEstimator, PlannedRouting, ReplanGain
+from geltrun.te.replan_gain import GainEstimator, NoiseMeter, PlannedRouting, ReplanGain
 from geltrun.te.traffic_change import has_traffic_changed
 
 # Times are in scenario seconds. A cost is in such seconds of the slice's traffic.
@@ -47,6 +47,14 @@ class ReplanPolicy:
         self._planned: dict[int, PlannedRouting] = {}  # its result, by site
         self._estimator: GainEstimator | None = None  # for that result, built on first use
         self._gain = ReplanGain()
+        self._noise_meter = NoiseMeter()
+
+    @property
+    def gained_fraction(self) -> float:
+        return self._gain.gained_fraction
+
+    def record_estimate(self, estimate: DemandEstimate) -> None:
+        self._noise_meter.record_rates(estimate.demands.rate_gbps)
 
     def record_start(self, now_s: float) -> None:
         self.start_times_s.append(now_s)
@@ -66,7 +74,9 @@ class ReplanPolicy:
         matrix_gbps = estimate.demands.to_dense(len(job.matrix_gbps))
         if self._settings.mode is Mode.BUDGETED and self._planned:
             self._estimator = self._estimator or GainEstimator(self._planned)
-            self._gain = self._estimator.estimate_gain(matrix_gbps, capacity_gbps)
+            self._gain = self._estimator.estimate_gain(
+                matrix_gbps, capacity_gbps, self._noise_meter.noise_fraction
+            )
         else:
             has_changed = has_traffic_changed(job.matrix_gbps[job.sites], matrix_gbps[job.sites])
             self._gain = ReplanGain(float(has_changed))

@@ -2,16 +2,18 @@
 
 A plan is required once per cycle, and after a change of the link state or of the routers' state.
 ``replan_policy`` decides whether a change of demand or shares causes a further one.
+``plan_budget`` delays replans while they are too frequent.
 """
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 from dataclasses import replace
 from typing import NamedTuple, get_args
 
 import numpy as np
 
 from geltrun.controller.backoff import Backoff
+from geltrun.controller.plan_budget import PlanBudget
 from geltrun.controller.planning_job import (
     PlanningInputs,
     PlanningJob,
@@ -59,6 +61,9 @@ class PlanningScheduler:
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
         self._policy = ReplanPolicy(settings)
         self._backoff = Backoff()
+        self._budget = PlanBudget(settings)
+        self._gain_at_s = -math.inf  # up to when the budget has been charged for the current gain
+        self._max_wait_until_s = math.inf  # for the budget
         self._requests: dict[Trigger, _Request] = {}  # for required plans
         self._job: PlanningJob | None = None  # the last one
         self._result: PlanningResult | None = None  # of that job; None while it runs
@@ -69,6 +74,7 @@ class PlanningScheduler:
 
     def set_estimate(self, estimate: DemandEstimate, now_s: float) -> None:
         self._estimate = estimate
+        self._policy.record_estimate(estimate)
         self._record_change("demand", now_s)
         if estimate.cycle != self._inputs.cycle:
             self._inputs = replace(self._inputs, cycle=estimate.cycle)
@@ -82,6 +88,7 @@ class PlanningScheduler:
             self._policy.link_state_at_s = self._shares.follow_until_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
             self._request_job("link_state", now_s, delay_s)
+            self._update_gain(now_s)
 
     def set_granted_units(self, site: int, granted_units: bytes, now_s: float) -> None:
         inputs, scale = self._inputs, self._settings.reaction_scale
@@ -112,9 +119,10 @@ class PlanningScheduler:
         next_cycle_s = self._settings.get_cycle_start(self._inputs.cycle + 1)
         if now_s >= next_cycle_s and "telemetry" not in self._requests:
             earliest_s = next_cycle_s + min(TELEMETRY_WAIT_S, self._settings.cycle_s / 2)
-        replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
-        due_times_s = [replan_at_s, *(request.due_at_s for request in self._requests.values())]
-        return max(earliest_s, min(due_times_s))
+        return max(earliest_s, self._get_due_time(is_budgeted=True))
+
+    def record_sent(self, sites: Iterable[int], now_s: float) -> None:
+        self._budget.record_sent(sites, now_s)
 
     def record_progress(self, now_s: float) -> None:
         """Pause for as long as the last solve and rollout took, so that load cannot feed itself."""
@@ -126,6 +134,8 @@ class PlanningScheduler:
     ) -> PlanningJob | None:
         if self._estimate is None or now_s < self.get_start_time(now_s):
             return None
+        self._charge_wait(now_s)
+        self._max_wait_until_s = math.inf
         inputs, requests, self._requests = self._inputs, self._requests, {}
         if "telemetry" in requests and requests["telemetry"].due_at_s > now_s:
             self._requests["telemetry"] = requests.pop("telemetry")
@@ -157,18 +167,52 @@ class PlanningScheduler:
             self._policy.record_result(self._job, result.routings)
         if self._change:
             self._record_change(self._change, self._policy.start_times_s[-1])
+        elif "link_state" in self._requests:
+            self._update_gain(self._policy.start_times_s[-1])
         is_stale = not self._inputs.link_state.down_links <= result.inputs.link_state.down_links
         self._has_discarded_result = is_stale and not self._has_discarded_result
         if self._has_discarded_result:
             self._requests[result.trigger] = _Request(result.triggered_at_s, result.triggered_at_s)
         return not self._has_discarded_result
 
-    def _record_change(self, trigger: Trigger, now_s: float) -> None:
-        self._change, self._replan_at_s, shares = trigger, math.inf, self._shares
+    def _get_due_time(self, is_budgeted: bool) -> float:
+        replan_at_s = max(self._replan_at_s, self._idle_until_s, self._transfer_ends_at_s)
+        due_times_s = {trigger: request.due_at_s for trigger, request in self._requests.items()}
+        due_times_s["demand"] = min(replan_at_s, due_times_s.get("demand", math.inf))
+        return min(
+            max(due_at_s, self._get_budget_time(trigger)) if is_budgeted else due_at_s
+            for trigger, due_at_s in due_times_s.items()
+        )
+
+    def _get_budget_time(self, trigger: Trigger) -> float:
+        """Leases, routers that leave or return, and an operator's commands never wait."""
+        if trigger in ("telemetry", "router_state") or self._job is None:
+            return -math.inf
+        link_state = self._inputs.link_state
+        if replace(self._job.inputs.link_state, down_links=link_state.down_links) != link_state:
+            return -math.inf
+        available_at_s = self._budget.compute_available_time(is_repair=trigger != "demand")
+        return min(available_at_s, self._max_wait_until_s)
+
+    def _charge_wait(self, now_s: float) -> None:
+        since_s = max(self._gain_at_s, self._get_due_time(is_budgeted=False))
+        if self._max_wait_until_s < math.inf and since_s < now_s:
+            self._budget.record_wait(self._policy.gained_fraction, now_s - since_s)
+        self._gain_at_s = now_s
+
+    def _update_gain(self, now_s: float) -> None:
         if self._estimate and self._inputs.frozen_routings is None:
-            capacity_gbps = shares.compute_capacity(self._inputs.link_state)
+            self._charge_wait(now_s)
+            capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
             self._policy.update_gain(self._estimate, capacity_gbps)
-            may_cause_transfer = trigger == "demand" and bool(shares.granted_units)
+            max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction)
+            self._max_wait_until_s = min(self._max_wait_until_s, now_s + max_wait_s)
+
+    def _record_change(self, trigger: Trigger, now_s: float) -> None:
+        self._update_gain(now_s)
+        self._change, self._replan_at_s = trigger, math.inf
+        if self._estimate and self._inputs.frozen_routings is None:
+            may_cause_transfer = trigger == "demand" and bool(self._shares.granted_units)
             self._replan_at_s = self._policy.compute_replan_time(may_cause_transfer, now_s)
 
     def _compute_deferral(self, now_s: float) -> float:

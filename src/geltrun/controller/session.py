@@ -32,7 +32,8 @@ class RouterSession:
         self.installed: Plan | None = None  # acknowledged, with no plan sent since
         self.is_unresponsive = False
         self._timeout_at_s, self._exempt_until_s = math.inf, -math.inf
-        self._retry_count = self._refusal_count = 0
+        self._response_timeout_s = min(RESPONSE_TIMEOUT_S, settings.cycle_s / 2)
+        self._retry_count = self._refusal_count = self._late_reply_count = 0
         self.reset_election()
 
     def reset_election(self, confirmed: Stamp = Stamp()) -> None:  # noqa: B008 (immutable)
@@ -70,7 +71,7 @@ class RouterSession:
         self.request, self.sent, self._retry_count = request, stamp, 0
         if isinstance(request, Plan):
             self.installed, self.has_plan_in_flight = None, True
-        timeout_at_s = stamp.time_s + min(RESPONSE_TIMEOUT_S, self._settings.cycle_s / 2)
+        timeout_at_s = stamp.time_s + self._response_timeout_s
         self._timeout_at_s = min(self._timeout_at_s, max(timeout_at_s, self._exempt_until_s))
 
     def poll_request(self, now_s: float) -> RouterRequest | None:
@@ -117,8 +118,11 @@ class RouterSession:
             self.generation_id = generation.generation_id if generation else 0
             if self.installed and (self.installed.version != status.version or not self.is_voter):
                 self.installed = None
-        if self.is_unresponsive:
-            # Otherwise a slow router would leave and rejoin the plan with each request.
+        is_late = now_s >= self.sent.time_s + self._response_timeout_s
+        self._late_reply_count = self._late_reply_count + 1 if is_late else 0
+        self._exempt_until_s = -math.inf
+        if self._late_reply_count > 1:
+            # Otherwise a router that is always this slow would leave and rejoin with each request.
             cycle = self._settings.get_cycle(now_s)
             self._exempt_until_s = self._settings.get_cycle_start(cycle + 1)
         self.request, self._send_at_s, self._timeout_at_s = None, -math.inf, math.inf

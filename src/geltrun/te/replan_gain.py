@@ -1,5 +1,7 @@
 """Estimate how much more traffic new plans would admit than the installed ones, without a solve."""
 
+import statistics
+from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -10,7 +12,11 @@ from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.plan import Routing
 from geltrun.te.installed_routings import InstalledRoutings
 
-_NOISE_FRACTION = 0.12  # a smaller change of one policy's estimated rate is ignored
+# A change of one policy's estimated rate is noise below this multiple of the median change between
+# two reads. For a filter of gain 0.1 that is three deviations of the difference of two estimates.
+_NOISE_MULTIPLE = 15.0
+_MAX_NOISE_FRACTION = 0.12
+_NOISE_READ_COUNT = 5
 _BUDGET_VALUE = 0.03  # the Gbps of unserved traffic that one more Gbps of an arc's budget admits
 # A policy is *underserved* below this fraction of its rate. However small it is, a new one counts
 # as the second fraction of the slice's traffic.
@@ -34,6 +40,23 @@ class ReplanGain(NamedTuple):
     ranked_sites: tuple[int, ...] = ()  # those that would contribute the most come first
 
 
+class NoiseMeter:
+    """Measures the relative change of an estimated rate that noise explains."""
+
+    def __init__(self) -> None:
+        self.noise_fraction = _MAX_NOISE_FRACTION
+        self._rate_gbps: FloatArray = np.zeros(0)
+        self._changes: deque[float] = deque(maxlen=_NOISE_READ_COUNT)  # each read's median
+
+    def record_rates(self, rate_gbps: FloatArray) -> None:
+        last_gbps, self._rate_gbps = self._rate_gbps, rate_gbps
+        if last_gbps.shape == rate_gbps.shape and (is_active := last_gbps * rate_gbps > 0).any():
+            change = np.abs(rate_gbps[is_active] / last_gbps[is_active] - 1)
+            self._changes.append(float(np.median(change)))
+            noise_fraction = _NOISE_MULTIPLE * statistics.median_low(self._changes)
+            self.noise_fraction = min(noise_fraction, _MAX_NOISE_FRACTION)
+
+
 class GainEstimator:
     def __init__(self, planned: Mapping[int, PlannedRouting]) -> None:
         self._sites = list(planned)
@@ -44,7 +67,9 @@ class GainEstimator:
         self._rate_gbps = installed.select_rates({s: each.rate_gbps for s, each in planned.items()})
         self._loss_gbps = installed.predict_loss(self._rate_gbps, self._capacity_gbps)
 
-    def estimate_gain(self, matrix_gbps: FloatArray, capacity_gbps: FloatArray) -> ReplanGain:
+    def estimate_gain(
+        self, matrix_gbps: FloatArray, capacity_gbps: FloatArray, noise_fraction: float
+    ) -> ReplanGain:
         """The gain is at most the predicted loss, unless a policy has become underserved.
 
         A loss that the plans already had counts only as far as the inputs have changed since.
@@ -52,7 +77,7 @@ class GainEstimator:
         installed = self._installed
         rate_gbps = installed.select_rates(matrix_gbps)
         total_gbps = rate_gbps.sum() + EPSILON_GBPS
-        is_steady = np.abs(rate_gbps - self._rate_gbps) <= _NOISE_FRACTION * self._rate_gbps
+        is_steady = np.abs(rate_gbps - self._rate_gbps) <= noise_fraction * self._rate_gbps
         trend = (rate_gbps @ is_steady) / (self._rate_gbps @ is_steady + EPSILON_GBPS)
         rate_gbps = np.where(is_steady, trend * self._rate_gbps, rate_gbps)
         loss_gbps = installed.predict_loss(rate_gbps, capacity_gbps)

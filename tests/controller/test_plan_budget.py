@@ -1,0 +1,73 @@
+"""At most 60 plans per cycle. Each job counts as a rollout of two phases to both routers."""
+
+import numpy as np
+import pytest
+
+from geltrun.model.link_state import LinkState
+from tests.controller.test_scheduler import run_job, set_rates, start_scheduler
+
+MAX_PLAN_COUNT = 60
+
+
+def count_plans(scheduler, change_inputs):
+    """Change the inputs once per second of cycle 0."""
+    plan_count = 0
+    for now_s in np.arange(1, 300, 0.5):
+        if now_s.is_integer():
+            change_inputs(int(now_s))
+        if run_job(scheduler, now_s):
+            scheduler.record_sent([0, 1, 0, 1], now_s)
+            plan_count += 2
+    return plan_count
+
+
+def exhaust_budget(scheduler):
+    scheduler.record_sent([0] * 50, 5)
+
+
+def test_changing_demand_causes_at_most_60_plans():
+    scheduler = start_scheduler()
+
+    def alternate_rates(now_s):
+        step_gbps = 0.6 * (-1) ** (now_s // 2)
+        set_rates(scheduler, 15 + step_gbps, 15 - step_gbps, now_s)
+
+    assert 30 <= count_plans(scheduler, alternate_rates) <= MAX_PLAN_COUNT
+
+
+def test_a_flapping_link_causes_at_most_60_plans():
+    scheduler = start_scheduler()
+
+    def toggle_link(now_s):
+        scheduler.set_link_state(LinkState(frozenset([0] * (now_s % 2))), now_s)
+
+    assert 30 <= count_plans(scheduler, toggle_link) <= MAX_PLAN_COUNT
+
+
+def test_changing_demand_leaves_plans_for_a_repair():
+    scheduler = start_scheduler()
+    scheduler.record_sent([0] * 20, 5)
+    scheduler.set_link_state(LinkState(frozenset([0])), 10)
+    assert scheduler.get_start_time(10) == pytest.approx(10.1)
+
+
+def test_a_drain_and_a_returning_router_do_not_wait_for_the_budget():
+    scheduler = start_scheduler()
+    exhaust_budget(scheduler)
+    scheduler.set_link_state(LinkState(drained_links=frozenset([0])), 10)
+    assert run_job(scheduler, 10.1) == "link_state"
+    scheduler.set_unresponsive_sites(frozenset([0]), 20)
+    assert run_job(scheduler, 20) == "router_state"
+    scheduler.set_unresponsive_sites(frozenset(), 30)
+    assert run_job(scheduler, 30) == "router_state"
+
+
+def test_all_waits_of_a_cycle_lose_under_three_percent():
+    scheduler, wait_s = start_scheduler(), 0.0
+    exhaust_budget(scheduler)
+    for index, now_s in enumerate(range(10, 300, 10)):
+        set_rates(scheduler, *[(29, 1), (1, 29)][index % 2], now_s)
+        start_s = scheduler.get_start_time(now_s)
+        assert run_job(scheduler, start_s) == "demand"
+        wait_s += start_s - now_s
+    assert 0 < wait_s * 28 / 30 < 0.03 * 300
