@@ -5,6 +5,7 @@ import pytest
 
 from geltrun.model.link_state import LinkState
 from tests.controller.test_scheduler import run_job, set_rates, start_scheduler
+from tests.te.test_planner import LADDER
 
 MAX_PLAN_COUNT = 60
 
@@ -71,3 +72,12 @@ def test_all_waits_of_a_cycle_lose_under_three_percent():
         assert run_job(scheduler, start_s) == "demand"
         wait_s += start_s - now_s
     assert 0 < wait_s * 28 / 30 < 0.03 * 300
+
+
+def test_a_site_that_becomes_reachable_does_not_wait_for_the_budget():
+    scheduler = start_scheduler()
+    scheduler.set_link_state(LinkState(frozenset(range(LADDER.link_count))), 1)
+    assert run_job(scheduler, 2) == "link_state"
+    exhaust_budget(scheduler)
+    scheduler.set_link_state(LinkState(), 20)
+    assert scheduler.get_start_time(20) == pytest.approx(20.1)

@@ -56,7 +56,9 @@ def build_interim_routing(config: ControllerConfig, site: int, drains: LinkState
     is_interactive: BoolArray = np.zeros(len(endpoint), bool)
     if model.class_fraction is not UNSET:
         is_interactive[TrafficClass.INTERACTIVE :: CLASS_COUNT] = True
-        fastest_paths = _find_fastest_paths(config.network, site, is_usable)
+        fastest_paths = find_fastest_paths(
+            topology, site, is_usable, config.network.max_segment_depth
+        )
         for index in np.flatnonzero(is_interactive).tolist():
             if fastest := fastest_paths.get(int(endpoint[index])):
                 policy_paths[index] = [fastest, *(p for p in policy_paths[index] if p != fastest)]
@@ -80,13 +82,15 @@ def _find_bounded_paths(network: Network, paths: PathSet, is_usable: BoolArray) 
     return latency_ms <= network.compute_latency_bound(lowest_ms)[paths.path_demand]
 
 
-def _find_fastest_paths(network: Network, site: int, is_allowed: BoolArray) -> dict[int, list[int]]:
-    """Return, by target, the arcs of a path of the lowest latency within the segment depth."""
-    topology, arcs = network.topology, np.flatnonzero(is_allowed)
+def find_fastest_paths(
+    topology: Topology, site: int, is_allowed: BoolArray, max_hop_count: int
+) -> dict[int, list[int]]:
+    """Return, by target, the arcs of a path of the lowest latency within ``max_hop_count``."""
+    arcs = np.flatnonzero(is_allowed)
     tail, head = topology.arc_tail[arcs], topology.arc_head[arcs]
     latency_ms = np.where(np.arange(topology.site_count) == site, 0.0, np.inf)
     paths: dict[int, list[int]] = {site: []}
-    for _ in range(network.max_segment_depth):  # Each round of Bellman-Ford adds one hop.
+    for _ in range(max_hop_count):  # Each round of Bellman-Ford adds one hop.
         via_ms = latency_ms[tail] + topology.arc_latency_ms[arcs]
         improving = np.flatnonzero(via_ms < latency_ms[head])
         improving = improving[np.argsort(-via_ms[improving])].tolist()

@@ -9,7 +9,9 @@ from typing import NamedTuple, Protocol
 
 import numpy as np
 
+from geltrun.controller.backup_policies import add_backup_policies
 from geltrun.model.arrays import FloatArray
+from geltrun.model.deployment import Network
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
 from geltrun.model.packing import EPSILON_GBPS
@@ -79,6 +81,7 @@ class PlanningJob:
     available_share: FloatArray  # [arc]
     sites: list[int]
     partial: PartialReplan | None
+    budgeted_network: Network | None  # None in the modes without allowances
 
     @property
     def cycle(self) -> int:
@@ -125,9 +128,12 @@ class PlanningJob:
             link_state.drained_sites,
             unusable_links,
         )
-        return planner, SliceRouting(
-            dict(sorted((kept | solution.routings).items())), solution.diagnostics
-        )
+        routings = dict(sorted((kept | solution.routings).items()))
+        if self.budgeted_network and link_state.down_links:
+            routings = add_backup_policies(
+                self.budgeted_network, routings, link_state, self.available_share, self.matrix_gbps
+            )
+        return planner, SliceRouting(routings, solution.diagnostics)
 
     def _predict_loss(self, routings: Mapping[int, Routing]) -> float:
         """Return the lost fraction of the slice's traffic; 1 if any policy is underserved."""

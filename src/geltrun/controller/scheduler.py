@@ -27,7 +27,7 @@ from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
 from geltrun.model.plan import Routing
-from geltrun.model.settings import ClusterSettings
+from geltrun.model.settings import ClusterSettings, Mode
 from geltrun.model.traffic import MIN_READ_INTERVAL_S, DemandEstimate
 
 # How long a plan waits for a read that is due.
@@ -51,7 +51,7 @@ class PlanningScheduler:
     def __init__(
         self, config: ControllerConfig, settings: ClusterSettings, planner: RoutingPlanner
     ) -> None:
-        self._site_count = config.network.topology.site_count
+        self._network = config.network
         self._settings = settings
         self._planner = planner
         self._sites = config.network.find_slice_sites(config.slice_index)
@@ -86,6 +86,8 @@ class PlanningScheduler:
         if link_state != self._inputs.link_state:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             self._policy.link_state_at_s = self._shares.follow_until_s = now_s
+            if self._joins_components(link_state):  # The gain omits endpoints without a policy.
+                self._max_wait_until_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
             self._request_job("link_state", now_s, delay_s)
             self._update_gain(now_s)
@@ -152,11 +154,12 @@ class PlanningScheduler:
             requests[trigger].triggered_at_s,
             self._planner,
             self._estimate,
-            self._estimate.demands.to_dense(self._site_count),
+            self._estimate.demands.to_dense(self._network.topology.site_count),
             self._shares.compute_capacity(inputs.link_state),
             compute_available_share(inputs.unresponsive_sites, now_s),
             sorted(set(self._sites) - inputs.unresponsive_sites),
             partial,
+            self._network if self._settings.mode is Mode.BUDGETED else None,
         )
         return self._job
 
@@ -193,6 +196,16 @@ class PlanningScheduler:
             return -math.inf
         available_at_s = self._budget.compute_available_time(is_repair=trigger != "demand")
         return min(available_at_s, self._max_wait_until_s)
+
+    def _joins_components(self, link_state: LinkState) -> bool:
+        """Return whether a returning link connects sites that had no path between them."""
+        topology, down_links = self._network.topology, self._inputs.link_state.down_links
+        was_live = topology.compute_arc_capacity(down_links) > 0
+        is_new = (topology.compute_arc_capacity(link_state.down_links) > 0) & ~was_live
+        return any(
+            not topology.find_reachable_sites([tail], was_live)[head]
+            for tail, head in zip(topology.arc_tail[is_new], topology.arc_head[is_new], strict=True)
+        )
 
     def _charge_wait(self, now_s: float) -> None:
         since_s = max(self._gain_at_s, self._get_due_time(is_budgeted=False))

@@ -1,0 +1,107 @@
+"""Policies for the endpoints that failures have made unreachable, which the planner leaves out.
+
+Without them such a site would receive nothing from its return until the next plan, and a frozen
+slice or one without a controller gets none. Their rate limits are 0, and the headend raises them
+when the links return. They use the router's own allowance, and share that the plan leaves unused.
+"""
+
+from collections.abc import Mapping
+
+import numpy as np
+
+from geltrun.controller.interim_routing import find_fastest_paths
+from geltrun.controller.reservations import ROUNDING_MARGIN
+from geltrun.model.arrays import BoolArray, FloatArray, build_offsets, select_rows
+from geltrun.model.classes import CLASS_COUNT, NO_CLASSES
+from geltrun.model.deployment import Network
+from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.link_state import LinkState
+from geltrun.model.packing import EPSILON_GBPS
+from geltrun.model.paths import PathSet
+from geltrun.model.plan import Allowance, PolicyTable, Routing
+
+_PathsByEndpoint = dict[int, list[list[int]]]
+
+
+def add_backup_policies(
+    network: Network,
+    routings: Mapping[int, Routing],
+    link_state: LinkState,
+    available_share: FloatArray,
+    matrix_gbps: FloatArray,
+) -> dict[int, Routing]:
+    """Return ``routings`` with those policies. One that gains none stays the same object."""
+    topology = network.topology
+    shares = {site: each.allowance.to_dense(topology.arc_count) for site, each in routings.items()}
+    unused_share = (available_share - sum(shares.values()) - ROUNDING_MARGIN).clip(min=0.0)
+    is_in_service = topology.compute_arc_capacity(link_state.drained_links) > 0
+    is_live = topology.compute_arc_capacity(link_state.down_links | link_state.drained_links) > 0
+    new_paths, request_gbps = {}, {}
+    for site, routing in routings.items():
+        is_missing = ~topology.find_reachable_sites([site], is_live)
+        is_missing[routing.policies.endpoint] = False
+        if not is_missing.any():
+            continue
+        is_inward = is_missing[topology.arc_head]
+        is_allowed = (shares[site] > 0) & is_live | is_inward & (shares[site] + unused_share > 0)
+        is_transit = np.isin(topology.arc_tail, list(link_state.drained_sites - {site}))
+        paths = _find_paths(network, site, is_missing, is_allowed & is_in_service & ~is_transit)
+        if paths:
+            new_paths[site], request_gbps[site] = paths, np.zeros(topology.arc_count)
+        for endpoint, endpoint_paths in paths.items():
+            arcs = np.unique(np.concatenate(endpoint_paths))
+            rate_gbps = matrix_gbps[site][..., endpoint].sum() + EPSILON_GBPS
+            request_gbps[site][arcs[is_inward[arcs]]] += rate_gbps
+    total_gbps = np.maximum(sum(request_gbps.values()), EPSILON_GBPS)
+    return dict(routings) | {
+        site: Routing(
+            _insert_policies(routings[site].policies, paths, network.has_classes),
+            Allowance.from_dense(shares[site] + unused_share * request_gbps[site] / total_gbps),
+        )
+        for site, paths in new_paths.items()
+    }
+
+
+def _find_paths(
+    network: Network, site: int, is_missing: BoolArray, is_allowed: BoolArray
+) -> _PathsByEndpoint:
+    """Return the lowest-latency path over each arc that enters a missing endpoint."""
+    topology, paths = network.topology, _PathsByEndpoint()
+    prefixes = find_fastest_paths(topology, site, is_allowed, network.max_segment_depth - 1)
+    for arc in np.flatnonzero(is_allowed & is_missing[topology.arc_head]).tolist():
+        endpoint, prefix = int(topology.arc_head[arc]), prefixes.get(int(topology.arc_tail[arc]))
+        if prefix is not None and endpoint not in topology.arc_head[prefix]:
+            paths.setdefault(endpoint, []).append([*prefix, arc])
+    for endpoint_paths in paths.values():
+        endpoint_paths.sort(key=lambda path: topology.arc_latency_ms[path].sum())
+        del endpoint_paths[MAX_PATHS_PER_POLICY:]
+    return paths
+
+
+def _insert_policies(
+    policies: PolicyTable, new_paths: _PathsByEndpoint, has_classes: bool
+) -> PolicyTable:
+    """The first path of each new policy has the weight 1."""
+    has_classes = policies.has_classes if len(policies.endpoint) else has_classes
+    class_count = CLASS_COUNT if has_classes else 1
+    new_endpoint = np.array(list(new_paths), np.int32).repeat(class_count)
+    both = policies.paths, PathSet.from_lists([new_paths[each] for each in new_endpoint.tolist()])
+    paths = PathSet(
+        build_offsets(np.concatenate([np.diff(each.demand_offset) for each in both])),
+        build_offsets(np.concatenate([np.diff(each.path_offset) for each in both])),
+        np.concatenate([each.arc for each in both]),
+    )
+    weight = np.append(policies.weight, np.zeros(both[1].path_count, np.uint32))
+    weight[paths.demand_offset[len(policies.endpoint) : -1]] = 1
+    endpoint = np.append(policies.endpoint, new_endpoint)
+    order = np.argsort(endpoint, kind="stable")
+    new_class = np.tile(np.arange(class_count), len(new_paths))
+    return PolicyTable(
+        endpoint[order],
+        np.append(policies.rate_limit_gbps, np.zeros(len(new_endpoint)))[order],
+        paths.select_demands(order),
+        weight[select_rows(paths.demand_offset, order)[1]],
+        np.append(policies.policy_class, new_class)[order].astype(np.int8)
+        if has_classes
+        else NO_CLASSES,
+    )
