@@ -6,7 +6,7 @@
 
 **Cause.** The counters and the routers' reading bias were both recurrences from the first cycle.
 
-**Fix.** From 128 cycles after the scenario's end, the counters are a function of time alone, with the same
+**Fix.** From 128 cycles after the scenario's end, the counters have a closed form, with the same
 error's deviation. The bias starts 480 cycles back, beyond which no draw has any weight. A checkpoint was
 rejected, because it does not help a replaced disk or the first start after an upgrade. The counters jump by
 2^63 at the change, and likewise at an upgrade, so that controllers discard that increment instead of
