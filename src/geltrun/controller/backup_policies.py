@@ -14,7 +14,7 @@ from geltrun.controller.reservations import ROUNDING_MARGIN
 from geltrun.model.arrays import BoolArray, FloatArray, build_offsets, select_rows
 from geltrun.model.classes import CLASS_COUNT, NO_CLASSES
 from geltrun.model.deployment import Network
-from geltrun.model.limits import MAX_PATHS_PER_POLICY
+from geltrun.model.limits import PREFERRED_PATHS_PER_POLICY
 from geltrun.model.link_state import LinkState
 from geltrun.model.packing import EPSILON_GBPS
 from geltrun.model.paths import PathSet
@@ -74,7 +74,7 @@ def _find_paths(
             paths.setdefault(endpoint, []).append([*prefix, arc])
     for endpoint_paths in paths.values():
         endpoint_paths.sort(key=lambda path: topology.arc_latency_ms[path].sum())
-        del endpoint_paths[MAX_PATHS_PER_POLICY:]
+        del endpoint_paths[PREFERRED_PATHS_PER_POLICY:]
     return paths
 
 
