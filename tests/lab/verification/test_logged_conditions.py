@@ -64,6 +64,8 @@ def test_a_drivers_bursts_above_all_capacity_are_no_loss(tmp_path):
     run.log_estimate(1, 0, [0, 90])
     log_offered_rate(run, 1, 0, 180)
     log_offered_rate(run, 1, 50, 0)
+    for time_s, delivered_gbps in (0, 140), (50, 0):
+        log_reading(run, 3, time_s, [100, 40], [0, 0], delivered_gbps)
     assert check_promises(run)["throughput"].status == "held"
 
 
