@@ -285,3 +285,18 @@ def test_readings_are_not_compared_while_a_router_is_unknown(tmp_path):
     run.log_router(0, events.LogGap(90, 10))
     run.change_table(0, 90, SAFE_TABLES[0])
     assert run.compute_report(has_baselines=False).measured.max_load_difference == 0
+
+
+@pytest.mark.parametrize(("limit_gbps", "expected_status"), [(0, "held"), (10, "violated")])
+def test_a_router_that_admits_nothing_ends_its_lease_by_its_uncorrected_clock(
+    tmp_path, limit_gbps, expected_status
+):
+    run = build_run(tmp_path, 5, clock_error_s=0.1)
+    run.install_plan(0, 10, 20)
+    restart_router(run, 0, 399)
+    run.change_table(0, 399, build_table(limit_gbps, (0, 2, 3)), ForwardingKind.PLAN)
+    run.change_table(0, 400, build_table(0, (0, 2, 3)), ForwardingKind.SAFE)
+    run.log_router(0, events.ClockStepped(404, 3))
+    run.change_table(0, 404, SAFE_TABLES[0])
+    run.log_fault(FaultKind.ROUTER_RESTART, 0, 390, 400)
+    assert check_promises(run)["fallback"].status == expected_status

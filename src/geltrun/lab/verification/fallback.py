@@ -72,6 +72,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
     expires_at_s: dict[int, float] = {}
     bridge_at_s: dict[int, float] = {}
     state: ForwardingState | None = None
+    confirmed_at_s = _find_confirmation_times(log)
     for event in [*log.events, LogGap(history.end_s, history.end_s)]:
         if isinstance(event, PlanAccepted):
             bridge_at_s[event.version] = event.bridge_at_s
@@ -85,7 +86,7 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
             deadline_s = expires_at_s[state.version]
             if state.lease_state is ForwardingKind.PLAN and state.admits_traffic:
                 deadline_s = min(deadline_s, bridge_at_s.get(state.version, math.inf))
-            start_s = max(state.time_s, deadline_s)
+            start_s = max(state.time_s, deadline_s, confirmed_at_s.get(state, -math.inf))
             end_s = min(event.since_s if isinstance(event, LogGap) else event.time_s, history.end_s)
             overdue_s = _compute_known_time(history, site, start_s, end_s) if start_s < end_s else 0
             tolerance_s = settings.clock_error_s + ROUNDING_TOLERANCE_S
@@ -95,6 +96,23 @@ def _check_lease_ends(history: History, site: int) -> Iterator[tuple[float, str]
         state = None
         if isinstance(event, ForwardingState) and event.lease_state is not ForwardingKind.SAFE:
             state = event
+
+
+def _find_confirmation_times(log: NodeLog) -> dict[Event, float]:
+    """Return, for each state that admits nothing on a clock that is later corrected, when it is.
+
+    The router ends a lease by that clock, whereas its records are moved to the corrected one.
+    """
+    times_s: dict[Event, float] = {}
+    stepped_at_s = None
+    for event in reversed(log.events) if log.event_counts[ClockStepped] else ():
+        if isinstance(event, PlanAccepted | RouterStarted):
+            stepped_at_s = None
+        elif isinstance(event, ClockStepped) and stepped_at_s is None:
+            stepped_at_s = event.time_s
+        elif isinstance(event, ForwardingState) and stepped_at_s and not event.admits_traffic:
+            times_s[event] = stepped_at_s
+    return times_s
 
 
 def _compute_known_time(history: History, site: int, start_s: float, end_s: float) -> float:
