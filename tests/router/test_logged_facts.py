@@ -115,7 +115,7 @@ async def test_a_controller_logs_a_pause_but_not_its_own_work(monkeypatch, cpu_s
     assert [each.time_s - each.due_at_s for each in log] == pytest.approx([5] * expected_count)
 
 
-@pytest.mark.parametrize(("step_s", "expected_delays_s"), [(0, [5]), (5, [])])
+@pytest.mark.parametrize(("step_s", "expected_delays_s"), [(0, [5]), (1e-6, [5]), (5, [])])
 def test_a_starting_router_logs_a_delay_but_no_clock_step(monkeypatch, step_s, expected_delays_s):
     clock = SimpleNamespace(read_time=lambda: 105.0, read_boot_clock=lambda: 5.0 - step_s)
     monkeypatch.setattr("geltrun.router.runtime.node_clock", clock)

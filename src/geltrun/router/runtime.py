@@ -248,8 +248,10 @@ class RouterRuntime:
         """A correction of the node clock since the last call is no delay."""
         offset_s = node_clock.read_time() - node_clock.read_boot_clock()
         step_s, self._clock_offset_s = offset_s - self._clock_offset_s, offset_s
-        if now_s - max(step_s, 0.0) > due_at_s + self._clock_error_s:
-            self._log.append(TimerDelayed(now_s, due_at_s + max(step_s, 0.0)))
+        if step_s > self._clock_error_s:  # A smaller one is slewing, or the time between the reads.
+            due_at_s += step_s
+        if now_s > due_at_s + self._clock_error_s:
+            self._log.append(TimerDelayed(now_s, due_at_s))
 
     def _follow_config(self, now_s: float) -> None:
         """Apply a migration step in place: no stream to a remaining neighbour is interrupted."""
