@@ -141,7 +141,7 @@ def simulate_network(seed: int) -> SweepResult:
 
 def main(argv: Sequence[str] | None = None) -> None:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--first-seed", type=int, default=1000)
+    parser.add_argument("--first-seed", type=int, default=2000)
     parser.add_argument("--networks", type=int, default=300)
     parser.add_argument("--jobs", type=int, default=1, help="concurrent simulations")
     arguments = parser.parse_args(argv)

@@ -292,3 +292,11 @@ def test_a_slice_whose_loans_are_denied_carries_what_static_shares_would():
     assert measure_admitted_gbps(cluster, rates, 60, 80) > 0.99 * 142
     cluster.share_network.slice_faults[2].add(FaultKind.SHARE_OUTAGE)
     assert measure_admitted_gbps(cluster, [FIRST_PAIR], 150, 450) > 0.99 * 45
+
+
+def test_a_slice_borrows_a_second_detour_that_is_much_longer_than_the_first():
+    links = [(0, 1, 200, 32), (1, 2, 200, 71), (0, 3, 400, 3), (2, 4, 100, 1)]
+    links += [(3, 1, 200, 7), (1, 4, 400, 35), (2, 0, 100, 1)]
+    rates, history = {(4, 2): [245], (1, 2): [5], (0, 2): [95]}, {(4, 2): 90, (1, 2): 280}
+    cluster = start_cluster(rates, links, (0, 0, 0, 0, 1), history)
+    assert measure_admitted_gbps(cluster, rates, 80, 100) > 0.99 * 345

@@ -27,6 +27,7 @@ _SERIES_TOLERANCE = 0.02  # of the last term, relative to each sum
 _MIN_WEIGHT = 1e-250  # a pair whose walks weigh less in total is unreachable
 _MIN_OVERFLOW = 1e-9  # of the interactive traffic; less is a rounding error
 _DETOUR_SAMPLE_COUNT = 16
+_DETOUR_COUNT = 3  # of each sampled arc
 _MAX_COST = 500.0  # below -log(_MIN_WEIGHT)
 
 
@@ -182,14 +183,19 @@ class ClaimModel:
 
 
 def _sample_detour_cost(topology: Topology, arc_cost: FloatArray) -> float:
-    """Return the highest added cost of avoiding one bundle, among a sample of them."""
-    bundle, highest_cost = np.arange(topology.arc_count) // 2, 0.0
-    for arc in range(0, topology.arc_count, max(topology.arc_count // _DETOUR_SAMPLE_COUNT, 2)):
-        other_cost = np.where(bundle == bundle[arc], np.inf, arc_cost)
-        distance = compute_distances_from(topology, other_cost, topology.arc_tail[arc])
-        if (added_cost := distance[topology.arc_head[arc]] - arc_cost[arc]) < np.inf:
-            highest_cost = max(highest_cost, added_cost)
-    return highest_cost
+    """Return the highest added cost of avoiding one bundle, among a sample of them.
+
+    The cheapest detour can be full too, so the next ones count, each with another last hop.
+    """
+    tail, head, highest_cost = topology.arc_tail, topology.arc_head, 0.0
+    bundle = np.arange(topology.arc_count) // 2
+    sample = bundle[:: max(topology.arc_count // _DETOUR_SAMPLE_COUNT, 2)]
+    for arc in np.flatnonzero(np.isin(bundle, sample)):
+        other_cost = np.where((bundle == bundle[arc]) | (tail == head[arc]), np.inf, arc_cost)
+        distance = compute_distances_from(topology, other_cost, tail[arc])
+        cost = np.sort((distance[tail] + other_cost)[head == head[arc]])[:_DETOUR_COUNT]
+        highest_cost = (cost - arc_cost[arc]).max(where=cost < np.inf, initial=highest_cost)
+    return float(highest_cost)
 
 
 def _reverse_arcs(arc_value: FloatArray) -> FloatArray:
