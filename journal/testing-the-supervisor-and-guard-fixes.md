@@ -23,7 +23,7 @@ Each of these ran once.
 | --- | --- |
 | Upgrade of three machines under `start` from 0.4.0, with static shares, then a supervisor's SIGKILL and adoption | Every exercised promise held. |
 | The same upgrade from 0.3.0, and a downgrade to 0.4.0 | Isolation, durability and overload held. Single cycles of 6 s missed the throughput. |
-| `rolling_upgrade.py --controllers-first --open-migration` | No violation. Just after a router's restart, delivery fell to 80%, and to 81% in the control on 0.4.0. |
+| `rolling_upgrade.py --controllers-first --open-migration` | No violation. Just after a router's restart, delivery fell to 80%, and to 77% in the control on 0.4.0. |
 | Two machines restarted in turn: 0.4.0 only, an upgrade, and the new release only | Overload held. All three missed the throughput in cycles of 5 s, 0.4.0 by the most. |
 | Three member failures in a half-upgraded cluster | No probe took a healthy link down. |
 | 330 s of kills and pauses of nodes, supervisors and fork servers, and second starts | Each node had one process when it was chosen, none outlived a stop, no plan went back, and no sample exceeded 100%. `verify` reported the false overload above, and 4 of 28 cycles below 95%. |
