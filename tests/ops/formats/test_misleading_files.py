@@ -286,3 +286,28 @@ def test_a_misnamed_class_array_is_refused(import_links, tmp_path):
     np.savez(tmp_path / "a.npz", start_time=0, interval_s=300, **arrays)
     with pytest.raises(api.InputError, match="'class'; expected traffic_class"):
         api.import_traffic(tmp_path / "a.npz", import_links(LINKS))
+
+
+@pytest.mark.parametrize(
+    "header", ["MBytes", "Gigabytes", "OutKOctets", "KiBytes", "Mega Bytes", "K bit/s", "M Bytes/s"]
+)
+def test_a_mapped_header_does_not_lose_its_unit_prefix(tmp_path, import_links, header):
+    text = f"time,source,target,{header}\n1700000000,A,B,9\n1700000300,A,B,9\n"
+    (tmp_path / "traffic.csv").write_text(text)
+    with pytest.raises(api.InputError, match="does not state its unit"):
+        api.import_traffic(tmp_path / "traffic.csv", import_links(LINKS), columns={"rate": header})
+
+
+def test_a_decimal_comma_in_an_ignored_column_affects_only_digit_groups(import_links):
+    text = "source;target;capacity_mbps;latency_ms;price\nA;B;{};0.125;1234,50\n"
+    with pytest.raises(api.InputError, match=r"'100\.000'"):
+        import_links(text.format("100.000"))
+    for cell, expected_gbps in {"1.200.000": 1200, "2500.5": 2.5005}.items():
+        assert import_links(text.format(cell)).link_capacity_gbps.tolist() == [expected_gbps]
+
+
+@pytest.mark.parametrize("last_row", ["", "B,C,10,10\n", "B,C,10,\n"])
+def test_rows_with_a_reverse_capacity_are_full_duplex(import_links, last_row):
+    text = "source,target,capacity_gbps,reverse_capacity_gbps\nA,B,100,40\nB,A,100,100\n"
+    expected_gbps = [[100, 40], [100, 100], *[[10, 10]] * bool(last_row)]
+    assert import_links(text + last_row).compute_link_capacity().tolist() == expected_gbps

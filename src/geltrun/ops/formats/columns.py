@@ -26,6 +26,13 @@ class Field:
 _SOURCE = "src from origin source_site src_site from_site"
 _TARGET = "dst dest destination to target_site destination_site dst_site to_site"
 _LINK_END = "{0}_site site_{0} {0}_side side_{0} {0}_end node_{0} {0}_location termination_{0}"
+# As in ifHCOutOctets. Other letters before "bytes" may be a prefix, as in MBytes.
+_JOINED_BYTES = re.compile(r"(in|out|rx|tx|cast|sent|received|total)bytes$")
+# As in "Mega Bytes" or "K bit/s", whose last word alone is not the unit.
+_SEPARATE_PREFIX = re.compile(
+    r"_(?:[kmgt]i?|kilo|mega|giga|tera|[kmgt][ie]bi|(?:thousand|[mb]illion)s?(?:_of)?|1000+)"
+    r"_(?:bps|bytes|bytes_per_s)$"
+)
 
 SITE_FIELDS = (
     Field("site", "name site_name"),
@@ -56,6 +63,13 @@ def normalize_header(header: str) -> str:
     return re.sub(r"\W+", "_", normalize_units(header)).strip("_")
 
 
+def _find_unit_suffix(name: str, units: Collection[str]) -> str:
+    """Return the unit that ends the normalized header ``name``, as in "_mbps", or ""."""
+    words = _JOINED_BYTES.sub(r"\1_bytes", f"_{name}")
+    suffixes = (f"_{unit}" for unit in units)
+    return "" if _SEPARATE_PREFIX.search(words) else next(filter(words.endswith, suffixes), "")
+
+
 @dataclass(frozen=True)
 class Schema:
     fields: Sequence[Field]
@@ -75,10 +89,7 @@ class Schema:
             exact = each.list_columns([each.name])
             unknown_columns -= exact.keys()
             if name := normalize_header(self.mapping.get(each.name, "")):
-                # A mapped header may end in its unit.
-                suffixes = (f"_{unit}" for unit in each.units)
-                words = re.sub(r"_?bytes$", "_bytes", f"_{name}")  # as in ifHCOutOctets
-                columns[name] = each.name + next(filter(words.endswith, suffixes), "")
+                columns[name] = each.name + _find_unit_suffix(name, each.units)
             elif exact.keys().isdisjoint(self.mapping):
                 has_name = any(name in exact and name not in mapped for name in names)
                 columns = (

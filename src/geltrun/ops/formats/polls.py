@@ -241,6 +241,13 @@ def find_incomplete_cells(
     return np.intersect1d(find_missed_cells(complete_cells, polled_rows, pair_count), cells)
 
 
+def find_long_gaps(gap_cells: IntArray, pair_count: int) -> IntArray:
+    """Return the ``gap_cells`` in runs of over ``MAX_MISSED_SAMPLE_COUNT`` rows of one pair."""
+    offsets = pair_count * np.arange(MAX_MISSED_SAMPLE_COUNT + 1)
+    windows = gap_cells[:, None] + offsets
+    return np.unique(windows[np.isin(windows, gap_cells).all(axis=1)])
+
+
 def interpolate_gaps(
     origin: object, rate_gbps: FloatArray, polled_rows: IntArray, gap_cells: IntArray
 ) -> None:

@@ -27,8 +27,11 @@ MAX_HEADER_LINE = 20  # titles and comments may precede the header
 MAX_LINE_COUNT = 16_000_000
 MAX_ROW_LENGTH = 2**20
 DECIMAL_COMMA = re.compile(r"[-+\N{MINUS SIGN}]?\d[\d. \xa0\u202f]*,\d+(?:[eE][-+]?\d+)?\s*[^\d,]*")
-# A comma in these columns, and in ignored ones, says nothing about the file's numbers.
-TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|time.*|column \d+|")
+# A comma in these columns says nothing about the file's numbers.
+TEXT_COLUMN = re.compile(r"source|target|site|circuit_id|srlg|status|class|time.*")
+# "1,2" in such a column may be a list or a number, so it affects only a DOT_GROUPED_NUMBER.
+IGNORED_COLUMN = re.compile(r"column \d+|")
+DOT_GROUPED_NUMBER = re.compile(r"[1-9]\d{0,2}(?:\.\d{3})+")
 # Digit groups that cannot be decimals: "1 200", "1,200,000" and "1,200.5", but not "1,200".
 GROUPED_NUMBER = re.compile(r"(?!\d+,\d+$)[1-9]\d{0,2}(?:[, ]\d{3})+(?:\.\d+)?")
 # Text that a spreadsheet would execute. A sign before plain words, as in "-1" or "@hub", can call
@@ -49,6 +52,7 @@ class Row:
     location: str
     cells: Mapping[str, str]
     has_decimal_comma: bool = False
+    has_ignored_decimal_comma: bool = False  # in an ignored column of its file
 
     def build_error(self, column: str, expected: str) -> InputError:
         value = self.get_text(column)
@@ -99,11 +103,14 @@ class Row:
     def _convert_number(self, column: str, text: str) -> float:
         if not text.isascii():
             text = normalize("NFKC", text).replace("\N{MINUS SIGN}", "-")
-        if self.has_decimal_comma:
+        has_decimal_comma = self.has_decimal_comma or (
+            self.has_ignored_decimal_comma and DOT_GROUPED_NUMBER.fullmatch(text)
+        )
+        if has_decimal_comma:
             text = text.translate(str.maketrans(",.", ".,"))
         if ("," in text or " " in text) and GROUPED_NUMBER.fullmatch(text):
             text = re.sub("[, ]", "", text)
-        if self.has_decimal_comma and "," in text:
+        if has_decimal_comma and "," in text:
             raise self.build_error(column, "a decimal comma, as elsewhere in the file, and no '.'")
         try:
             return float(text)
@@ -198,15 +205,17 @@ def parse_rows(path: Path, text: str, header: Header, columns: list[str]) -> Ite
     for column, count in Counter(columns).items():
         if column and count > 1:
             raise InputError(f"{path}, row {header_index + 1}: column {column!r} is repeated")
-    is_numeric = [not TEXT_COLUMN.fullmatch(column) for column in columns]
-    has_decimal_comma = (
+    is_ignored = [bool(IGNORED_COLUMN.fullmatch(column)) for column in columns]
+    is_numeric = [not (TEXT_COLUMN.fullmatch(c) or IGNORED_COLUMN.fullmatch(c)) for c in columns]
+    has_decimal_comma, has_ignored_decimal_comma = (
         delimiter == ";"
         and "," in text
         and any(
             DECIMAL_COMMA.fullmatch(cell)
             for _, cells in _read_records(path, text, header_index + 1, delimiter)
-            for cell in compress(cells, is_numeric)
+            for cell in compress(cells, is_selected)
         )
+        for is_selected in (is_numeric, is_ignored)
     )
     empty_cells = dict.fromkeys(columns, "")
     for location, cells in _read_records(path, text, header_index + 1, delimiter):
@@ -216,7 +225,7 @@ def parse_rows(path: Path, text: str, header: Header, columns: list[str]) -> Ite
             raise _build_length_error(location, delimiter.join(cells), len(cells), len(columns))
         if any(cells) and cells != header.cells:  # concatenated exports repeat the header
             values = empty_cells | dict(zip(columns, cells, strict=False))
-            yield Row(location, values, has_decimal_comma)
+            yield Row(location, values, has_decimal_comma, has_ignored_decimal_comma)
 
 
 def limit_rows(rows: Iterable[Row], max_row_count: int) -> Iterator[Row]:

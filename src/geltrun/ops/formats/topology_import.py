@@ -15,7 +15,7 @@ from geltrun.model.geography import FIBER_KM_PER_MS, estimate_latency_ms
 from geltrun.model.topology import Topology
 from geltrun.ops.formats.columns import format_names, log_count, normalize_header
 from geltrun.ops.formats.graph_files import MAX_EDGE_COUNT, GraphFile, read_graph_file
-from geltrun.ops.formats.table import Row, fold_spelling
+from geltrun.ops.formats.table import MISSING_VALUES, Row, fold_spelling
 from geltrun.ops.formats.topology_csv import (
     Link,
     Site,
@@ -198,7 +198,8 @@ def _infer_directed(path: Path, graph: GraphFile, edges: list[Row], links: list[
     """Return whether each row is one direction. ``edges`` and ``links`` are those in service."""
     fraction = max(map(_compute_paired_fraction, (edges, graph.edges)))
     has_own_ids = len({link.circuit_id for link in links}) == len(links)
-    is_directed = graph.is_directed is None and not has_own_ids and fraction >= MIN_PAIRED_FRACTION
+    is_duplex = has_own_ids or _states_both_directions(edges, links)
+    is_directed = graph.is_directed is None and not is_duplex and fraction >= MIN_PAIRED_FRACTION
     if fraction == 1 or (fraction > 0 and not has_own_ids):
         logger.warning(
             "%s lists %s in both directions; each row counts as %s",
@@ -209,6 +210,16 @@ def _infer_directed(path: Path, graph: GraphFile, edges: list[Row], links: list[
             else "a full-duplex link, unless you pass --directed",
         )
     return is_directed
+
+
+def _states_both_directions(edges: list[Row], links: list[Link]) -> bool:
+    """Return whether a row has a reverse capacity, and no two rows are ends of one circuit."""
+    circuit_ids = [link.circuit_id for link in links if link.circuit_id]
+    return len(set(circuit_ids)) == len(circuit_ids) and any(
+        column.startswith("reverse_capacity") and text.lower() not in MISSING_VALUES
+        for edge in edges
+        for column, text in edge.cells.items()
+    )
 
 
 def _compute_paired_fraction(edges: list[Row]) -> float:

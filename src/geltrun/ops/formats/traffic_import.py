@@ -90,13 +90,15 @@ def _read_long_form(
     if rate_column not in first_row.cells:
         expected = "rate_bytes" if is_volume else "rate_gbps"
         raise InputError(f"{rate.path}: expected {expected}, or --traffic-column rate=HEADER")
+    ignored_columns = list(filter(table.IGNORED_COLUMN.fullmatch, first_row.cells))
     for row in chain([first_row], rows):
         time_s = parse_time(row.get_text(time_column)) if time_column else 0.0
         if time_s is None:
             raise row.build_error(time_column, "Unix time or ISO 8601, as in 2026-01-05 14:30")
         source, target = row.get_site_name("source"), row.get_site_name("target")
         rate_gbps = row.parse_quantity(rate, rate_column)
-        samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"))
+        ignored_text = "\n".join(map(row.get_text, ignored_columns))
+        samples.add_rate(source, target, rate_gbps, time_s, row.get_text("class"), ignored_text)
     has_local_times = LOCAL_TIME.search(first_row.get_text(time_column)) is not None
     series = samples.build_series(interval_s, has_local_times, is_volume)
     return _convert_volumes(series, rate) if is_volume else series

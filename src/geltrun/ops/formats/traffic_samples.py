@@ -6,6 +6,7 @@ from array import array
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
 from pathlib import Path
+from zlib import crc32
 
 import numpy as np
 
@@ -14,6 +15,7 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_RATE_GBPS, check_traffic_size
 from geltrun.model.traffic import TrafficSeries, compute_pair_keys, split_pair_keys
 from geltrun.ops.formats import polls
+from geltrun.ops.formats.blank_rates import fill_blank_rates
 from geltrun.ops.formats.columns import format_names, log_count
 from geltrun.ops.formats.table import fold_spelling
 from geltrun.ops.formats.topology_csv import index_names
@@ -45,12 +47,19 @@ class TrafficSamples:
         self._class_index = index_class_labels(class_mapping)
         self._indexes = array("i")  # source, target and class of each sample
         self._values = array("d")  # time and rate of each sample
+        self._tags = array("i")  # a hash of each sample's ignored columns
         self._unknown_sites: set[str] = set()
         self._unknown_classes: set[str] = set()
         self._skipped_gbps = 0.0
 
     def add_rate(
-        self, source: str, target: str, rate_gbps: float, time_s: float = 0.0, label: str = ""
+        self,
+        source: str,
+        target: str,
+        rate_gbps: float,
+        time_s: float = 0.0,
+        label: str = "",
+        ignored_text: str = "",
     ) -> None:
         """``rate_gbps`` is NaN for a blank rate, and ``label`` is the file's name of the class."""
         ends = self.find_site(source), self.find_site(target)
@@ -63,6 +72,7 @@ class TrafficSamples:
             self._unknown_classes.add(label)
         self._indexes.extend((*ends, self._class_index.get(label.lower(), TrafficClass.DEFAULT)))
         self._values.extend((time_s, rate_gbps))
+        self._tags.append(crc32(ignored_text.encode()) >> 1)
 
     def find_site(self, name: str) -> int:
         """Return the site with this name, or the only one with a variant of it, or -1."""
@@ -87,6 +97,10 @@ class TrafficSamples:
         if has_local_times:
             polls.check_local_times(self._path, time_s, row, pair)
 
+        blank_count = np.isnan(sample_gbps).sum()
+        sample_gbps = fill_blank_rates(sample_gbps, row, pair, np.asarray(self._tags))
+        message = "blank rates are interpolated from their router's other rates, or 0 without any"
+        log_count(self._path, blank_count - np.isnan(sample_gbps).sum(), message)
         cells, sample_cell = np.unique(row * len(keys) + pair, return_inverse=True)
         cell_gbps = np.bincount(sample_cell, np.nan_to_num(sample_gbps))
         if cell_gbps.max() > MAX_RATE_GBPS:
@@ -99,7 +113,11 @@ class TrafficSamples:
             polls.check_bin_lengths(self._path, polled_rows, interval_s)
         missed_cells = polls.find_missed_cells(cells, polled_rows, len(keys))
         incomplete_cells = polls.find_incomplete_cells(cells, sample_count, polled_rows, len(keys))
-        blank_cells = cells[sample_cell[np.isnan(sample_gbps)]]
+        rate_count = np.bincount(sample_cell, ~np.isnan(sample_gbps))
+        partial_cells = cells[(rate_count > 0) & (rate_count < sample_count)]
+        long_cells = polls.find_long_gaps(partial_cells, len(keys))
+        log_count(self._path, len(long_cells), "sums lack a blank rate, whose router is unknown")
+        blank_cells = np.setdiff1d(cells[rate_count < sample_count], long_cells)
         gap_cells = np.concatenate([missed_cells, incomplete_cells, blank_cells])
         polls.interpolate_gaps(self._path, rate_gbps, polled_rows, np.unique(gap_cells))
         idle_count = len(polled_rows) * len(keys) - len(cells) - len(missed_cells)
