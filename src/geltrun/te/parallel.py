@@ -4,7 +4,8 @@ import os
 import signal
 import threading
 import time
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Iterator
+from contextlib import contextmanager
 from typing import Any
 
 import joblib
@@ -22,7 +23,21 @@ def create_parallel(worker_count: int, **options: object) -> Callable[[Iterable[
         initargs=(os.getpid(),),
         **options,
     )
-    return parallel
+    return hide_working_directory()(parallel)
+
+
+@contextmanager
+def hide_working_directory() -> Iterator[None]:
+    """Keep it out of ``sys.path`` in children, which start with ``python -m`` or ``-c``."""
+    previous = os.environ.get("PYTHONSAFEPATH")
+    os.environ["PYTHONSAFEPATH"] = "1"
+    try:
+        yield
+    finally:
+        if previous is None:
+            os.environ.pop("PYTHONSAFEPATH", None)
+        else:
+            os.environ["PYTHONSAFEPATH"] = previous
 
 
 def exit_with_parent(parent_pid: int) -> None:

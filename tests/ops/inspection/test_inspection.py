@@ -170,6 +170,16 @@ def test_a_poll_shows_the_grants_that_a_share_outage_lets_lapse(tmp_path):
         wait_until(lambda: asyncio.run(count_ungranted_arcs()), 60)
 
 
+def test_status_needs_no_temporary_directory(tmp_path, capsys, monkeypatch):
+    directory = tmp_path / "run"
+    scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 200)
+    with start_command("run", scenario_directory, "--output", directory) as run:
+        wait_until(lambda: run.stdout.readline().startswith("cycle   1"))
+        with monkeypatch.context() as patch:
+            patch.setattr("tempfile.tempdir", str(tmp_path / "absent"))
+            assert read_view(capsys, "status", directory)["origin"] == "live"
+
+
 def test_an_interrupted_run_is_read_from_its_logs(tmp_path, capsys):
     directory = tmp_path / "run"
     scenario_directory = write_bottleneck_scenario(tmp_path / "scenario", 200)

@@ -4,6 +4,7 @@ import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from geltrun.cli.main import main
 from geltrun.storage.deployment import read_manifest
@@ -20,3 +21,26 @@ def test_the_deployment_id_does_not_depend_on_vector_extensions(tmp_path):
             check=True,
         )
     assert len({read_manifest(tmp_path / name).deployment_id for name in ("all", "baseline")}) == 1
+
+
+def test_provision_imports_no_module_of_the_working_directory(tmp_path):
+    assert main(["generate", "demo", str(tmp_path / "scenario")]) == 0
+    for name in "signal", "random", "joblib":
+        (tmp_path / f"{name}.py").write_text("open('executed', 'w').close()\n")
+    command = Path(sys.executable).with_name("geltrun"), "provision", "scenario", "deployment"
+    subprocess.run([*command, "--training-samples=8"], cwd=tmp_path, check=True)
+    assert not (tmp_path / "executed").exists()
+
+
+@pytest.mark.parametrize(
+    "code",
+    [
+        "from geltrun.te.parallel import *; create_parallel(2)([(abs, (1,), {})] * 2)",
+        "from geltrun.te.provision.workers import *\n"
+        "with start_workers(2, False) as workers: list(workers.map_tasks(abs, [1]))",
+    ],
+)
+def test_parallel_workers_import_no_module_of_the_working_directory(tmp_path, code):
+    (tmp_path / "signal.py").write_text("open('executed', 'w').close()\n")
+    subprocess.run([sys.executable, "-P", "-c", code], cwd=tmp_path, check=True)
+    assert not (tmp_path / "executed").exists()

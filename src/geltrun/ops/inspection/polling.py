@@ -58,23 +58,27 @@ async def open_poller(
             node: await stack.enter_async_context(connector.open_channel(node)) for node in nodes
         }
         timeout_s = timeout_s or BASE_TIMEOUT_S + TIMEOUT_PER_NODE_S * len(channels)
-        copy_directory = Path(stack.enter_context(TemporaryDirectory()))
+        get_copy_directory = cache(lambda: stack.enter_context(TemporaryDirectory()))
         yield Poller(
             cluster.directory,
             channels,
             timeout_s,
-            partial(_fetch_cluster, cluster, connector, copy_directory),
+            partial(_fetch_cluster, cluster, connector, get_copy_directory),
             frozenset(all_nodes),
         )
 
 
 async def _fetch_cluster(
-    first: Cluster, connector: Connector, parent_directory: Path, deployment_id: str
+    first: Cluster,
+    connector: Connector,
+    get_parent_directory: Callable[[], str],
+    deployment_id: str,
 ) -> Cluster | None:
     """Read a deployment that the directory lacks from the first mirror that has it."""
-    directory = Path(mkdtemp(dir=parent_directory))
+    directory = None
     for mirror in list_mirrors(first.network):
-        with suppress(grpc.aio.AioRpcError, InputError):
+        with suppress(grpc.aio.AioRpcError, InputError, OSError):
+            directory = directory or Path(mkdtemp(dir=get_parent_directory()))
             async with connector.open_channel(mirror) as channel:
                 for name in list_node_files(first.network, NodeId(Role.ROUTER, 0)):
                     content = await fetch_file(channel, deployment_id, name, BASE_TIMEOUT_S)
@@ -142,8 +146,9 @@ class Poller:
                 clusters.append(cluster)
             elif 2 * counts[name] > len(states):
                 raise InputError(
-                    f"the routers run deployment {name}, which this directory lacks and no mirror"
-                    " supplies; copy migration/ from the operator's directory"
+                    f"the routers run deployment {name}, which this directory lacks and cannot"
+                    " fetch from a mirror into a temporary directory;"
+                    " copy migration/ from the operator's directory"
                 )
         return max(
             clusters,

@@ -11,7 +11,7 @@ from joblib.externals.loky import ProcessPoolExecutor
 from geltrun.model.deployment import Deployment
 from geltrun.model.topology import Topology
 from geltrun.model.traffic import TrafficSeries
-from geltrun.te.parallel import exit_with_parent
+from geltrun.te.parallel import exit_with_parent, hide_working_directory
 from geltrun.te.provision.pipeline import ProvisionSettings, provision_deployment
 
 # The baseline of x86-64. numpy ignores the names that its version or platform lacks.
@@ -25,6 +25,7 @@ BASELINE_ENVIRONMENT = {
 }
 
 
+@hide_working_directory()
 def provision_reproducibly(
     topology: Topology, history: TrafficSeries, settings: ProvisionSettings
 ) -> Deployment:

@@ -10,7 +10,7 @@ from typing import Any, TypeVar
 from joblib.externals.loky import ProcessPoolExecutor
 from tqdm import tqdm
 
-from geltrun.te.parallel import exit_with_parent
+from geltrun.te.parallel import exit_with_parent, hide_working_directory
 
 Item = TypeVar("Item")
 
@@ -32,7 +32,10 @@ def start_workers(worker_count: int, show_progress: bool, chunk_size: int = 1) -
     if worker_count == 1:
         yield Workers(map, show_progress)
         return
-    with ProcessPoolExecutor(
-        worker_count, initializer=exit_with_parent, initargs=(os.getpid(),)
-    ) as executor:
+    with (
+        hide_working_directory(),
+        ProcessPoolExecutor(
+            worker_count, initializer=exit_with_parent, initargs=(os.getpid(),)
+        ) as executor,
+    ):
         yield Workers(partial(executor.map, chunksize=chunk_size), show_progress)
