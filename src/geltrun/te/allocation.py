@@ -140,7 +140,7 @@ def _reroute_interactive(
     settings, class_gbps = lower.settings, result.class_gbps
     # Of default traffic, and of all traffic.
     offered_gbps = np.array([class_gbps[TrafficClass.DEFAULT].sum(), class_gbps.sum()])
-    tolerance_gbps = offered_gbps * [settings.max_default_loss, settings.max_throughput_cost / 2]
+    tolerance_gbps = offered_gbps * [settings.max_default_loss, settings.max_total_loss]
     carried_gbps = result.compute_carried()
     if np.all(offered_gbps - carried_gbps <= tolerance_gbps):
         return result
@@ -157,7 +157,7 @@ def _reroute_interactive(
     paths, flow_gbps = route_interactive_jointly(problem, *flows, reserved_gbps)
     lower = replace(lower, split_penalty=settings.churn_penalty, previous=result.solution)
     alternative = lower.solve_beside(paths, flow_gbps, class_gbps)
-    gain = (alternative.compute_carried() - carried_gbps) / tolerance_gbps
+    gain = (alternative.compute_carried() - carried_gbps) / (tolerance_gbps + EPSILON_GBPS)
     return alternative if gain[0] > 1 or (gain[0] > -1 and gain[1] > 1) else result
 
 

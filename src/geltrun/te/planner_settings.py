@@ -30,6 +30,7 @@ class PlannerSettings:
     # Classes.
     default_value: float = 16.0  # the minimum; it always exceeds the segment depth
     max_default_loss: float = 0.005  # the fraction that interactive's routing and headroom may cost
+    max_total_loss: float = 0.01  # the same of all traffic
     interactive_headroom: float = 2.0  # in log deviations; lower classes of the pair use it
     congestion_cost: float = 0.45  # the part of the lower classes' prices that interactive pays
 
