@@ -103,3 +103,15 @@ def test_a_site_without_history_does_not_starve_on_a_safe_plan(tmp_path, new_gbp
     )
     report = run_scenario(tmp_path, replace(scenario, traffic=scenario.traffic.merge_classes()))
     assert report["cycles"][0]["starved_pair_count"] == 0
+
+
+@pytest.mark.parametrize("rates_gbps", [(180, 0), (180, 60, 20, 5)])
+def test_a_pair_keeps_an_otherwise_idle_link_between_its_bursts(rates_gbps):
+    topology = build_topology([(0, 2, 200, 1), (1, 2, 200, 1), (2, 3, 100, 1)])
+    config = build_config(topology, build_estimate({(0, 3): 90}))
+    planner, capacity_gbps = Planner(config, Mode.BUDGETED), topology.compute_arc_capacity()
+    for rate_gbps in rates_gbps:
+        estimate = build_estimate({(0, 3): rate_gbps})
+        result = planner.compute_routings(estimate, capacity_gbps, config.share, range(4))
+    allowance = result.routings[0].allowance.to_dense(topology.arc_count)
+    assert allowance[topology.find_arc("s2", "s3")] > 0.96

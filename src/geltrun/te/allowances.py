@@ -26,6 +26,7 @@ _MIN_WIDTH = 1e-6  # of the rate; paths without spare budget divide a burst even
 _GROWTH_ROUNDS = 2
 _RESUME_DEVIATION = 0.5  # of an idle pair, as a fraction of its last active rate
 _RESUME_FLOOR = 0.05  # the least allowance, as a fraction of that rate
+_MAX_PEAK_FRACTION = 0.95  # of the last spare budget; the rest lets an idle router start sending
 
 
 def build_routings(
@@ -105,7 +106,8 @@ def _divide_budget(
     backup_gbps = np.maximum(
         settings.backup_fraction * spare_gbps, settings.min_backup_fraction * budget_gbps
     )
-    backup_claim = entry_paths.compute_arc_load(repair_gbps, len(entry_arc))
+    peak_factor = (traffic.peak_gbps / traffic.demands.rate_gbps).take(entry_paths.path_demand)
+    backup_claim = entry_paths.compute_arc_load(repair_gbps * peak_factor, len(entry_arc))
     # numpy's power is slow for a base of 0.
     backup_claim *= (backup_claim + EPSILON_GBPS) ** (settings.backup_exponent - 1)
     entry_gbps += divide_by_claim(backup_gbps, backup_claim)
@@ -118,7 +120,13 @@ def _divide_budget(
     max_headroom_gbps = settings.max_headroom_deviations * sum_by_arc(np.sqrt(variance))
     headroom_gbps = np.minimum(spare_gbps, max_headroom_gbps)
     entry_gbps += divide_by_claim(headroom_gbps, variance**settings.variance_exponent)
-    entry_gbps += divide_by_claim(spare_gbps - headroom_gbps, np.ones(len(entry_arc)))
+    spare_gbps -= headroom_gbps
+    # A pair is more likely to return to its recent peak than an idle router is to start sending.
+    peak_gbps = entry_paths.compute_arc_load(flow_gbps * peak_factor, len(entry_arc))
+    shortfall_gbps = np.maximum(peak_gbps - entry_gbps, 0.0)
+    return_gbps = np.minimum(_MAX_PEAK_FRACTION * spare_gbps, sum_by_arc(shortfall_gbps))
+    entry_gbps += divide_by_claim(return_gbps, shortfall_gbps)
+    entry_gbps += divide_by_claim(spare_gbps - return_gbps, np.ones(len(entry_arc)))
     # A headend serves floors first, so an idle pair can resume on any allowance of this size.
     resumed_gbps = flow_gbps * traffic.resume_factor.take(entry_paths.path_demand)
     resumed_gbps = entry_paths.compute_arc_load(resumed_gbps, len(entry_arc))

@@ -17,7 +17,7 @@ _MIN_RATE_GBPS = 1e-9
 _MIN_LOG_DEVIATION = 0.01
 _UNOBSERVED_LOG_DEVIATION = 0.5
 _IDLE_FRACTION = 0.05  # a pair is idle below this fraction of its last active rate
-_ACTIVE_RATE_DECAY = 0.98  # per plan, while the pair is idle
+_ACTIVE_RATE_DECAY = 0.98  # per plan, while the pair is idle or below its peak
 
 
 @dataclass(frozen=True, eq=False)
@@ -26,6 +26,7 @@ class SliceTraffic:
     class_gbps: FloatArray  # [class, pair]; one row without classes
     log_deviation: FloatArray  # [pair]
     active_gbps: FloatArray  # [pair], its rate; for an idle pair, the rate at which it may resume
+    peak_gbps: FloatArray  # [pair], the decaying maximum of its rate
 
     @property
     def has_classes(self) -> bool:
@@ -43,6 +44,7 @@ def complete_estimate(
     sites: Sequence[int],
     network: Network,
     last_active_gbps: FloatArray | float = 0.0,
+    last_peak_gbps: FloatArray | float = 0.0,
 ) -> SliceTraffic:
     """Return a positive rate for every class of every pair from ``sites`` to another site.
 
@@ -72,4 +74,5 @@ def complete_estimate(
     demands = Demands(sources[row], target.astype(np.int32), rate_gbps)
     is_idle = rate_gbps < _IDLE_FRACTION * last_active_gbps
     active_gbps = np.where(is_idle, _ACTIVE_RATE_DECAY * last_active_gbps, rate_gbps)
-    return SliceTraffic(demands, class_gbps, deviation, active_gbps)
+    peak_gbps = np.maximum(_ACTIVE_RATE_DECAY * last_peak_gbps, active_gbps)
+    return SliceTraffic(demands, class_gbps, deviation, active_gbps, peak_gbps)

@@ -27,6 +27,7 @@ class HeadendState(NamedTuple):
 
     routing: Routing
     active_gbps: FloatArray  # its part of ``SliceTraffic.active_gbps``
+    peak_gbps: FloatArray  # likewise
 
 
 @dataclass(frozen=True, eq=False)
@@ -61,9 +62,10 @@ def route_slice(
     if new_sites := [site for site in sites if site not in states]:
         forecast_gbps = complete_estimate(model.build_estimate(), new_sites, network).active_gbps
         for site, row_gbps in zip(new_sites, np.split(forecast_gbps, len(new_sites)), strict=True):
-            states[site] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps)
+            states[site] = HeadendState(Routing(NO_POLICIES, NO_ALLOWANCE), row_gbps, row_gbps)
     active_gbps = np.ravel([states[site].active_gbps for site in sites])
-    traffic, anchor = complete_estimate(estimate, sites, network, active_gbps), None
+    peak_gbps = np.ravel([states[site].peak_gbps for site in sites])
+    traffic, anchor = complete_estimate(estimate, sites, network, active_gbps, peak_gbps), None
     if new_sites != sites:
         anchor = predict_anchor({s: states[s].routing for s in sites}, traffic, capacity_gbps)
     finder = PathFinder(network, traffic.demands, capacity_gbps, drained_sites)
@@ -82,8 +84,11 @@ def route_slice(
         "slice_iteration_count": sum(solution.iteration_count for solution in solutions),
         "is_converged": all(solution.status is SolverStatus.SOLVED for solution in solutions),
     }
-    rows = traffic.active_gbps.reshape(len(sites), network.topology.site_count - 1)
-    states = {site: HeadendState(routings[site], rows[row]) for row, site in enumerate(routings)}
+    shape = 2, len(sites), network.topology.site_count - 1
+    rows = np.reshape([traffic.active_gbps, traffic.peak_gbps], shape)
+    states = {
+        site: HeadendState(routings[site], *rows[:, row]) for row, site in enumerate(routings)
+    }
     return SliceRouting(
         routings, {name: float(value) for name, value in diagnostics.items()}, selection, states
     )

@@ -170,4 +170,5 @@ def _compute_widths_from(finder: PathFinder, source: int) -> FloatArray:
 def _build_traffic(demands: Demands) -> SliceTraffic:
     merged = demands.merge_classes()
     class_gbps = demands.split_by_class(merged) if demands.has_classes else merged.rate_gbps[None]
-    return SliceTraffic(merged, class_gbps, np.zeros(len(merged.source)), merged.rate_gbps)
+    rate_gbps = merged.rate_gbps
+    return SliceTraffic(merged, class_gbps, np.zeros(len(rate_gbps)), rate_gbps, rate_gbps)
