@@ -1,0 +1,29 @@
+"""A part of ``benchmarks.random_networks``: every cycle carries 95% of central."""
+
+import pytest
+
+from benchmarks.random_networks import simulate_network
+
+pytestmark = pytest.mark.usefixtures("silence_logging")
+
+
+def mark_miss(seed, reason):
+    mark = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+    return pytest.param(seed, marks=mark)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        *(10, 20, 25, 131, 160, 1042),
+        mark_miss(5, "a late shift to five times the load loses its first 13 s"),
+        mark_miss(80, "the central baseline uses a path above the segment depth"),
+        mark_miss(116, "prices converge slowly while interactive traffic overloads several links"),
+        mark_miss(2020, "the shares settle at 94% of central under overload"),
+    ],
+)
+def test_every_cycle_of_a_random_network_keeps_the_throughput_promise(seed):
+    result = simulate_network(seed)
+    if result.max_utilization > 1 + 1e-6:
+        pytest.fail(f"max_utilization is {result.max_utilization}; expected at most 1")
+    assert min(result.cycle_ratios) >= 0.95
