@@ -167,3 +167,60 @@ def test_a_slow_series_may_be_relabelled_during_a_stall():
 def test_replicas_may_differ_in_any_label():
     replicas = [build_series(collector=name) for name in "12"]
     assert poll_rates(replicas, range(50, 55)) == pytest.approx(40)
+
+
+@pytest.mark.parametrize("steady_gbps", [0, 10])
+@pytest.mark.parametrize("probe_gigabits", [1e-6, 5])
+@pytest.mark.parametrize("probe_interval_s", [3, 10, 25])
+def test_probes_neither_restore_stopped_traffic_nor_delay_its_return(
+    steady_gbps, probe_gigabits, probe_interval_s
+):
+    def get_value(time_s):
+        active_s = min(time_s, 59.5) + max(time_s - 180.5, 0)
+        return round(count_bytes(60 * active_s + time_s // probe_interval_s * probe_gigabits, 1))
+
+    steady = [build_series(lambda t: count_bytes(t, 10), range(240), policy="a")] * bool(
+        steady_gbps
+    )
+    rates_gbps = poll_rates([build_series(get_value, range(240)), *steady], range(50, 240))
+    probe_gbps = probe_gigabits / probe_interval_s
+    assert rates_gbps[22:130] == pytest.approx(steady_gbps + probe_gbps, abs=probe_gbps + 0.01)
+    assert rates_gbps[136:] == pytest.approx(steady_gbps + 60, abs=probe_gigabits + 0.01)
+
+
+@pytest.mark.parametrize(("old_gbps", "new_gbps"), [(10, 80), (80, 10)])
+@pytest.mark.parametrize(("burst_gbps", "burst_s", "period_s"), [(2, 2, 15), (8, 4, 8)])
+@pytest.mark.parametrize("step_time_s", [63, 70])
+def test_a_bursty_series_does_not_delay_a_step_of_another(
+    old_gbps, new_gbps, burst_gbps, burst_s, period_s, step_time_s
+):
+    def count_bursts(time_s):
+        active_s = (time_s + 0.4) // period_s * burst_s + min((time_s + 0.4) % period_s, burst_s)
+        return round(count_bytes(active_s, burst_gbps))
+
+    def count_steady(time_s):
+        return count_bytes(
+            old_gbps * time_s + (new_gbps - old_gbps) * max(time_s - step_time_s, 0), 1
+        )
+
+    all_series = build_series(count_steady), build_series(count_bursts, policy="batch")
+    rates_gbps = poll_rates(all_series, range(50, 130))[step_time_s - 50 + 3 :]
+    assert rates_gbps == pytest.approx(new_gbps + burst_gbps / 2, abs=burst_gbps / 2 + 0.01)
+
+
+def test_traffic_that_flaps_to_a_bursty_series_counts_once():
+    def count_moved(time_s):
+        return round(count_bytes(time_s // 12 * 4 + min(time_s % 12, 4), 30))
+
+    steady = build_series(lambda t: count_bytes(t, 70) - count_moved(t) + count_bytes(0))
+    rates_gbps = poll_rates([steady, build_series(count_moved, policy="b")], range(50, 130))
+    assert rates_gbps == pytest.approx(70)
+
+
+@pytest.mark.parametrize("burst_gigabits", [40, 80])
+def test_stopped_traffic_does_not_return_with_large_bursts(burst_gigabits):
+    series = build_series(
+        lambda t: count_bytes(60 * min(t, 59.5) + t // 10 * burst_gigabits, 1), range(200)
+    )
+    steady = build_series(lambda time_s: count_bytes(time_s, 10), range(200), policy="a")
+    assert poll_rates([series, steady], range(50, 200))[25:].max() < 10 + burst_gigabits / 4

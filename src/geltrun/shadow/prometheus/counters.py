@@ -9,7 +9,7 @@ known to be a pause, one increment spans it, whose total is right in both cases.
 import math
 from bisect import bisect_left
 from collections.abc import Sequence
-from itertools import pairwise
+from itertools import accumulate, pairwise
 from operator import attrgetter
 from statistics import fmean, median_high
 from typing import NamedTuple
@@ -18,12 +18,14 @@ import msgspec
 
 from geltrun.model.errors import InputError
 from geltrun.model.traffic import BYTES_PER_GIGABIT
+from geltrun.shadow.prometheus.sporadic_steps import find_sporadic_steps
 
 # Durations in update intervals.
 LONG_RUN_UPDATES = 1.75  # a run with a missed update
 MIN_PAUSE_UPDATES = 2.5  # a shorter run may end with a late update, which does not catch up
 IDLE_RUN_UPDATES = 8  # an unfinished run of this length is a pause
 MAX_DELAY_UPDATES = 12  # the longest that a new or stalled counter delays its pair's rate
+MAX_SKIPPED_RUN_COUNT = 2  # successive long or late runs; without a limit, a rate stays old
 MIN_STEADY_RATIO = 0.8  # of the lower to the higher rate of successive divisible increments
 UPDATE_SAMPLE_COUNT = 9  # the newest runs, which give the update interval
 MAX_SCRAPE_JITTER = 1.5  # in scrape intervals; samples that are further apart have a gap
@@ -52,6 +54,7 @@ class ByteCounter(NamedTuple):
     update_s: float  # the interval of its collector
     min_span_s: float  # above 0 if it often repeats values
     peak_gbps: float  # of its possible steps, confirmed or not
+    burst_gbps: float  # the most that it may have sent since ``end_s``; infinite if unknown
 
     @property
     def end_s(self) -> float:
@@ -83,6 +86,9 @@ class Runs:
         self.samples, self.starts = samples, starts
         newest = samples[-AVERAGED_SCRAPE_COUNT:]
         self.scrape_s = median_high([b[0] - a[0] for a, b in pairwise(newest)] or [0.0])
+        self.sporadic_steps: Samples = []  # (time, bytes), which ``samples`` omit
+        if 1 < len(starts) < len(samples):
+            self._remove_sporadic_steps()
         self.update_s = self._estimate_update_interval()  # 0 without a complete run
 
     @property
@@ -100,6 +106,37 @@ class Runs:
         first = max(bisect_left(self.starts, len(self.samples) - 2 * AVERAGED_SCRAPE_COUNT) - 1, 1)
         min_count = MIN_PAUSE_UPDATES * update_s / self.scrape_s
         return sum(end - start >= min_count for start, end in pairwise(self.starts[first:]))
+
+    def compute_sporadic_rate(self) -> float:
+        """Return the Gbps of the omitted steps in the span of a mean."""
+        span_s = AVERAGED_SCRAPE_COUNT * self.scrape_s
+        since_s = self.samples[-1][0] - span_s
+        byte_count = sum(size for time_s, size in self.sporadic_steps if time_s > since_s)
+        return byte_count and byte_count / span_s / BYTES_PER_GIGABIT
+
+    def compute_burst_rate(self) -> float:
+        """Return the most Gbps between two scrapes; infinity unless updates are that frequent."""
+        if sum(end - start == 1 for start, end in pairwise(self.starts[1:])) < 2:
+            return math.inf
+        steps = (self.samples[start - 1 : start + 1] for start in self.starts[1:])
+        rates = ((b[1] - a[1]) / (b[0] - a[0]) for a, b in steps if b[0] > a[0])
+        return max(rates, default=math.inf) / BYTES_PER_GIGABIT
+
+    def _remove_sporadic_steps(self) -> None:
+        samples, starts = self.samples, self.starts
+        step_bytes = [samples[start][1] - samples[start - 1][1] for start in starts[1:]]
+        durations_s = [
+            samples[end - 1][0] - samples[start][0] + self.scrape_s
+            for start, end in pairwise([*starts, len(samples)])
+        ]
+        if indexes := find_sporadic_steps(step_bytes, durations_s, MIN_PAUSE_UPDATES):
+            sizes = {starts[index + 1]: step_bytes[index] for index in indexes}
+            self.sporadic_steps = [(samples[index][0], size) for index, size in sizes.items()]
+            offsets = accumulate(sizes.get(index, 0.0) for index in range(len(samples)))
+            self.samples = [
+                (t, v - offset) for (t, v), offset in zip(samples, offsets, strict=True)
+            ]
+            self.starts = _find_run_starts(self.samples)
 
     def _estimate_update_interval(self) -> float:
         runs = list(pairwise(self.starts[1:][-UPDATE_SAMPLE_COUNT - 1 :]))
@@ -136,6 +173,8 @@ def parse_counter(
         if not step.rate_gbps
         or (0 < index < len(steps) - 1 and all(is_possible[index - 1 : index + 2]))
     ]
+    if increments and not increments[-1].rate_gbps:
+        increments[-1].rate_gbps = runs.compute_sporadic_rate()
     oldest_s = runs.samples[-1][0] - max(max_age_s, CHECKED_STEP_COUNT * update_s)
     return ByteCounter(
         increments if increments and increments[-1].end_s > oldest_s else [],
@@ -144,6 +183,7 @@ def parse_counter(
         update_s,
         AVERAGED_SCRAPE_COUNT * runs.scrape_s if is_cached or is_bursty else 0.0,
         max((step.rate_gbps for step in steps if step.rate_gbps <= max_gbps), default=0.0),
+        runs.compute_burst_rate() if is_cached or is_bursty else math.inf,
     )
 
 
@@ -159,16 +199,26 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
     samples, starts, scrape_s = runs.samples, runs.starts, runs.scrape_s
     if len(starts) == len(samples):
         return samples
-    points, previous_s = [], samples[0][0]
+    points, previous_s, uncertain_count = [], samples[0][0], 0
+    span_s, resumed_at_s, stopped_at_s = AVERAGED_SCRAPE_COUNT * scrape_s, -math.inf, -math.inf
     for run, (start, end) in enumerate(pairwise([*starts, len(samples)])):
         (start_s, value), last_s = samples[start], samples[end - 1][0]
         duration_s = last_s - start_s + scrape_s
         is_pause = duration_s + scrape_s / 2 >= IDLE_RUN_UPDATES * update_s
-        if is_bursty and 0 < run < len(starts) - 1:
+        if duration_s >= MIN_PAUSE_UPDATES * update_s:
+            stopped_at_s = start_s if start_s - resumed_at_s >= span_s else stopped_at_s
+            resumed_at_s = last_s
+        # Steady traffic that has been recognized as stopped is no part of a later mean.
+        is_stop = is_pause and start_s < stopped_at_s + span_s
+        if is_bursty and 0 < run < len(starts) - 1 and not is_stop:
             is_pause = False
         elif duration_s >= MIN_PAUSE_UPDATES * update_s and run + 2 < len(starts):
             (exit_s, exit_value), (next_s, next_value) = samples[end], samples[starts[run + 2]]
             usual_bytes = (next_value - exit_value) / max((next_s - exit_s) / update_s, 1.0)
+            if is_pause and run > 1:
+                usual_bytes = max(
+                    usual_bytes, samples[starts[run - 1]][1] - samples[starts[run - 2]][1]
+                )
             is_pause = 0 < exit_value - value <= MIN_CATCH_UP_RATIO * usual_bytes
         elapsed_s, jitter_s = start_s - previous_s, MAX_SCRAPE_JITTER * scrape_s
         # A late value is off its collector's schedule, and the next one follows it early.
@@ -177,13 +227,13 @@ def _select_points(runs: Runs, update_s: float, is_cached: bool, is_bursty: bool
         )
         is_late = is_cached and (is_overdue or runs.follows_gap(start))
         previous_s = start_s
+        is_uncertain = is_late or duration_s >= LONG_RUN_UPDATES * update_s
+        uncertain_count = uncertain_count + 1 if is_uncertain else 0
         if is_pause:
             end_s = samples[end][0] - update_s if is_cached and end < len(samples) else last_s
             points += [(start_s, value), (end_s, value)]
             previous_s = end_s
-        elif run in (0, len(starts) - 1) or not (
-            is_late or duration_s >= LONG_RUN_UPDATES * update_s
-        ):
+        elif run in (0, len(starts) - 1) or not 0 < uncertain_count <= MAX_SKIPPED_RUN_COUNT:
             points.append((start_s, value))
     return points
 

@@ -31,8 +31,31 @@ def sum_rates(counters: Sequence[ByteCounter], span_s: float) -> float:
     # A new counter that has not changed yet may still be a large one.
     is_small = [c.peak_gbps < min_gbps and bool(c.increments or c.peak_gbps) for c in counters]
     groups = [[each] for each in compress(counters, is_small) if each.increments]
-    groups.append(list(compress(counters, map(not_, is_small))))
-    return sum(_compute_common_rate(group, span_s) for group in groups)
+    small_gbps = sum(_compute_common_rate(group, span_s) for group in groups)
+    return small_gbps + _compute_bounded_rate(list(compress(counters, map(not_, is_small))), span_s)
+
+
+def _compute_bounded_rate(counters: Sequence[ByteCounter], span_s: float) -> float:
+    """Return the common rate, unless the counters that need no mean show that it is outdated.
+
+    The pair sends at least their rate, and at most that plus the bursts of the others. Traffic that
+    moves between the counters stays within these bounds.
+    """
+    common_gbps = _compute_common_rate(counters, span_s)
+    is_live = [bool(c.increments) and not c.min_span_s and c.end_s < math.inf for c in counters]
+    averaged = [each for each in counters if each.min_span_s and each.increments]
+    if not (averaged and any(is_live)):
+        return common_gbps
+    live_gbps = _compute_common_rate(list(compress(counters, is_live)), span_s)
+    others = list(compress(counters, map(not_, is_live)))
+    separate_gbps = live_gbps + _compute_common_rate(averaged, span_s)
+    max_gbps = live_gbps + sum(each.burst_gbps for each in others)
+    # The further a bound is exceeded, the nearer the result is to the sum of separate spans.
+    if common_gbps < live_gbps:
+        return min(2 * live_gbps - common_gbps, separate_gbps)
+    if common_gbps > max_gbps:
+        return max(2 * max_gbps - common_gbps, separate_gbps)
+    return common_gbps
 
 
 def _compute_common_rate(counters: Sequence[ByteCounter], span_s: float) -> float:
