@@ -284,3 +284,26 @@ def test_a_cached_counter_has_its_rate_after_one_window(estimate_rates, cache_s)
         return build_response(time_s, count_bytes(time_s - (time_s - 0.3) % cache_s))
 
     assert np.allclose(estimate_rates(get_response)[22:], EXPECTED_GBPS, 0.05)
+
+
+@pytest.mark.parametrize("cache_s", [12, 15, 25, 60, 120])
+@pytest.mark.parametrize("start_s", [600.5, 607])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_new_cache_looks_like_a_stop_for_one_lifetime_only(estimate_rates, cache_s, start_s):
+    def get_response(time_s):
+        age_s = (time_s - start_s) % cache_s if time_s > start_s else 0
+        return build_response(time_s, count_bytes(time_s - age_s))
+
+    rate_gbps = estimate_rates(get_response)[:, 1]
+    assert np.count_nonzero(rate_gbps < 9) <= np.ceil(cache_s / 10)
+    assert np.allclose(rate_gbps[150:], 20, 0.05)
+
+
+@pytest.mark.parametrize("probe_interval_s", [20, 60])
+@pytest.mark.parametrize("estimate_rates", [10], indirect=True)
+def test_a_probe_does_not_restore_a_stopped_rate(estimate_rates, probe_interval_s):
+    def get_response(time_s):
+        probe_s = 1e-6 * ((time_s + 5) // probe_interval_s)
+        return build_response(time_s, count_bytes(min(time_s, 609) + probe_s))
+
+    assert estimate_rates(get_response)[64:, 1].max() < 1.5

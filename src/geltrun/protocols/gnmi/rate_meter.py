@@ -36,6 +36,8 @@ _COUNTER = np.dtype(
         ("step_bytes_per_s", np.float64),  # between its last two changes, while it is not live
         ("cache_s", np.float64),  # between its last two changes; 0 if live, NaN before any
         ("is_live", np.bool_),
+        ("live_bytes_per_s", np.float64),  # at last_live
+        ("cached_change_count", np.int64),  # since it was live
     ]
 )
 _NO_POINT = np.array((np.nan, np.nan), _POINT)
@@ -92,7 +94,8 @@ class RateMeter:
         new_key = np.setdiff1d(key, self.key, assume_unique=True)
         position, zero = np.searchsorted(self.key, new_key), (0.0, self._last_time_s)
         absent = np.nan, np.nan
-        new_counter = np.array((zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False), _COUNTER)
+        fields = zero, absent, zero, absent, 0.0, 0.0, 0.0, np.nan, False, 0.0, 0
+        new_counter = np.array(fields, _COUNTER)
         self.key = np.insert(self.key, position, new_key)
         self._counters = np.insert(self._counters, position, new_counter)
 
@@ -111,6 +114,8 @@ class RateMeter:
         lifetime_s[changed_at_s >= self._last_start_s] = 0.0
         np.copyto(cache_s, np.where(np.isnan(cache_s), MAX_CACHE_S, lifetime_s), where=is_cached)
         cache_s[counters["is_live"]] = 0.0
+        counters["cached_change_count"] += is_cached
+        counters["cached_change_count"][counters["is_live"]] = 0
 
     def _compute_interim_rates(self, point: _Points, has_changed: BoolArray) -> FloatArray:
         """Return the rates of the counters that were live within the long window; otherwise NaN.
@@ -120,10 +125,14 @@ class RateMeter:
         counters = self._counters
         rate = _compute_rates(counters["last_live"], point, 0.0)
         is_recent = point["time_s"] - counters["last_live"]["time_s"] <= CACHED_WINDOW_S
-        is_plausible = rate <= MAX_RATE_GROWTH * counters["bytes_per_s"]
-        is_known = has_changed | (counters["cache_s"] == 0)
+        is_plausible = rate <= MAX_RATE_GROWTH * counters["live_bytes_per_s"]
+        # A probe after a stop must not restore the bytes from before the stop.
+        rate = np.minimum(rate, MAX_RATE_GROWTH * counters["step_bytes_per_s"])
+        # A stop has at most one more change, for the bytes since the previous read.
+        may_have_stopped = (counters["cache_s"] == 0) & (counters["cached_change_count"] <= 1)
+        is_known = has_changed | may_have_stopped
         is_valid = is_recent & is_plausible & is_known & ~counters["is_live"]
-        return np.where(is_valid, rate * has_changed, np.nan)
+        return np.where(is_valid, np.where(has_changed, rate, 0.0), np.nan)
 
     def _measure_rates(self, point: _Points, burst_rate: FloatArray, is_old: bool) -> None:
         counters, is_listed = self._counters, point["byte_count"] > 0
@@ -169,6 +178,7 @@ class RateMeter:
         np.copyto(counters["bytes_per_s"], rate, where=~np.isnan(rate))
         was_listed_count = np.count_nonzero(self.is_listed)
         np.copyto(counters["last_live"], point, where=is_live & ~np.isnan(rate))
+        np.copyto(counters["live_bytes_per_s"], rate, where=is_live & ~np.isnan(rate))
         rate = np.where(np.isnan(rate), self._compute_interim_rates(point, has_changed), rate)
         self.bytes_per_s, self.is_listed = rate, is_listed
         anomalies = {
