@@ -151,3 +151,26 @@ def test_a_long_gap_of_an_unknown_router_follows_the_reported_rates(import_polls
         cells = [rate_gbps, 0 if poll < 3 else ""][:: (-1) ** poll]
         polls += [(300 * poll, 0, cell) for cell in cells]
     assert import_polls(polls).rate_gbps[:, 0] == pytest.approx(expected_gbps)
+
+
+@pytest.mark.parametrize("interval_s", [60, 300])
+@pytest.mark.parametrize(
+    "site_bins",
+    [[[0, 2, 5, 7, 8, 12, 14, 16, 18]], [[0, 3, 5], [0, 2, 4]], [[0, 2, 8, 11], [1, 6, 10]]],
+)
+def test_a_sparse_export_keeps_its_interval(import_polls, site_bins, interval_s):
+    bins = [
+        (interval_s * index, site, 1e10)
+        for site, indexes in enumerate(site_bins)
+        for index in indexes
+    ]
+    series = import_polls(bins, "rate_bps")
+    assert series.interval_s == interval_s
+    assert series.row_count == max(map(max, site_bins)) + 1
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="alternating pairs look like staggered polls"
+)
+def test_pairs_may_be_active_in_alternate_bins(import_polls):
+    assert import_polls([(300 * index, index % 2, 10) for index in range(6)]).interval_s == 300

@@ -63,12 +63,13 @@ def assign_rows(
     step_s = _compute_steps(time_s, is_first)
     if not step_s.any() and np.ptp(time_s) < default_interval_s:
         return np.zeros(len(time_s), np.int64), default_interval_s
-    if not _is_staggered(time_s, step_s[step_s > 0], int(is_first.sum())):
+    is_sparse = _is_sparse(time_s, step_s[step_s > 0])
+    if is_sparse or not _is_staggered(time_s, step_s[step_s > 0], int(is_first.sum())):
         order, time_s = order[np.argsort(time_s)], np.sort(time_s)
         is_first = np.arange(len(time_s)) == 0
         step_s = _compute_steps(time_s, is_first)
     for quantile in SINGLE_STEP_QUANTILE, 0.0:
-        interval_s = _estimate_interval(step_s[step_s > 0], quantile)
+        interval_s = _estimate_interval(step_s[step_s > 0], 0.0 if is_sparse else quantile)
         step_count, is_irregular = _count_intervals(step_s, interval_s)
         first = np.flatnonzero(is_first)[np.cumsum(is_first) - 1]
         offset = (time_s[first] - time_s.min()) / interval_s
@@ -132,6 +133,27 @@ def _merge_router_times(
         ):
             return poll_time_s
     return time_s
+
+
+def _is_sparse(time_s: FloatArray, pair_step_s: FloatArray) -> bool:
+    """Return whether the steps of pairs vary by whole intervals, which jitter does not explain.
+
+    Flow exports omit idle pairs, so the most common step may be several intervals.
+    """
+    common_step_s = np.diff(np.unique(time_s))
+    if not len(pair_step_s):
+        return False
+    interval_s = _estimate_interval(common_step_s, 0.0)
+    usual_step_s = _estimate_interval(pair_step_s, SINGLE_STEP_QUANTILE)
+    common_deviation, pair_deviation = (
+        np.abs(step - np.maximum(np.rint(step), 1))
+        for step in (common_step_s / interval_s, pair_step_s / usual_step_s)
+    )
+    return bool(
+        usual_step_s * MAX_JITTER < 1.1 * interval_s
+        and common_deviation.max() < 0.1
+        and np.mean(pair_deviation > 1.2 * MAX_JITTER) > SINGLE_STEP_QUANTILE / 2
+    )
 
 
 def _is_staggered(time_s: FloatArray, pair_step_s: FloatArray, pair_count: int) -> bool:
