@@ -5,6 +5,7 @@ from pathlib import Path
 
 import numpy as np
 import pytest
+from llvmlite.binding import get_host_cpu_features
 
 from geltrun.cli.main import main
 from geltrun.storage.deployment import read_manifest
@@ -44,3 +45,17 @@ def test_parallel_workers_import_no_module_of_the_working_directory(tmp_path, co
     (tmp_path / "signal.py").write_text("open('executed', 'w').close()\n")
     subprocess.run([sys.executable, "-P", "-c", code], cwd=tmp_path, check=True)
     assert not (tmp_path / "executed").exists()
+
+
+@pytest.mark.skipif(not get_host_cpu_features().get("fma"), reason="the CPU lacks x86's FMA")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the solver's kernels use FMA if the CPU has it"
+)
+def test_the_deployment_id_does_not_depend_on_fused_multiply_add(tmp_path):
+    command = Path(sys.executable).with_name("geltrun")
+    subprocess.run([command, "generate", "demo", "scenario"], cwd=tmp_path, check=True)
+    generic = {"NUMBA_CPU_NAME": "generic", "NUMBA_CACHE_DIR": str(tmp_path / "cache")}
+    for name, variables in {"host": {}, "generic": generic}.items():
+        arguments = command, "provision", "scenario", name
+        subprocess.run(arguments, cwd=tmp_path, env=os.environ | variables, check=True)
+    assert len({read_manifest(tmp_path / name).deployment_id for name in ("host", "generic")}) == 1
