@@ -232,8 +232,8 @@ class FaultSchedule:
                 self.environment.backups[machine] = image
                 self.environment.restored_machines.add(machine)
                 cluster.erase_memory(machine.node)
-                delay_s = self.environment.draw_duration() if is_delayed else 0.0
-                if is_delayed:
+                delay_s = self.environment.draw_restart_delay(machine.node) if is_delayed else 0.0
+                if delay_s:
                     state = machine.record, len(cluster.history)
                     cluster.scheduler.call_later(
                         delay_s, partial(keep_disk_unless_witnessed, *state)
