@@ -1,0 +1,15 @@
+# Fault schedules after the routers' fixes
+
+The schedules now check liveness during migrations, detect some pauses after 12 s, and restore disk images after an outage. They ran on four
+busy cores while the fixes were made, on several commits: about 2,200 mixed (900 of them before any fix), 200 migration and 440 loan schedules. That is too few to give a rate,
+and only the last 209 mixed ones ran on the final routers and controllers. Every change of the code draws other schedules.
+
+| Seed | Invariant | Cause | State |
+| --- | --- | --- | --- |
+| 51000152 | clock | [The checker](bug-group-starts-with-wrong-clock.md) took a starting router for a time source. | fixed |
+| 51000401 | capacity | [A first fix](bug-wrong-time-revokes-routers.md) discarded a revocation on a stopped clock. | fixed |
+| 163, `--migrations` | containment | The checker protected a router that had no allowance before. | fixed |
+| 57000036, 57000076 | liveness | The schedule began an outage after the faults should have ended. | fixed |
+| 57000196 | containment | A controller and a router were stopped together with their clocks, during a revocation. At the resume the announcement seemed recent, and the router spread a generation that the others did not know and that had not ended. | open, like [a forgotten generation](bug-forgotten-generation-stops-routers.md) |
+| 57000131 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | open, not scripted |
+| 55000136, `--loans` | provisioned | An owner resumed beside a cut, and waited 14 s for the routers behind it before it released the floor. | open, like the expected failure in `tests/router/shares/test_reactions.py` |
