@@ -102,8 +102,10 @@ class LoopbackCluster:
         for name in list(self._tasks):
             await self.stop_node(name)
 
-    def start_node(self, name, **router_options):
+    def start_node(self, name, is_supervised=True, **router_options):
         context = self._build_context(name)
+        if not is_supervised:
+            context = dataclasses.replace(context, unix_peers=frozenset())
         context.data_directory.mkdir(exist_ok=True)
         is_router = context.node.role is Role.ROUTER
         service = (

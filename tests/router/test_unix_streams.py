@@ -28,6 +28,19 @@ async def test_flows_are_withdrawn_and_return_with_a_transit_router(tmp_path):
         await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
 
 
+@pytest.mark.parametrize("name", ["router-0", "router-3"])
+@run_in_event_loop
+async def test_router_without_a_supervisor_is_reached_until_one_takes_over(tmp_path, name):
+    others = [each for each in NAMES if each != name]
+    async with LoopbackCluster(tmp_path, others, has_unix_streams=True) as cluster:
+        cluster.start_node(name, is_supervised=False)
+        await cluster.install_plan()
+        await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
+        await cluster.stop_node(name)
+        cluster.start_node(name)
+        await cluster.wait_for_state("router-3", lambda state: state.delivered_gbps == OFFERED_GBPS)
+
+
 @run_in_event_loop
 async def test_frames_may_arrive_in_any_pieces(tmp_path):
     messages = [

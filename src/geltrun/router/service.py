@@ -3,7 +3,7 @@
 import asyncio
 import itertools
 from collections.abc import AsyncIterator, Callable, Iterator
-from contextlib import AsyncExitStack, contextmanager, suppress
+from contextlib import contextmanager, nullcontext, suppress
 from functools import partial
 from typing import Any
 
@@ -101,15 +101,16 @@ class RouterService:
         context.sample_sources.append(
             lambda: collect_router_samples(self._data_plane.config, runtime.get_state())
         )
+        address = context.connector.inventory.get_entry(context.node).address
         async with (
+            # Peers use gRPC if they find the port open and no Unix socket, so the latter is first.
+            serve_unix_streams(address, self, self._shares)
+            if context.unix_peers
+            else nullcontext(),
             context.serve(self._add_to_server),
-            AsyncExitStack() as stack,
             self._shares.tasks,
             asyncio.TaskGroup() as tasks,
         ):
-            if context.unix_peers:
-                address = context.connector.inventory.get_entry(context.node).address
-                await stack.enter_async_context(serve_unix_streams(address, self, self._shares))
             tasks.create_task(runtime.run_forever())
             tasks.create_task(self._fetch_deployments())
             tasks.create_task(self._fetch_addresses())

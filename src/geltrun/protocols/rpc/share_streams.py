@@ -87,8 +87,10 @@ class ShareTransport:
             del self._mailboxes[receiver]  # The router is fetching the address from a mirror.
             return
         mailbox = self._mailboxes[receiver]
-        while node in self._context.unix_peers:  # An idle Unix socket costs no keepalives.
-            await run_unix_stream(self._context, node, "StreamLoans", mailbox.generate_envelopes)
+        # An idle Unix socket costs no keepalives.
+        while node in self._context.unix_peers and await run_unix_stream(
+            self._context, node, "StreamLoans", mailbox.generate_envelopes
+        ):
             await asyncio.sleep(REOPEN_DELAY_S)
         async with self._context.open_channel(node) as channel:
             with suppress(TimeoutError):

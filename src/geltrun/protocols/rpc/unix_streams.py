@@ -3,6 +3,8 @@
 They carry the same messages to the same handlers as gRPC does, without its threads, whose wake-ups
 cost more than handling a message. Only the same user may connect. See journal/data-plane.md.
 
+A router that ``geltrun node`` or another user runs is reached by gRPC, even on the same machine.
+
 A stream is a sequence of length-prefixed frames: the method's name, the sender's, then messages.
 """
 
@@ -22,10 +24,12 @@ from geltrun.model.errors import InputError
 from geltrun.model.limits import MAX_MESSAGE_BYTES
 from geltrun.model.node import NodeId
 from geltrun.node.context import NodeContext
+from geltrun.node.inventory import InventoryEntry
 from geltrun.protocols.rpc.generated import forwarding_pb2
 from geltrun.protocols.rpc.streams import ForwardingClient, StreamReceiver, Value, ValueSource
 
 MAX_SOCKET_PATH_BYTES = 107
+PORT_PROBE_TIMEOUT_S = 1.0
 FRAME_LENGTH = struct.Struct("<I")
 PEER_CREDENTIALS = struct.Struct("iII")  # struct ucred: process, user and group ID
 
@@ -61,13 +65,17 @@ class _UnixForwardingClient(ForwardingClient):
                 async for value in values:
                     yield encode(value).SerializeToString()
 
-        await run_unix_stream(self._context, self._node, method_name, generate_frames)
+        if not await run_unix_stream(self._context, self._node, method_name, generate_frames):
+            await super()._run_stream(method_name, source, encode)
 
 
 async def run_unix_stream(
     context: NodeContext, node: NodeId, method_name: str, source: ValueSource[bytes]
-) -> None:
-    """Send ``source`` to ``node``. Return when it ends, or the connection fails or closes."""
+) -> bool:
+    """Send ``source`` to ``node`` until it ends, or the connection fails or closes.
+
+    Return False if the caller must use gRPC: ``node`` may be running, but without a Unix socket.
+    """
 
     async def write_frames() -> None:
         with suppress(OSError), closing(writer):
@@ -78,21 +86,47 @@ async def run_unix_stream(
                     await _write_frame(writer, frame)
                     del frame  # It would otherwise stay in memory until the next one.
 
+    entry = context.connector.inventory.get_entry(node)
+    if not (connection := await _open_unix_connection(entry)):
+        if await _is_port_closed(entry):
+            return True
+        # The router may just have started. It opens its Unix socket before its port.
+        if not (connection := await _open_unix_connection(entry)):
+            return False
+    reader, writer = connection
     try:
-        path = get_socket_path(context.connector.inventory.get_entry(node).address)
-        reader, writer = await asyncio.open_unix_connection(path)
-    except OSError as error:
-        logger.debug("cannot open %s: %s", method_name, error)
-        return
-    try:
-        if _is_same_user(writer.transport):
-            async with asyncio.TaskGroup() as tasks:
-                task = tasks.create_task(write_frames())
-                with suppress(OSError):
-                    await reader.read(1)
-                task.cancel()
+        async with asyncio.TaskGroup() as tasks:
+            task = tasks.create_task(write_frames())
+            with suppress(OSError):
+                await reader.read(1)
+            task.cancel()
     finally:
         writer.transport.abort()
+    return True
+
+
+async def _open_unix_connection(
+    entry: InventoryEntry,
+) -> tuple[asyncio.StreamReader, asyncio.StreamWriter] | None:
+    try:
+        reader, writer = await asyncio.open_unix_connection(get_socket_path(entry.address))
+    except OSError as error:
+        logger.debug("cannot open the Unix socket of %s: %s", entry.address, error)
+        return None
+    if _is_same_user(writer.transport):
+        return reader, writer
+    writer.transport.abort()
+    return None
+
+
+async def _is_port_closed(entry: InventoryEntry) -> bool:
+    try:
+        async with asyncio.timeout(PORT_PROBE_TIMEOUT_S):
+            _, writer = await asyncio.open_connection(entry.host, entry.port)
+    except OSError as error:
+        return isinstance(error, ConnectionRefusedError)
+    writer.transport.abort()
+    return False
 
 
 def _is_same_user(transport: asyncio.BaseTransport) -> bool:
