@@ -11,6 +11,8 @@ controller had failed meanwhile, and after every heal until the next plan.
 The share that the plan leaves unused on those arcs is divided in proportion to the routers' rates. Adding policies to a frozen plan
 afterwards was rejected, because a freeze promises unchanged paths.
 
+The gain of a replan leaves out unreachable pairs. Otherwise every change of their rates counted as a loss of the backup policies.
+
 **Cost.** One search per router in each plan during such an outage. In a simulated partition of four of `demo`'s sites in cycles of 20 s,
 the cut's cycle fell from 96.4% to 96.3% of central, and the heal's rose from 98.0% to 98.4%.
 

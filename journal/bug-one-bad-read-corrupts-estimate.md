@@ -14,6 +14,7 @@ filter is restored if the next read cancels it.
 **What stays.** A corrupt value within the source's capacity is in the estimate for one read, where it was for two. At that read it
 equals a surge. Holding every step was rejected by calculation: when two sources swap 85 and 5 Gbps on one link, the slice loses 88% until
 its replan, so a second 10 s would take the cycle from 97% to 94% of central.
+`test_a_corrupt_value_within_the_capacity_changes_no_estimate` is an expected failure.
 
 **Test.** The flipped bit and the counter jump in `test_a_counter_fault_does_not_disturb_a_steady_estimate`, and the high and low values in
 `test_the_estimate_is_right_within_two_reads`.

@@ -45,7 +45,8 @@ Building them takes 12 ms at `growth` size. Two delays before the fences went to
 a machine's routers until its controller had loaded, and the planner's constructor loaded numba for 2 s.
 
 We tested this in simulation and on loopback, not on 1,000 machines. A late slice still carries nothing
-until its controller and its last router are up, or for a whole lease if one of them never starts.
+until its controller is up and has fenced or revoked every router, or for a whole lease if the controller never starts
+(`test_a_late_first_start_admits_traffic_before_the_controller_starts`, an expected failure).
 
 ## A process that loads in time but serves late
 

@@ -157,3 +157,13 @@ def test_constant_rates_are_averaged_and_a_change_of_the_whole_source_is_followe
         errors.append(estimator.compute_estimate(cycle).demands.rate_gbps / rate_gbps[cycle] - 1)
     assert np.abs(errors[29]).mean() < 0.015
     assert abs(errors[31].mean()) < 0.03
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a corrupt value within the source's capacity is taken for a surge until the next read",
+)
+def test_a_corrupt_value_within_the_capacity_changes_no_estimate():
+    rate_gbps, _ = estimate_series([10, 20, 30, 90, 50])
+    assert rate_gbps[1:] == pytest.approx(10)

@@ -14,6 +14,7 @@ from geltrun.model.link_state import LinkState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance
 from geltrun.model.settings import ClusterSettings
+from tests.controller.scripted_cluster import CONTROLLER, build_cluster
 from tests.te.test_planner import build_config, build_estimate
 from tests.topologies import build_topology
 
@@ -85,3 +86,28 @@ def test_interactive_traffic_is_split_only_over_paths_within_its_latency_bound(
     is_selected = (policies.endpoint == 1) & (policies.policy_class == TrafficClass.INTERACTIVE)
     is_used = is_selected[policies.paths.path_demand] & (policies.weight > 0)
     assert list(policies.paths.sum_along_paths(topology.arc_latency_ms)[is_used]) == [expected_ms]
+
+
+def start_late(sites, has_controller):
+    """Return the routers that admit traffic 20 s after a first start at 10 s."""
+    cluster = build_cluster(len(SITES))
+    cluster.run_until(10)
+    for site in 0, 1, *sites:
+        cluster.start_router(site)
+    if has_controller:
+        cluster.start_controller(cluster.machines[CONTROLLER])
+    cluster.run_until(30)
+    return tuple(s for s in sites if cluster.routers[s].core.policies.rate_limit_gbps.any())
+
+
+def test_a_late_first_start_does_not_wait_for_a_router_that_never_starts():
+    assert start_late(SITES[:2], has_controller=True) == SITES[:2]
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="after a late first start, routers admit nothing until their controller is up",
+)
+def test_a_late_first_start_admits_traffic_before_the_controller_starts():
+    assert start_late(SITES, has_controller=False) == SITES

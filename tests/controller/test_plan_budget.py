@@ -81,3 +81,17 @@ def test_a_site_that_becomes_reachable_does_not_wait_for_the_budget():
     exhaust_budget(scheduler)
     scheduler.set_link_state(LinkState(), 20)
     assert scheduler.get_start_time(20) == pytest.approx(20.1)
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="replans exceed 60 plans in a cycle if waiting would lose over 2.5% of its traffic",
+)
+def test_large_changes_of_demand_cause_at_most_60_plans():
+    scheduler = start_scheduler()
+
+    def swap_rates(now_s):
+        set_rates(scheduler, *[(29, 1), (1, 29)][now_s // 5 % 2], now_s)
+
+    assert count_plans(scheduler, swap_rates) <= MAX_PLAN_COUNT

@@ -122,3 +122,12 @@ def test_noise_on_a_full_link_causes_no_plan():
         noise_gbps = 0.5 * (-1) ** (now_s // 10)
         set_rates(scheduler, 15 + noise_gbps, 15 - noise_gbps, now_s)
         assert run_job(scheduler, now_s) is None
+
+
+def test_traffic_to_an_unreachable_site_causes_no_plan():
+    scheduler = start_scheduler()
+    links = np.flatnonzero((LADDER.link_source == 3) | (LADDER.link_target == 3))
+    scheduler.set_link_state(LinkState(frozenset(links.tolist())), 1)
+    assert run_job(scheduler, 2) == "link_state"
+    set_rates(scheduler, 20, 5, 10)
+    assert scheduler.get_start_time(10) == math.inf

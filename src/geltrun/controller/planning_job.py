@@ -76,7 +76,7 @@ class PlanningJob:
     triggered_at_s: float
     planner: RoutingPlanner
     estimate: DemandEstimate
-    matrix_gbps: FloatArray  # its rates, by source
+    matrix_gbps: FloatArray  # its rates, by source; 0 for unreachable pairs
     capacity_gbps: FloatArray  # [arc], times the slice's current share over its provisioned one
     available_share: FloatArray  # [arc]
     sites: list[int]
@@ -130,8 +130,9 @@ class PlanningJob:
         )
         routings = dict(sorted((kept | solution.routings).items()))
         if self.budgeted_network and link_state.down_links:
+            matrix_gbps = self.estimate.demands.to_dense(len(self.matrix_gbps))
             routings = add_backup_policies(
-                self.budgeted_network, routings, link_state, self.available_share, self.matrix_gbps
+                self.budgeted_network, routings, link_state, self.available_share, matrix_gbps
             )
         return planner, SliceRouting(routings, solution.diagnostics)
 

@@ -68,10 +68,9 @@ class ReplanPolicy:
             for site, routing in routings.items()
         } | {site: each for site, each in last if each.routing is routings.get(site)}
 
-    def update_gain(self, estimate: DemandEstimate, capacity_gbps: FloatArray) -> None:
+    def update_gain(self, matrix_gbps: FloatArray, capacity_gbps: FloatArray) -> None:
         if (job := self._job) is None or job.inputs.frozen_routings is not None:
             return
-        matrix_gbps = estimate.demands.to_dense(len(job.matrix_gbps))
         if self._settings.mode is Mode.BUDGETED and self._planned:
             self._estimator = self._estimator or GainEstimator(self._planned)
             self._gain = self._estimator.estimate_gain(

@@ -22,7 +22,7 @@ from geltrun.controller.planning_job import (
 )
 from geltrun.controller.replan_policy import ReplanPolicy
 from geltrun.controller.reported_shares import ReportedShares
-from geltrun.model.arrays import FloatArray
+from geltrun.model.arrays import BoolArray, FloatArray
 from geltrun.model.deployment import ControllerConfig
 from geltrun.model.events import Trigger
 from geltrun.model.link_state import LinkState
@@ -57,6 +57,7 @@ class PlanningScheduler:
         self._sites = config.network.find_slice_sites(config.slice_index)
         self._capacity_gbps = config.network.topology.compute_arc_capacity()
         self._inputs = PlanningInputs()
+        self._is_reachable = self._find_reachable_pairs(self._inputs.link_state)
         self._estimate: DemandEstimate | None = None
         self._shares, self._planned_share = ReportedShares(config, settings), config.share
         self._policy = ReplanPolicy(settings)
@@ -86,7 +87,9 @@ class PlanningScheduler:
         if link_state != self._inputs.link_state:
             delay_s = self._backoff.record_event(now_s / self._settings.reaction_scale)
             self._policy.link_state_at_s = self._shares.follow_until_s = now_s
-            if self._joins_components(link_state):  # The gain omits endpoints without a policy.
+            was_reachable = self._is_reachable
+            self._is_reachable = self._find_reachable_pairs(link_state)
+            if np.any(self._is_reachable & ~was_reachable):  # Some may lack a policy, and a gain.
                 self._max_wait_until_s = now_s
             self._inputs = replace(self._inputs, link_state=link_state)
             self._request_job("link_state", now_s, delay_s)
@@ -154,7 +157,7 @@ class PlanningScheduler:
             requests[trigger].triggered_at_s,
             self._planner,
             self._estimate,
-            self._estimate.demands.to_dense(self._network.topology.site_count),
+            self._build_matrix(self._estimate),
             self._shares.compute_capacity(inputs.link_state),
             compute_available_share(inputs.unresponsive_sites, now_s),
             sorted(set(self._sites) - inputs.unresponsive_sites),
@@ -197,15 +200,19 @@ class PlanningScheduler:
         available_at_s = self._budget.compute_available_time(is_repair=trigger != "demand")
         return min(available_at_s, self._max_wait_until_s)
 
-    def _joins_components(self, link_state: LinkState) -> bool:
-        """Return whether a returning link connects sites that had no path between them."""
-        topology, down_links = self._network.topology, self._inputs.link_state.down_links
-        was_live = topology.compute_arc_capacity(down_links) > 0
-        is_new = (topology.compute_arc_capacity(link_state.down_links) > 0) & ~was_live
-        return any(
-            not topology.find_reachable_sites([tail], was_live)[head]
-            for tail, head in zip(topology.arc_tail[is_new], topology.arc_head[is_new], strict=True)
-        )
+    def _find_reachable_pairs(self, link_state: LinkState) -> BoolArray:
+        """Return ``is_reachable[index in the slice, endpoint]``."""
+        topology = self._network.topology
+        is_live = topology.compute_arc_capacity(link_state.down_links) > 0
+        rows = [topology.find_reachable_sites([site], is_live) for site in self._sites]
+        return np.array(rows, bool).reshape(len(self._sites), topology.site_count)
+
+    def _build_matrix(self, estimate: DemandEstimate) -> FloatArray:
+        """Omit the traffic that no plan could deliver, so that it counts as no loss."""
+        matrix_gbps = estimate.demands.to_dense(self._network.topology.site_count)
+        for site, is_reachable in zip(self._sites, self._is_reachable, strict=True):
+            matrix_gbps[site] *= is_reachable
+        return matrix_gbps
 
     def _charge_wait(self, now_s: float) -> None:
         since_s = max(self._gain_at_s, self._get_due_time(is_budgeted=False))
@@ -217,7 +224,7 @@ class PlanningScheduler:
         if self._estimate and self._inputs.frozen_routings is None:
             self._charge_wait(now_s)
             capacity_gbps = self._shares.compute_capacity(self._inputs.link_state)
-            self._policy.update_gain(self._estimate, capacity_gbps)
+            self._policy.update_gain(self._build_matrix(self._estimate), capacity_gbps)
             max_wait_s = self._budget.compute_max_wait(self._policy.gained_fraction)
             self._max_wait_until_s = min(self._max_wait_until_s, now_s + max_wait_s)
 
