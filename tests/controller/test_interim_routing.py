@@ -13,6 +13,7 @@ from geltrun.model.classes import TrafficClass
 from geltrun.model.link_state import LinkState
 from geltrun.model.node import NodeId, Role
 from geltrun.model.plan import Allowance
+from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import ClusterSettings
 from tests.controller.scripted_cluster import CONTROLLER, build_cluster
 from tests.te.test_planner import build_config, build_estimate
@@ -91,8 +92,14 @@ def test_interactive_traffic_is_split_only_over_paths_within_its_latency_bound(
 def start_late(sites, has_controller):
     """Return the routers that admit traffic 20 s after a first start at 10 s."""
     cluster = build_cluster(len(SITES))
+    cluster.start_nodes()
+    cluster.stop_controller(cluster.controllers[0][0])
+    for site in SITES:
+        cluster.stop_router(site)
+        cluster.log_external_fault(FaultKind.ROUTER_DISK_LOSS, site, is_active=True)
+        cluster.machines[NodeId(Role.ROUTER, site)].record = None
     cluster.run_until(10)
-    for site in 0, 1, *sites:
+    for site in sites:
         cluster.start_router(site)
     if has_controller:
         cluster.start_controller(cluster.machines[CONTROLLER])
