@@ -12,6 +12,6 @@ Ordering generations by their end would need no rate, but one from a clock that 
 
 **Still open.** A forgotten generation that has not ended still revokes, and must: its members may hold the allowance. The exemption in `checking/containment.py` now covers only that case.
 
-**Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 accepts the new IDs for 2²⁰ cycles.
+**Cost.** An ID may now be 2⁵² above a router's, so that a router without a store accepts a fence for as many cycles as before. A router of 0.4.0 refuses a jump of 2²⁴ rounds, which the first version made in a cluster of 1.12 million cycles (`upgraded-controller-exceeds-election-increment`, found by a model that tested the running cluster). So the round now leads the cycle by at most 2²³, and after 559,000 cycles grows by one per cycle, as before.
 
 **Test.** `test_delayed_status_of_an_earlier_start_revives_no_generation` and the tests with "expired" or "forgotten" in their names, in `tests/controller/test_generations.py`. One is an expected failure.

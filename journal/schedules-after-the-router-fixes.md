@@ -11,5 +11,12 @@ and only the last 209 mixed ones ran on the final routers and controllers. Every
 | 163, `--migrations` | containment | The checker protected a router that had no allowance before. | fixed |
 | 57000036, 57000076 | liveness | The schedule began an outage after the faults should have ended. | fixed |
 | 57000196 | containment | A controller and a router were stopped together with their clocks, during a revocation. At the resume the announcement seemed recent, and the router spread a generation that the others did not know and that had not ended. | open, like [a forgotten generation](bug-forgotten-generation-stops-routers.md) |
-| 57000131 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | open, not scripted |
+| 57000131, 163 | containment | A router was fenced during a migration, when its safe allowance was empty, and the migration was then undone. By reading: the leader still had the empty one in its table, so its next plan kept nothing for that router. | open, not scripted |
 | 55000136, `--loans` | provisioned | An owner resumed beside a cut, and waited 14 s for the routers behind it before it released the floor. | open, like the expected failure in `tests/router/shares/test_reactions.py` |
+
+## Two checks that a second reader called weaker
+
+- **A starting router is no time source.** The old rule required a right clock of a router that had received no message, which no protocol can meet.
+  A router that is connected to a majority or to a running source is still checked, whether or not its neighbours are starting.
+- **A router with an empty safe allowance need only be ready to admit.** Only the second deployment of the migration schedules has such routers. From the first
+  migration command on, liveness and containment used to be off for every router. Without that deployment loaded, the condition is the old one.

@@ -5,6 +5,7 @@ from functools import partial
 
 import pytest
 
+from geltrun.controller.election import NONCE_BITS
 from geltrun.lab.simulation.environment import WriteOutcome
 from geltrun.model.events import RoutersRevoked
 from geltrun.model.messages import Fence, Generation
@@ -251,3 +252,11 @@ def test_router_with_a_full_disk_votes_for_a_restarted_controller():
     restart_controller(cluster)
     run_cycles(cluster, LEASE_CYCLES + 1)
     assert list_kinds(cluster, [2]) == ["plan"]
+
+
+@pytest.mark.parametrize("cycle", [1_200_000, 8_000_000])
+def test_first_election_id_is_within_the_increment_that_version_0_4_0_accepts(cycle):
+    cluster = start_cluster()
+    election = cluster.find_controller(CONTROLLER).core._election
+    election.start_term(cluster.settings.get_cycle_start(cycle))
+    assert cycle << NONCE_BITS < election.election_id <= 2**48

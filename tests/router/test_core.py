@@ -351,13 +351,15 @@ def test_restarted_router_supersedes_its_earlier_advertisement():
 
 def test_settled_policies_do_not_depend_on_the_order_of_inputs():
     first, second = start_planned_router(), start_planned_router()
-    for router in first, second:  # No neighbour answers in this test.
-        router.synchronizer.probes.exempt_neighbours = frozenset({0, 1})
     offered_gbps = np.array([800.0, 5.0, 0.0, 0.0])
     first.set_offered(offered_gbps, 1.0)
     assert first.policies is ROUTING.policies
     first.receive_advertisements([LARGE_MEMBER_DOWN], 5.0)
     second.receive_advertisements([LARGE_MEMBER_DOWN], 1.0)
+    for router, now_s in (first, 5.0), (second, 1.0):
+        for neighbour in 0, 1:  # Both flood the failure too.
+            update = LinkStateUpdate((LARGE_MEMBER_DOWN,), clock_s=now_s)
+            router.synchronizer.record_update(neighbour, update, now_s)
     second.set_offered(np.full(4, 999.0), 2.0)
     second.set_offered(offered_gbps, 4.0)
     second.advance(second.get_next_deadline())

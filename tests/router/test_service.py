@@ -1,5 +1,6 @@
 import asyncio
 import dataclasses
+import math
 import threading
 import time
 from types import SimpleNamespace
@@ -32,6 +33,7 @@ from geltrun.protocols.rpc.generated.operations_pb2_grpc import RouterOperations
 from geltrun.protocols.rpc.share_streams import ShareTransport
 from geltrun.protocols.rpc.streams import SENDER_METADATA_KEY, ForwardingClient
 from geltrun.router import liveness, service
+from geltrun.router.data_plane import DataPlane
 from geltrun.router.lease import RouterRecord
 from geltrun.router.sequencer import MAX_QUEUED_REQUESTS
 from geltrun.storage.event_log import read_events
@@ -449,5 +451,20 @@ async def test_conditions_that_a_fast_clock_applied_are_undone_by_its_correction
         await asyncio.sleep(0.02)
     clock.correct_offset(-1000)
     while reports[-1] != ():
+        await asyncio.sleep(0.02)
+    task.cancel()
+
+
+@run_in_event_loop
+async def test_a_driver_that_reports_nothing_has_a_signal_after_its_timeout(tmp_path, monkeypatch):
+    async def wait_forever(*_):
+        await asyncio.Future()
+
+    monkeypatch.setattr(DataPlane, "run", wait_forever)
+    context = LoopbackCluster(tmp_path, [])._build_context("router-0")
+    runtime = service.RouterService(context, math.inf, DataPlane)._runtime
+    task = asyncio.create_task(runtime.run_forever())
+    assert runtime._synchronizer.is_signal_unknown
+    while runtime._synchronizer.is_signal_unknown:
         await asyncio.sleep(0.02)
     task.cancel()

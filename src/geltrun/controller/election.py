@@ -36,6 +36,8 @@ from geltrun.model.settings import ClusterSettings
 
 # Above the usual rate of campaigns, so that a new generation's ID exceeds those of forgotten ones.
 ROUNDS_PER_CYCLE = 16
+# Of the round over the cycle. A router of 0.4.0 refuses a round that is 2**24 above its own.
+MAX_ROUND_LEAD = 2**23
 # With a quorum, a campaign waits this long for the other routers, and at most half a cycle.
 CAMPAIGN_TIMEOUT_S = 2.0
 # A generation can revoke healthy routers, so it is announced only on reports this recent.
@@ -176,7 +178,8 @@ class Election:
     def _start_campaign(self, now_s: float) -> None:
         # With the time in it, a new instance's first ID usually exceeds its predecessors'.
         self._campaign_cycle = self._settings.get_cycle(now_s)
-        clock_round = math.floor(ROUNDS_PER_CYCLE * self._settings.to_cycles(now_s))
+        cycles = self._settings.to_cycles(now_s)
+        clock_round = math.floor(min(ROUNDS_PER_CYCLE * cycles, cycles + MAX_ROUND_LEAD))
         next_round = max(self._highest_id >> NONCE_BITS, clock_round) + 1
         self.state = ElectionState.CAMPAIGNING
         self.election_id = self._highest_id = next_round << NONCE_BITS | self._nonce

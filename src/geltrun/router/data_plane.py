@@ -27,6 +27,8 @@ class DataPlane:
     """
 
     is_emulated = False  # it logs its own measurements, and carries the scenario's traffic
+    # Without a report for this long after a restart, every link counts as having a signal.
+    first_report_timeout_s = 3.0
 
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
         self.context = context
@@ -35,7 +37,7 @@ class DataPlane:
         self.down_links: Collection[int] = ()
 
     async def run(self, listener: DataPlaneListener) -> None:
-        """Report to ``listener`` until cancelled. The first report must have the links' signal."""
+        """Report to ``listener`` until cancelled."""
 
     def set_config(self, config: RouterConfig, now_s: float) -> None:
         """Take a migration's topology, in which links and sites may be added, resized or gone."""

@@ -111,7 +111,8 @@ class RouterRuntime:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._run_timers())
             tasks.create_task(self._save_records())
-            tasks.create_task(self._run_data_plane())
+            tasks.create_task(self.data_plane.run(self))
+            tasks.create_task(self._expire_first_report())
 
     async def process_request(self, request: RouterRequest) -> RouterReply:
         """Raise ``QueueFullError`` past the bound. Cancelling the call interrupts no write."""
@@ -146,7 +147,6 @@ class RouterRuntime:
         self._publish_changes(now_s)
 
     def receive_reading(self, reading_gbps: FloatArray) -> None:
-        self._confirm_signal()  # A driver may report only readings.
         self._sequencer.receive_reading(reading_gbps, node_clock.read_time())
         self._timer.limit_deadline(self._sequencer.get_share_deadline())
 
@@ -201,9 +201,9 @@ class RouterRuntime:
         arc_count = self._core.shares.ungranted_arc_count
         return replace(state, policer_share=self._policer_share, ungranted_arc_count=arc_count)
 
-    async def _run_data_plane(self) -> None:
-        await self.data_plane.run(self)
-        self._confirm_signal()  # This data plane reports nothing.
+    async def _expire_first_report(self) -> None:
+        await asyncio.sleep(self.data_plane.first_report_timeout_s)
+        self._confirm_signal()  # A driver may report only changes.
 
     def _confirm_signal(self) -> None:
         if self._synchronizer.is_signal_unknown:

@@ -33,6 +33,7 @@ MAX_SCHEDULED_CONDITIONS = 8
 
 class EmulatedDataPlane(DataPlane):
     is_emulated = True
+    first_report_timeout_s = math.inf  # Its replayer reports once it runs.
 
     def __init__(self, context: NodeContext, config: RouterConfig) -> None:
         super().__init__(context, config)
