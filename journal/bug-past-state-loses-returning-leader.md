@@ -8,5 +8,6 @@
 The history kept it a standby since the other instance's takeover.
 
 **Fix.** Of the instances that consider themselves leaders, the one with the latest takeover or acknowledged plan leads.
+`events` lists its first plan of a new election as a takeover.
 
 **Test.** `test_a_cut_off_leader_can_lead_again`.

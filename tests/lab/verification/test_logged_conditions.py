@@ -267,6 +267,7 @@ def test_a_cut_off_leader_can_lead_again(tmp_path, has_stepped_down):
     run = build_run(tmp_path, 1)
     run.log_controller(0, events.LeadershipChanged(1, is_standby=False))
     run.events["controller-0-1"].append(events.LeadershipChanged(20, is_standby=False))
+    run.log_controller(0, events.PlanAcknowledged(2, 0, 0, 0))
     run.install_plan(0, 40, 20)
     if has_stepped_down:
         run.events["controller-0-1"].append(events.LeadershipChanged(41, is_standby=True))
@@ -274,6 +275,8 @@ def test_a_cut_off_leader_can_lead_again(tmp_path, has_stepped_down):
     for time_s, expected_name in (30, "controller-0-1"), (50, "controller-0"):
         controllers = recording.read_snapshot(time_s).controllers.items()
         assert [str(node) for node, state in controllers if not state.is_standby] == [expected_name]
+    takeovers = [each.detail for each in list_timeline(recording) if each.kind == "takeover"]
+    assert takeovers == ["controller-0-1 leads", "controller-0 leads"]
 
 
 def test_readings_are_not_compared_while_a_router_is_unknown(tmp_path):

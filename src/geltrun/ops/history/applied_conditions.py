@@ -42,8 +42,10 @@ def _get_change_time(event: Event) -> float:
 def list_applied_periods(log: NodeLog, scheduled: LogGap, outages: list[LogGap]) -> list[LogGap]:
     """Return when a router had the ``scheduled`` fault. In its ``outages`` the schedule applies."""
     logged = [
-        (period, scheduled.since_s <= effective_at_s < scheduled.time_s)
+        (period, has_fault)
         for start_s, end_s, effective_at_s in list_conditions_periods(log)
+        if (has_fault := scheduled.since_s <= effective_at_s < scheduled.time_s)
+        or (start_s < scheduled.time_s and scheduled.since_s < end_s)
         for period in subtract_gaps(LogGap(end_s, start_s), outages)
     ]
     unlogged = subtract_gaps(scheduled, (period for period, _ in logged))

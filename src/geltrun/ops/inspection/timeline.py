@@ -97,14 +97,25 @@ def _describe_fault(fault: FaultInterval, history: History) -> str:
 
 
 def _list_takeovers(history: History, slice_index: int) -> list[_Interval]:
-    """The first leader of a slice is no takeover."""
-    takeovers = sorted(
-        _Interval(each.time_s, each.time_s, "takeover", "slice", slice_index, f"{node} leads")
-        for node in history.logs.list_controllers(slice_index)
-        for each in history.logs.get_log(node).select_events(events.LeadershipChanged)
-        if not each.is_standby
-    )
-    return takeovers[1:]
+    """The first leader of a slice is no takeover.
+
+    A cut-off leader that wins its routers back logs no change, but has a new election ID.
+    """
+    terms: list[tuple[float, str, bool]] = []  # start, leader, and whether it logged a change
+    for node in history.logs.list_controllers(slice_index):
+        log = history.logs.get_log(node)
+        changes = log.select_events(events.LeadershipChanged)
+        terms += [(each.time_s, str(node), True) for each in changes if not each.is_standby]
+        terms += [
+            (new.time_s, str(node), False)
+            for old, new in itertools.pairwise(log.select_events(events.PlanAcknowledged))
+            if changes and new.election_id > old.election_id
+        ]
+    return [
+        _Interval(time_s, time_s, "takeover", "slice", slice_index, f"{name} leads")
+        for (_, previous_name, _), (time_s, name, is_logged) in itertools.pairwise(sorted(terms))
+        if is_logged or name != previous_name
+    ]
 
 
 def _list_intent(history: History) -> Iterator[_Interval]:
