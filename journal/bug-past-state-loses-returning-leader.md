@@ -7,7 +7,8 @@
 **Cause.** The cut-off leader never logged that it was replaced, and so logged no change when it won its routers back.
 The history kept it a standby since the other instance's takeover.
 
-**Fix.** Of the instances that consider themselves leaders, the one with the latest takeover or acknowledged plan leads.
-`events` lists its first plan of a new election as a takeover.
+**Fix.** An instance also becomes the leader, and `events` lists a takeover, when a router acknowledges its plan with
+the slice's highest election ID. A first attempt used the latest acknowledgment, and alternated between the two sides of
+a partition.
 
 **Test.** `test_a_cut_off_leader_can_lead_again`.

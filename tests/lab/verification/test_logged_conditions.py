@@ -267,8 +267,9 @@ def test_a_cut_off_leader_can_lead_again(tmp_path, has_stepped_down):
     run = build_run(tmp_path, 1)
     run.log_controller(0, events.LeadershipChanged(1, is_standby=False))
     run.events["controller-0-1"].append(events.LeadershipChanged(20, is_standby=False))
-    run.log_controller(0, events.PlanAcknowledged(2, 0, 0, 0))
-    run.install_plan(0, 40, 20)
+    run.log_controller(0, events.PlanAcknowledged(2, 0, 1, 1))
+    run.log_controller(0, events.PlanAcknowledged(40, 0, 3, 3))
+    run.events["controller-0-1"].append(events.PlanAcknowledged(40.5, 0, 2, 2))
     if has_stepped_down:
         run.events["controller-0-1"].append(events.LeadershipChanged(41, is_standby=True))
     recording = read_recording(run)

@@ -11,6 +11,7 @@ from geltrun.model.events import (
     LeadershipChanged,
     LogGap,
     PlanAccepted,
+    PlanAcknowledged,
     PlanSent,
     TimerDelayed,
 )
@@ -20,6 +21,30 @@ from geltrun.ops.history.node_logs import NodeLogs
 from geltrun.storage.event_log import HEARTBEAT_INTERVAL_S
 
 MAX_RECORD_INTERVAL_S = 2 * HEARTBEAT_INTERVAL_S  # of a running controller
+
+
+def list_terms(logs: NodeLogs, slice_index: int) -> list[tuple[float, NodeId]]:
+    """Return when each instance became the slice's leader, in ascending order.
+
+    A cut-off leader logs no change when it is replaced, nor when it leads again. It does so once a
+    router acknowledges a plan of the slice's highest election ID, as in a live poll.
+    """
+    records = [
+        (event, node)
+        for node in logs.list_controllers(slice_index)
+        if (log := logs.get_log(node)).event_counts[LeadershipChanged]
+        for event in log.select_events(LeadershipChanged, PlanAcknowledged)
+    ]
+    terms: list[tuple[float, NodeId]] = []
+    election_id = 0
+    for event, node in sorted(records, key=lambda record: record[0].time_s):
+        if isinstance(event, LeadershipChanged) and not event.is_standby:
+            terms.append((event.time_s, node))
+        elif isinstance(event, PlanAcknowledged) and event.election_id > election_id:
+            if election_id and terms and terms[-1][1] != node:
+                terms.append((event.time_s, node))
+            election_id = event.election_id
+    return terms
 
 
 class ControllerActivity:

@@ -21,6 +21,7 @@ from geltrun.model.plan import NO_POLICIES, ForwardingKind, PolicyTable
 from geltrun.model.policer import police_load
 from geltrun.model.scenario import FaultKind
 from geltrun.model.settings import Mode
+from geltrun.ops.history.controller_activity import list_terms
 from geltrun.ops.history.driver_traffic import add_unmeasured_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, ROUTER_FAULTS, FaultInterval
 from geltrun.ops.history.history import History
@@ -213,21 +214,15 @@ class Recording:
 
     def _is_standby(self, node: NodeId, time_s: float) -> bool:
         """A leader that is cut off from its routers does not log that it was replaced."""
-        logs, led_at_s = self.history.logs, {}  # by instance that considers itself the leader
-        for instance in logs.list_controllers(node.index):
-            log = logs.get_log(instance)
-            changes = [e for e in log.select_events(events.LeadershipChanged) if e.time_s <= time_s]
-            if changes and changes[-1].is_standby and instance == node:
-                return True
-            if changes and not changes[-1].is_standby:
-                led_at_s[instance] = changes[-1].time_s
-        if len(led_at_s) > 1:  # The replaced one can win the routers back.
-            for instance, since_s in led_at_s.items():
-                plans = logs.get_log(instance).select_events(events.PlanAcknowledged)
-                led_at_s[instance] = max(
-                    [since_s, *(p.time_s for p in plans if p.time_s <= time_s)]
-                )
-        return max(led_at_s, key=led_at_s.__getitem__, default=node) != node
+        changes = self.history.logs.get_log(node).select_events(events.LeadershipChanged)
+        changes = [change for change in changes if change.time_s <= time_s]
+        leaders = [leader for since_s, leader in self._terms[node.index] if since_s <= time_s]
+        return any(change.is_standby for change in changes[-1:]) or leaders[-1:] not in ([], [node])
+
+    @cached_property
+    def _terms(self) -> list[list[tuple[float, NodeId]]]:
+        indexes = range(self.history.network.slice_count)
+        return [list_terms(self.history.logs, index) for index in indexes]
 
     def _list_gaps(self, site: int) -> list[events.LogGap]:
         """The time since a running router's last heartbeat is no gap."""

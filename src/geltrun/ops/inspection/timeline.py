@@ -12,6 +12,7 @@ from typing import Literal, NamedTuple
 
 from geltrun.model import events
 from geltrun.model.node import NodeId, Role
+from geltrun.ops.history.controller_activity import list_terms
 from geltrun.ops.history.driver_traffic import list_unreadable_periods
 from geltrun.ops.history.faults import CONTROLLER_FAULTS, FaultInterval, list_outages
 from geltrun.ops.history.history import History
@@ -97,24 +98,10 @@ def _describe_fault(fault: FaultInterval, history: History) -> str:
 
 
 def _list_takeovers(history: History, slice_index: int) -> list[_Interval]:
-    """The first leader of a slice is no takeover.
-
-    A cut-off leader that wins its routers back logs no change, but has a new election ID.
-    """
-    terms: list[tuple[float, str, bool]] = []  # start, leader, and whether it logged a change
-    for node in history.logs.list_controllers(slice_index):
-        log = history.logs.get_log(node)
-        changes = log.select_events(events.LeadershipChanged)
-        terms += [(each.time_s, str(node), True) for each in changes if not each.is_standby]
-        terms += [
-            (new.time_s, str(node), False)
-            for old, new in itertools.pairwise(log.select_events(events.PlanAcknowledged))
-            if changes and new.election_id > old.election_id
-        ]
+    """The first leader of a slice is no takeover."""
     return [
-        _Interval(time_s, time_s, "takeover", "slice", slice_index, f"{name} leads")
-        for (_, previous_name, _), (time_s, name, is_logged) in itertools.pairwise(sorted(terms))
-        if is_logged or name != previous_name
+        _Interval(time_s, time_s, "takeover", "slice", slice_index, f"{node} leads")
+        for time_s, node in list_terms(history.logs, slice_index)[1:]
     ]
 
 
