@@ -298,6 +298,34 @@ def test_routers_that_are_paused_together_are_all_out(run, paused_sites, expecte
     assert {each.target: each.end_s for each in pauses} == expected_ends_s
 
 
+@pytest.mark.parametrize(
+    ("detected_at_s", "last_event", "expected_start_s"),
+    [
+        (30, events.TimerDelayed(40, 10.1), 10.1),
+        (30, events.Heartbeat(5), 10),  # It never resumes.
+        (30, events.Heartbeat(29.9), 30),  # It was only disconnected until then.
+        (10.5, events.TimerDelayed(40, 10.1), 10.5),
+    ],
+)
+def test_a_router_pause_starts_before_its_adoption(
+    run, detected_at_s, last_event, expected_start_s
+):
+    log_external_fault(run, FaultKind.ROUTER_PAUSE, detected_at_s, 40)
+    run.log_router(2, events.NeighbourLost(13, 0, 10))
+    run.log_router(0, last_event)
+    assert list_periods(run, FaultKind.ROUTER_PAUSE) == [(expected_start_s, 40)]
+
+
+@pytest.mark.parametrize(
+    ("next_event", "expected_start_s"),
+    [(events.TimerDelayed(40, 12), 12), (events.ControllerStarted(40), 10)],
+)
+def test_a_controller_pause_starts_before_its_adoption(run, next_event, expected_start_s):
+    log_external_fault(run, FaultKind.CONTROLLER_PAUSE, 30, 40)
+    run.events["controller-0"] += [events.Heartbeat(10), next_event]
+    assert list_periods(run, FaultKind.CONTROLLER_PAUSE)[0] == (expected_start_s, 40)
+
+
 def test_a_late_timer_beside_a_running_neighbour_is_no_pause(run):
     run.log_router(1, events.TimerDelayed(55, 10))
     assert list_periods(run, FaultKind.ROUTER_PAUSE) == []

@@ -15,6 +15,7 @@ from geltrun.model.events import (
     ControllerIdle,
     ControllerStarted,
     DriverStarted,
+    Event,
     FaultChanged,
     Heartbeat,
     LinkStatusChanged,
@@ -32,7 +33,7 @@ from geltrun.model.scenario import ROUTER_CRASHES, SHARE_FAULTS, Fault, FaultKin
 from geltrun.model.settings import TIME_TOLERANCE_S, ClusterSettings
 from geltrun.model.topology import Topology
 from geltrun.ops.history.applied_conditions import list_applied_periods
-from geltrun.ops.history.controller_activity import ControllerActivity
+from geltrun.ops.history.controller_activity import MAX_RECORD_INTERVAL_S, ControllerActivity
 from geltrun.ops.history.interruptions import NO_RESTART, Interruption, merge_gaps, subtract_gaps
 from geltrun.ops.history.node_logs import DrainUse, ForwardingState, NodeLog, NodeLogs
 from geltrun.ops.history.signal_losses import SignalLosses, list_all_signal_losses, list_neighbours
@@ -91,7 +92,7 @@ def find_faults(
         if fault.kind is FaultKind.CONTROLLER_ROGUE and not manifest.is_simulated:
             fault = _end_rogue_period(fault, scheduled_faults, settings, end_s)
         faults.append(_correct_end(fault, logs, manifest))
-    faults = _merge_failed_starts(faults)
+    faults = _merge_failed_starts(_correct_pause_start(fault, logs, faults) for fault in faults)
     faults += list(_infer_router_outages(interruptions, faults, settings.epoch_s))
     faults[:0] = [
         applied
@@ -339,13 +340,7 @@ def _infer_pauses(
             for delay in delays[site]
             if is_unobserved(site, delay)
         ]
-        events = logs.get_router_log(site).events if evidence else ()
-        # A resumed router dates the expiry of its policies back into the pause.
-        live_events = [
-            e
-            for e in events
-            if (e.admits_traffic if isinstance(e, ForwardingState) else not isinstance(e, DrainUse))
-        ]
+        live_events = _list_live_events(logs.get_router_log(site)) if evidence else []
         for previous, event in itertools.pairwise(live_events):
             heard_at_s = [
                 max(ran_at_s, previous.time_s)
@@ -358,6 +353,56 @@ def _infer_pauses(
                     yield FaultInterval(
                         FaultKind.ROUTER_PAUSE, site, start_s, event.time_s, "inferred"
                     )
+
+
+def _list_live_events(log: NodeLog) -> list[Event]:
+    """A resumed router dates the expiry of its policies back into the pause."""
+    return [
+        e
+        for e in log.events
+        if (e.admits_traffic if isinstance(e, ForwardingState) else not isinstance(e, DrainUse))
+    ]
+
+
+def _correct_pause_start(
+    fault: FaultInterval, logs: NodeLogs, faults: Sequence[FaultInterval]
+) -> FaultInterval:
+    """A supervisor that was itself down or paused reports a pause later than the logs show it."""
+    is_router = fault.kind is FaultKind.ROUTER_PAUSE
+    if fault.origin != "external" or not (is_router or fault.kind is FaultKind.CONTROLLER_PAUSE):
+        return fault
+    role = Role.ROUTER if is_router else Role.CONTROLLER
+    log = logs.get_log(NodeId(role, fault.target, fault.instance or 0))
+    events = _list_live_events(log)
+    earlier_s = [event.time_s for event in events if event.time_s <= fault.start_s]
+    next_event = next((event for event in events if event.time_s > fault.start_s), None)
+    if not earlier_s or isinstance(next_event, LogGap):
+        return fault
+    earlier_s += [
+        each.end_s
+        for each in faults
+        if each.kind in _EXITS | {fault.kind} and each.kind.role is role
+        if (each.target, each.instance) == (fault.target, fault.instance)
+        if each.start_s < fault.start_s
+    ]
+    alive_s = max(earlier_s)
+    # The time of each piece of evidence, and when the node last ran according to it.
+    evidence = [(each.due_at_s, each.due_at_s) for each in log.select_events(TimerDelayed)]
+    if is_router:
+        evidence += [
+            (timeout.time_s, timeout.heard_at_s)
+            for other_log in logs.by_writer.values()
+            for timeout in other_log.select_events(NeighbourLost)
+            if timeout.neighbour == fault.target
+        ]
+    elif log.event_counts[Heartbeat]:
+        evidence.append((alive_s + MAX_RECORD_INTERVAL_S, alive_s))
+    starts_s = [
+        max(ran_at_s, alive_s)
+        for time_s, ran_at_s in evidence
+        if alive_s <= time_s < fault.start_s - PAUSE_DETECTION_DELAY_S
+    ]
+    return dataclasses.replace(fault, start_s=statistics.median_high(starts_s or [fault.start_s]))
 
 
 def _extend_pause(
